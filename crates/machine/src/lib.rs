@@ -1,0 +1,56 @@
+//! The boundary between decisions and I/O on a replicated server.
+//!
+//! A [`Machine`] is told what happened and what time it is, and says what to log and what to send.
+//! It reads no clock, opens no socket and never waits, so the same code runs on a server and in the
+//! simulator. Its host runs Raft, and owns the disk.
+
+mod store;
+
+use shoal_proto::{Term, Time, Timestamp};
+pub use store::{MemoryStore, Read, Store, Visitor};
+
+/// One replica of one Raft group's state, and the leader's duties on top of it.
+///
+/// The host calls these from one thread at a time, in turns that each end with [`Self::flush`].
+pub trait Machine: Send + 'static {
+    type Input: Send + 'static;
+    type Output: Send + 'static;
+
+    /// Forgets everything and reads the store. Called first, and again after a snapshot has
+    /// replaced the store's contents; never while leading.
+    fn load(&mut self, store: &dyn Read);
+
+    /// Applies a committed proposal. Only this may write to the store, and what it writes must
+    /// follow from the store and the entry alone.
+    fn apply(&mut self, cx: &mut Context<'_, Self::Output>, entry: &[u8]);
+
+    /// This replica leads, and has applied every entry of earlier terms. At most once in a term.
+    fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term);
+
+    /// This replica has stopped leading; its unapplied proposals may or may not commit. Called
+    /// before any other leader's entry is applied, and before leadership is handed over.
+    fn follow(&mut self, cx: &mut Context<'_, Self::Output>);
+
+    fn handle(&mut self, cx: &mut Context<'_, Self::Output>, input: Self::Input);
+
+    /// Ends a turn: the moment to act on timers, and to propose what the turn has gathered. While
+    /// leading there is a turn at least every 10 ms.
+    fn flush(&mut self, cx: &mut Context<'_, Self::Output>);
+}
+
+/// A machine's view of the world for one turn.
+pub struct Context<'a, Output> {
+    /// Read *after* the turn's inputs arrived. Were it read before, a server paused in between
+    /// could answer a new request on the strength of an old `is_confirmed`.
+    pub now: Time,
+    pub wall: Timestamp,
+    /// At `now` no other replica can have been elected, so the store has every acknowledged change.
+    pub is_confirmed: bool,
+    /// The disk is nearly full: refuse what would only fill it further.
+    pub is_short_of_space: bool,
+    pub store: &'a mut dyn Store,
+    /// Entries for the log, from a leader only. They are applied in this order, each once a
+    /// majority has synced it, until [`Machine::follow`] is called.
+    pub proposals: &'a mut Vec<Vec<u8>>,
+    pub outputs: &'a mut Vec<Output>,
+}

@@ -1,0 +1,60 @@
+//! A machine's ordered keys and values.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// Is shown keys and their values, until it breaks off.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Reads cannot fail: a host whose disk does must stop, and come back as an empty replica.
+pub trait Read {
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
+
+    /// Visits the keys from `from` up to but not including `until`, in order.
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>);
+}
+
+/// Writes are read back at once. After a crash the host holds all of an entry's writes or none,
+/// and applies again the entries that it lost.
+pub trait Store: Read {
+    fn put(&mut self, key: &[u8], value: Bytes);
+
+    fn delete(&mut self, key: &[u8]);
+
+    /// A view that later writes do not change.
+    fn snapshot(&mut self) -> Box<dyn Read + Send>;
+}
+
+/// A store for tests and simulations. Cloning is cheap until the next write.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryStore(Arc<BTreeMap<Vec<u8>, Bytes>>);
+
+impl Read for MemoryStore {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
+        if from < until {
+            let mut rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until)));
+            let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        }
+    }
+}
+
+impl Store for MemoryStore {
+    fn put(&mut self, key: &[u8], value: Bytes) {
+        Arc::make_mut(&mut self.0).insert(key.to_vec(), value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        Arc::make_mut(&mut self.0).remove(key);
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Read + Send> {
+        Box::new(self.clone())
+    }
+}

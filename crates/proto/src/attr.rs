@@ -1,0 +1,155 @@
+//! What an inode says about itself, and who may do what to it.
+
+use std::ops::BitOr;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::data::Layout;
+use crate::{Errno, FileId, Stripes, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub file: FileId,
+    pub kind: Kind,
+}
+
+/// An inode's attributes.
+///
+/// Each stripe of a split directory has its own. They agree on all but `size`, `links` and the
+/// times; see [`Attr::merge_stripe`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attr {
+    pub file: FileId,
+    pub kind: Kind,
+    pub access: Access,
+    /// Zero once unlinked. For a directory, 2 and one for each subdirectory.
+    pub links: u32,
+    /// For a directory, its number of entries.
+    pub size: u64,
+    /// Bytes that are not holes.
+    pub stored: u64,
+    pub device: u32,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
+    /// Rises by one with each change to a file's bytes or size, or to a stripe's names.
+    pub version: u64,
+    /// How a file's data is laid out; for a directory, what new children inherit.
+    pub layout: Layout,
+    /// [`Stripes::ONE`] for all but a split directory.
+    pub stripes: Stripes,
+    /// A directory's `..`, kept up to date on its home alone. The root is its own parent.
+    pub parent: Option<FileId>,
+}
+
+impl Attr {
+    pub fn entry(&self) -> Entry {
+        Entry { file: self.file, kind: self.kind }
+    }
+
+    /// Adds another stripe's share to the attributes from a directory's home.
+    pub fn merge_stripe(&mut self, stripe: &Self) {
+        self.size += stripe.size;
+        self.links += stripe.links.saturating_sub(2);
+        self.modified = self.modified.max(stripe.modified);
+        self.changed = self.changed.max(stripe.changed);
+    }
+}
+
+/// Owner and mode: all that a permission check needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub uid: u32,
+    pub gid: u32,
+    /// The low 12 bits of `st_mode`.
+    pub mode: u16,
+}
+
+impl Access {
+    pub const SETUID: u16 = 0o4000;
+    pub const SETGID: u16 = 0o2000;
+    pub const STICKY: u16 = 0o1000;
+
+    /// Whether `caller` has all of `wanted` on an inode of this `kind`.
+    pub fn check(self, kind: Kind, caller: &Caller, wanted: Rights) -> Result<(), Errno> {
+        let granted = if caller.is_root() {
+            // Even root runs only what somebody may run.
+            if kind == Kind::Directory || self.mode & 0o111 != 0 { 0o7 } else { 0o6 }
+        } else if caller.uid == self.uid {
+            self.mode >> 6
+        } else if caller.is_in(self.gid) {
+            self.mode >> 3
+        } else {
+            self.mode
+        };
+        Rights(granted as u8 & 0o7).contains(wanted).then_some(()).ok_or(Errno::Denied)
+    }
+}
+
+/// A set of the rights to read, write and execute, with the bits of `access(2)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rights(pub u8);
+
+impl Rights {
+    pub const READ: Self = Self(4);
+    pub const WRITE: Self = Self(2);
+    pub const EXECUTE: Self = Self(1);
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+}
+
+impl BitOr for Rights {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// The user on whose behalf a client asks. The client's machine vouches for it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Caller {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: SmallVec<[u32; 4]>,
+    /// What load is accounted to: a batch job's id, or a program's name. May be empty.
+    pub job: bytes::Bytes,
+}
+
+impl Caller {
+    pub fn new(uid: u32, gid: u32) -> Self {
+        Self { uid, gid, groups: SmallVec::new(), job: bytes::Bytes::new() }
+    }
+
+    pub fn root() -> Self {
+        Self::new(0, 0)
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.uid == 0
+    }
+
+    pub fn is_in(&self, gid: u32) -> bool {
+        self.gid == gid || self.groups.contains(&gid)
+    }
+
+    /// Whether this caller may do what only the owner may.
+    pub fn owns(&self, access: Access) -> bool {
+        self.is_root() || self.uid == access.uid
+    }
+}

@@ -1,0 +1,42 @@
+//! A metadata server's signed word that a session has opened a file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Errno, FileId, Rights, SessionId};
+
+/// What an open file descriptor is to the kernel: permission checked once, and good from then on,
+/// whatever becomes of the file's mode. It is worthless to any other session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capability {
+    pub file: FileId,
+    pub rights: Rights,
+    seal: [u8; 16],
+}
+
+/// Seals and checks capabilities. Every server has it, and no client.
+#[derive(Clone)]
+pub struct CapabilityKey(pub [u8; 32]);
+
+impl CapabilityKey {
+    pub fn issue(&self, session: SessionId, file: FileId, rights: Rights) -> Capability {
+        let mut claim = [rights.0; 17];
+        claim[..8].copy_from_slice(&session.0.to_le_bytes());
+        claim[8..16].copy_from_slice(&file.0.to_le_bytes());
+        let hash = blake3::keyed_hash(&self.0, &claim);
+        let seal = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Capability { file, rights, seal }
+    }
+
+    /// Whether `shown` was issued to `session`, and gives it all of `wanted`.
+    pub fn check(
+        &self,
+        session: SessionId,
+        shown: &Capability,
+        wanted: Rights,
+    ) -> Result<(), Errno> {
+        let genuine = self.issue(session, shown.file, shown.rights);
+        // One wide comparison, whose time does not tell how many leading bytes were right.
+        let sealed = u128::from_le_bytes(genuine.seal) == u128::from_le_bytes(shown.seal);
+        (sealed && shown.rights.contains(wanted)).then_some(()).ok_or(Errno::Denied)
+    }
+}

@@ -1,0 +1,114 @@
+//! How a file's bytes are described: extents that point into immutable objects.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, SessionId};
+
+/// A file's extents are kept, fetched and compacted in pieces that cover this many bytes.
+pub const SEGMENT_BYTES: u64 = 32 << 20;
+/// The most bytes that one commit may bring to live with the inode.
+pub const INLINE_BYTES: u64 = 64 << 10;
+/// The largest file.
+pub const MAX_FILE_BYTES: u64 = 1 << 60;
+
+/// A user's wishes for a file's data. Zero leaves the choice to the writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub stripe_count: u16,
+    pub stripe_bytes: u32,
+}
+
+/// Chosen by the writer, and never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub file: FileId,
+    pub session: SessionId,
+    pub serial: u64,
+}
+
+/// A list of object servers in the cluster map. Repair changes the list, and so no inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+/// Where an object's fragments are, and how they make it up. Metadata servers only store this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    pub group: GroupId,
+    /// Which of the group's positions hold a fragment, as a bit mask.
+    pub positions: u16,
+    /// How many fragments it takes to read the object. With 1, each is a whole copy.
+    pub needed: u8,
+}
+
+/// All that a reader needs to know of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Object {
+    pub id: ObjectId,
+    pub len: u32,
+    pub placement: Placement,
+}
+
+/// A run of a file's bytes. What no extent covers is a hole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub source: Source,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    Inline(Bytes),
+    Object { object: Object, skip: u32, len: u32 },
+}
+
+impl Extent {
+    pub fn bytes(&self) -> u64 {
+        match &self.source {
+            Source::Inline(bytes) => bytes.len() as u64,
+            Source::Object { len, .. } => u64::from(*len),
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset + self.bytes()
+    }
+
+    /// The part of this extent between two offsets of the file, if there is one.
+    pub fn clip(&self, from: u64, to: u64) -> Option<Self> {
+        let (from, to) = (from.max(self.offset), to.min(self.end()));
+        if from >= to {
+            return None;
+        }
+        let (head, len) = (from - self.offset, to - from);
+        let source = match &self.source {
+            Source::Inline(bytes) => {
+                Source::Inline(bytes.slice(head as usize..(head + len) as usize))
+            }
+            &Source::Object { object, skip, .. } => {
+                Source::Object { object, skip: skip + head as u32, len: len as u32 }
+            }
+        };
+        Some(Self { offset: from, source })
+    }
+}
+
+/// The extents within bytes `index * SEGMENT_BYTES ..` of a file, in order and disjoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub index: u64,
+    /// The file's version when this segment last changed.
+    pub version: u64,
+    pub extents: Vec<Extent>,
+}
+
+/// An object server's question "may I delete this?", answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The file refers to it.
+    Live,
+    /// Its writer may yet commit it, or a reader may yet read it. Ask again later.
+    Pending,
+    /// Nothing refers to it, and the shard's log rules out that anything ever will.
+    Dead,
+}

@@ -1,0 +1,72 @@
+//! One type for each kind of id, so that swapped arguments do not compile.
+
+use std::fmt;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A manager, metadata server or object server. Unique across the three roles.
+    NodeId(u32)
+}
+id! {
+    /// One Raft group's part of the namespace. Shards are numbered from 0 without gaps.
+    ShardId(u16)
+}
+id! {
+    /// One client, from mount to unmount or eviction. Given out in order, and never again.
+    SessionId(u64)
+}
+id! {
+    /// Rises with each request of a session. A resent request keeps its number.
+    RequestSeq(u64)
+}
+id! {
+    /// Where a shard keeps the reply to a change. A session has one change in flight in a slot.
+    Slot(u16)
+}
+id! {
+    /// A Raft term.
+    Term(u64)
+}
+id! {
+    /// An inode, and its number on every mount. It names the shard where the inode was born and
+    /// stays, and is never reused.
+    FileId(u64)
+}
+
+impl Slot {
+    /// How many slots a session has on each shard.
+    pub const COUNT: u16 = 256;
+}
+
+impl FileId {
+    pub const ROOT: Self = Self(1);
+    const SERIAL_BITS: u32 = 44;
+
+    pub fn new(shard: ShardId, serial: u64) -> Self {
+        assert!(serial < 1 << Self::SERIAL_BITS, "shard {shard} has run out of file ids");
+        Self(u64::from(shard.0) << Self::SERIAL_BITS | serial)
+    }
+
+    /// The shard that holds the inode. For a directory this is its *home*.
+    pub fn shard(self) -> ShardId {
+        ShardId((self.0 >> Self::SERIAL_BITS) as u16)
+    }
+
+    pub fn serial(self) -> u64 {
+        self.0 & ((1 << Self::SERIAL_BITS) - 1)
+    }
+}

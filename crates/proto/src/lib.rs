@@ -1,0 +1,27 @@
+//! The vocabulary of Shoal: ids, errors, attributes and the messages between nodes.
+//!
+//! Nothing here does I/O or keeps state. `docs/protocol.md` tells how the messages are used.
+
+mod attr;
+mod capability;
+pub mod codec;
+pub mod data;
+mod errno;
+mod id;
+pub mod lock;
+pub mod map;
+pub mod meta;
+mod name;
+pub mod time;
+
+pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
+pub use capability::{Capability, CapabilityKey};
+pub use errno::Errno;
+pub use id::{FileId, NodeId, RequestSeq, SessionId, ShardId, Slot, Term};
+pub use name::{Name, NameHash, NameKey, Stripes};
+pub use time::{Time, Timestamp};
+
+/// A hash map whose order of iteration is the same on every run, so that a simulation replays.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// See [`HashMap`].
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

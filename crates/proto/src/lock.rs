@@ -1,0 +1,82 @@
+//! The two kinds of lock: those that keep clients' caches coherent, and those that programs take.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{FileId, NameHash, SessionId, Term};
+
+/// What a cache lock covers, on the shard that granted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LockKey {
+    /// What a name stands for, or that it is absent.
+    Name(FileId, NameHash),
+    /// A directory's owner and mode. Unlike its times, they outlast a create.
+    Access(FileId),
+    /// All of an inode: attributes, extended attributes, and bytes or listing.
+    Inode(FileId),
+    /// Says that the holder may have unflushed writes. Many may hold it. It is given back only
+    /// after a commit, so calling it back is how a reader gets to see them.
+    Write(FileId),
+}
+
+/// Orders all of one shard's grants and recalls, across its leaders.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stamp {
+    pub term: Term,
+    pub serial: u64,
+}
+
+/// Renews a session's lease with a shard, and grants it the locks on what the reply says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Locks stamped before this are void: the shard has forgotten them.
+    pub epoch: Stamp,
+    pub stamp: Stamp,
+    pub locks: SmallVec<[LockKey; 4]>,
+}
+
+/// Ends a lock that was granted at or before `stamp`. A shard sends it to call the lock back. A
+/// client sends it in answer, or unasked with the stamp of the grant.
+///
+/// Either way, the client from then on ignores every grant from that shard stamped at or before
+/// `stamp`, since one of this same lock may still be on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub key: LockKey,
+    pub stamp: Stamp,
+}
+
+/// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    pub family: LockFamily,
+    pub mode: LockMode,
+    /// Tells a session's holders apart: a process for `fcntl`, an open file for `flock`.
+    pub owner: u64,
+    pub pid: u32,
+    pub first: u64,
+    /// The last byte covered.
+    pub last: u64,
+}
+
+/// Locks of different families do not see each other, as in Linux.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockFamily {
+    Flock,
+    Fcntl,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+    Unlocked,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLock {
+    pub session: SessionId,
+    pub lock: FileLock,
+}

@@ -1,0 +1,61 @@
+//! What the managers tell everyone: who the servers are, and which sessions are over.
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{NameKey, NodeId, SessionId};
+
+/// The servers, and what each holds. A copy may be old: servers correct those who act on one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Rises with every change.
+    pub epoch: u64,
+    pub name_key: NameKey,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// The replicas of each shard, by shard id. The first should lead.
+    pub shards: Vec<Vec<NodeId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    /// `HOST:PORT`.
+    pub address: String,
+    /// Servers that may fail together have the same.
+    pub domain: String,
+    /// Whether the managers have heard from it lately.
+    pub up: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Manager,
+    Meta,
+    Object,
+}
+
+/// The sessions that are over, for good. Ids are given out in order, so the sets stay small.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fences {
+    /// Rises with every change.
+    pub version: u64,
+    /// Closed or evicted. A shard that has logged this refuses their requests.
+    pub ended: RangeSet<u64>,
+    /// Those of `ended` that *every* shard has logged. Only now may their file locks be freed and
+    /// their objects collected: before, another shard might still have taken a commit.
+    pub settled: RangeSet<u64>,
+}
+
+impl Fences {
+    pub fn has_ended(&self, session: SessionId) -> bool {
+        self.ended.contains(&session.0)
+    }
+
+    pub fn has_settled(&self, session: SessionId) -> bool {
+        self.settled.contains(&session.0)
+    }
+}

@@ -1,0 +1,411 @@
+//! What a session and a shard say to each other.
+//!
+//! These messages may be lost, repeated, delayed or reordered, and may travel by any route.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
+use crate::lock::{FileLock, Grant, HeldLock, Release, Stamp};
+use crate::{
+    Access, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq, Rights,
+    SessionId, ShardId, Slot, Stripes, Timestamp,
+};
+
+/// The most names in a page of a listing, and the most items in any other list of a request.
+pub const PAGE_ITEMS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToShard {
+    Request(Request),
+    /// Answers a [`FromShard::Recall`]. Has no reply.
+    Release(Vec<Release>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromShard {
+    Reply(Reply),
+    /// Asks for locks back. It is repeated until they come, or the lease ends.
+    Recall(Vec<Release>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub seq: RequestSeq,
+    pub caller: Caller,
+    /// Locks that the client has dropped. Dropping those that its own change conflicts with
+    /// saves it being called back.
+    pub released: Vec<Release>,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    Query(Query),
+    /// Applied once. Until it has a final reply it is resent to the *same* shard, in the same slot.
+    Change(Slot, Change),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub seq: RequestSeq,
+    pub result: Result<Answer, Refusal>,
+    /// Absent if the lease is not renewed.
+    pub grant: Option<Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Final.
+    Errno(Errno),
+    /// Final: the directory has split, and the name is elsewhere. Nothing was or will be applied.
+    Moved(Stripes),
+    /// Final: the session is over.
+    Evicted,
+    /// Not final, and says nothing of the outcome: this server does not lead the shard.
+    NotLeader,
+    /// Not final, and says nothing of the outcome: back off, then send it again.
+    Overloaded,
+}
+
+impl From<Errno> for Refusal {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+/// Why an inode is asked for, so that one round trip can do all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Intent {
+    /// On the way to something else. Attributes are as last committed.
+    Walk,
+    /// Other sessions' unflushed writes are committed first.
+    Stat,
+    /// Checks permission, and for a regular file fills in [`Node::opened`]. Without the right to
+    /// write it is also a `Stat`; with it, it takes the `Write` lock.
+    Open(Rights),
+}
+
+/// A request that changes nothing, and so is neither logged nor remembered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// To the name's stripe. Answer: `Found`.
+    Lookup { dir: FileId, name: Name, intent: Intent },
+    /// To the inode's shard, or any stripe of a directory. Answer: `Node`, or `ESTALE`.
+    Inode { file: FileId, intent: Intent },
+    /// Many inodes of one shard, as for [`Intent::Walk`]. Answer: `Attrs`, of those that exist.
+    Attrs(Vec<FileId>),
+    /// Up to `count` segments from index `first` on, as committed. Answer: `Segments`.
+    Segments { capability: Capability, first: u64, count: u32 },
+    /// Takes the `Write` lock again after a recall. Answer: `Done`.
+    Write(Capability),
+    /// To the inode's shard. Answer: `Xattrs`.
+    Xattrs(FileId),
+    /// To the directory's home: takes one snapshot of all stripes. Answer: the home's first `Page`.
+    List { dir: FileId, with_attrs: bool },
+    /// To a stripe: its names after `after`. Answer: `Page`, or `ESTALE` if the snapshot is lost.
+    Page { dir: FileId, cut: CutId, after: Option<Name>, with_attrs: bool },
+    /// The first lock that stands in this one's way. With `wait`, the answer is held back for up
+    /// to a second while there is one. Answer: `Conflict`.
+    TestLock { file: FileId, lock: FileLock, wait: bool },
+    /// Renews the lease, and keeps the data of these open files. Answer: `Done`.
+    Renew { open: Vec<FileId> },
+    /// Answer: `Verdicts`, in the same order.
+    Judge(Vec<ObjectId>),
+    /// Objects that nobody can still be reading, to be deleted and `Swept`. Answer: `Objects`.
+    Garbage,
+    /// A page of what the shard stores, for root's checks. Answer: `Rows`.
+    Scan { table: Table, after: Option<Bytes> },
+    /// Answer: `Report`.
+    Report,
+}
+
+/// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
+/// inode's shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Always exclusive. With `open` it opens a new file whatever its mode. Answer: `Found`.
+    Create { dir: FileId, name: Name, node: NewNode, open: Option<Rights> },
+    /// Answer: `Done`.
+    Link { dir: FileId, name: Name, file: FileId },
+    /// Answer: `Done`.
+    Unlink { dir: FileId, name: Name },
+    /// Answer: `Done`.
+    RemoveDir { dir: FileId, name: Name },
+    /// `to_stripes` is the client's hint for `to_dir`. Answer: `Done`.
+    Rename {
+        dir: FileId,
+        name: Name,
+        to_dir: FileId,
+        to_name: Name,
+        to_stripes: Stripes,
+        mode: RenameMode,
+    },
+    /// With a capability to write, setting the size needs no permission. Answer: `Node`.
+    SetAttr { file: FileId, set: SetAttr, capability: Option<Capability> },
+    /// `None` removes the attribute. Answer: `Done`.
+    SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
+    /// Answer: `Committed`.
+    Commit { capability: Capability, commit: Commit },
+    /// Answer: `Done`, or `EAGAIN`.
+    Lock { file: FileId, lock: FileLock },
+    /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.
+    Split { dir: FileId, stripes: u16 },
+    /// These objects from [`Query::Garbage`] are deleted. Answer: `Done`.
+    Swept(Vec<ObjectId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewNode {
+    pub kind: Kind,
+    /// After the umask.
+    pub mode: u16,
+    pub device: u32,
+    /// What a symlink points to.
+    pub target: Bytes,
+}
+
+impl NewNode {
+    pub fn new(kind: Kind, mode: u16) -> Self {
+        Self { kind, mode, device: 0, target: Bytes::new() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    Either,
+    Create,
+    Replace,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SetAttr {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub accessed: Option<SetTime>,
+    pub modified: Option<SetTime>,
+    pub layout: Option<Layout>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetTime {
+    Now,
+    To(Timestamp),
+}
+
+/// Makes a session's writes to one file visible, all or none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub mode: CommitMode,
+    /// Ranges of offsets to make holes of, before the extents are laid down.
+    pub holes: Vec<std::ops::Range<u64>>,
+    /// Later ones cover earlier ones. Their objects are synced, and in no other commit.
+    pub extents: Vec<Extent>,
+    /// The file grows to this size, and to the end of the last extent, if it is smaller.
+    pub min_size: u64,
+    /// The session gives up every object of this file with a serial below this that is not
+    /// committed by now. A later commit that names one is refused, so they can be collected.
+    pub abandon_below: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitMode {
+    Write,
+    /// Offsets count from the end of the file.
+    Append,
+    /// The same bytes in fewer extents: times and size stay. Refused with `EAGAIN` unless the
+    /// segment is still at this version.
+    Compact {
+        segment: u64,
+        version: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Found(Found),
+    Node(Node),
+    Attrs(Vec<Attr>),
+    Committed(Committed),
+    /// The segments that have extents, from the first index asked for up to `next`.
+    Segments {
+        attr: Attr,
+        segments: Vec<Segment>,
+        next: u64,
+    },
+    Xattrs {
+        attr: Attr,
+        xattrs: BTreeMap<Bytes, Bytes>,
+    },
+    Page(Page),
+    Conflict(Option<HeldLock>),
+    Verdicts(Vec<Verdict>),
+    Objects(Vec<Object>),
+    /// `next` is where to go on from, if there is more.
+    Rows {
+        rows: Vec<Row>,
+        next: Option<Bytes>,
+    },
+    Report(Box<Report>),
+}
+
+/// The result of a lookup or create. May come with `Access`, `Name`, `Inode` and `Write` locks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub dir: DirView,
+    /// `None` if the name is absent.
+    pub entry: Option<Entry>,
+    /// Present if the inode is on this shard. If not, ask its shard with [`Query::Inode`].
+    pub node: Option<Node>,
+}
+
+/// What a client must know of a directory to use its names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirView {
+    pub access: Access,
+    pub stripes: Stripes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub attr: Attr,
+    /// What a symlink points to.
+    pub target: Bytes,
+    pub opened: Option<Opened>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opened {
+    pub capability: Capability,
+    /// Segment 0, which for a small file is all its bytes. Left out if it is large, or the file
+    /// is opened only to write.
+    pub head: Option<Segment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Committed {
+    pub attr: Attr,
+    /// The size before, which is where an append landed.
+    pub old_size: u64,
+    /// Segments that this commit touched and that are due for compaction.
+    pub scattered: Vec<u64>,
+}
+
+/// Names one snapshot of a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CutId {
+    pub home: ShardId,
+    pub stamp: Stamp,
+}
+
+/// Some of one stripe's names, in order. A listing with attributes comes with `Name` and `Inode`
+/// locks for what has not changed since the snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    pub cut: CutId,
+    pub dir: DirView,
+    /// The directory's `..`. Only its home knows.
+    pub parent: Option<FileId>,
+    pub names: Vec<Listed>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Name,
+    pub entry: Entry,
+    /// Present if asked for and the inode is on this shard.
+    pub attr: Option<Attr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Table {
+    Inodes,
+    Names,
+    Objects,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Row {
+    /// Also unlinked inodes in their grace period, and every stripe of a directory.
+    Inode(Attr),
+    Name {
+        dir: FileId,
+        name: Name,
+        entry: Entry,
+    },
+    /// An object that an extent refers to.
+    Object(Object),
+}
+
+/// What a shard's leader has done since it took over, and what holds it up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Requests received, by [`Body::verb`]. Reports and the collector's requests are included.
+    pub requests: BTreeMap<String, u64>,
+    /// Requests received, by user and job.
+    pub jobs: Vec<(u32, Bytes, u64)>,
+    /// Creates applied.
+    pub creates: u64,
+    pub recalls: u64,
+    pub splits: u64,
+    /// Requests that are not yet answered.
+    pub pending: u64,
+    /// Transactions that are prepared here and await their outcome.
+    pub in_doubt: u64,
+    pub cache_locks: u64,
+    /// Sessions with an unanswered recall or a contended file lock, and how many wait for each.
+    pub blockers: Vec<(SessionId, u64)>,
+    /// Inodes stored.
+    pub inodes: u64,
+    /// The version of the [`Fences`](crate::map::Fences) that the shard has logged.
+    pub fences: u64,
+}
+
+impl Body {
+    /// What this request is counted as.
+    pub fn verb(&self) -> &'static str {
+        match self {
+            Self::Query(query) => match query {
+                Query::Lookup { intent: Intent::Open(_), .. }
+                | Query::Inode { intent: Intent::Open(_), .. } => "open",
+                Query::Lookup { .. } => "lookup",
+                Query::Inode { .. } | Query::Attrs(_) => "getattr",
+                Query::Segments { .. } => "segments",
+                Query::Write(_) => "write",
+                Query::Xattrs(_) => "getxattr",
+                Query::List { .. } | Query::Page { .. } => "list",
+                Query::TestLock { .. } => "testlock",
+                Query::Renew { .. } => "renew",
+                Query::Judge(_) | Query::Garbage => "collect",
+                Query::Scan { .. } | Query::Report => "inspect",
+            },
+            Self::Change(_, change) => match change {
+                Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",
+                Change::Create { .. } => "create",
+                Change::Link { .. } => "link",
+                Change::Unlink { .. } => "unlink",
+                Change::RemoveDir { .. } => "rmdir",
+                Change::Rename { .. } => "rename",
+                Change::SetAttr { .. } => "setattr",
+                Change::SetXattr { .. } => "setxattr",
+                Change::Commit { .. } => "commit",
+                Change::Lock { .. } => "lock",
+                Change::Split { .. } => "split",
+                Change::Swept(_) => "collect",
+            },
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Names, and how a directory's names are spread over shards.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Errno, FileId, ShardId};
+
+/// One component of a path: 1 to 255 bytes, without `/` or NUL, and neither `.` nor `..`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "bytes::Bytes")]
+pub struct Name(bytes::Bytes);
+
+impl Name {
+    pub const MAX_LEN: usize = 255;
+
+    pub fn new(name: impl AsRef<[u8]>) -> Result<Self, Errno> {
+        bytes::Bytes::copy_from_slice(name.as_ref()).try_into()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl TryFrom<bytes::Bytes> for Name {
+    type Error = Errno;
+
+    fn try_from(name: bytes::Bytes) -> Result<Self, Errno> {
+        match &name[..] {
+            long if long.len() > Self::MAX_LEN => Err(Errno::NameTooLong),
+            b"" | b"." | b".." => Err(Errno::Invalid),
+            odd if odd.contains(&b'/') || odd.contains(&0) => Err(Errno::Invalid),
+            _ => Ok(Self(name)),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        String::from_utf8_lossy(&self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        String::from_utf8_lossy(&self.0).fmt(f)
+    }
+}
+
+/// Seeds the name hash. Drawn once for each file system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameKey(pub u64);
+
+/// Decides a name's stripe, and names its lock. Two names that collide merely share a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NameHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl NameKey {
+    /// XXH3-64 of the whole name. This is part of the stored format.
+    pub fn hash(self, name: &Name) -> NameHash {
+        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), self.0))
+    }
+}
+
+/// The shards that hold a directory's names: `count` in a row from its home, on a ring of `ring`.
+///
+/// Invariant: a directory goes from [`Stripes::ONE`] to a wider map at most once, and never back.
+/// So a wide map is never out of date, and "this name has moved" is a final answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(u16, u16)")]
+pub struct Stripes {
+    count: u16,
+    ring: u16,
+}
+
+impl Stripes {
+    pub const ONE: Self = Self { count: 1, ring: 1 };
+
+    /// `count` stripes, or as many as there can be among `shards` shards.
+    pub fn new(count: u16, shards: u16) -> Self {
+        match count.min(shards) {
+            0 | 1 => Self::ONE,
+            count => Self { count, ring: shards },
+        }
+    }
+
+    pub fn count(self) -> u16 {
+        self.count
+    }
+
+    pub fn is_split(self) -> bool {
+        self.count > 1
+    }
+
+    /// Every shard with a stripe of `dir`, its home first.
+    pub fn shards(self, dir: FileId) -> impl ExactSizeIterator<Item = ShardId> {
+        (0..self.count).map(move |stripe| self.shard(dir, stripe))
+    }
+
+    /// The shard that holds the name with this hash.
+    pub fn locate(self, dir: FileId, name: NameHash) -> ShardId {
+        self.shard(dir, ((u128::from(name.0) * u128::from(self.count)) >> 64) as u16)
+    }
+
+    fn shard(self, dir: FileId, stripe: u16) -> ShardId {
+        if stripe == 0 {
+            return dir.shard();
+        }
+        ShardId(((u32::from(dir.shard().0) + u32::from(stripe)) % u32::from(self.ring)) as u16)
+    }
+}
+
+impl TryFrom<(u16, u16)> for Stripes {
+    type Error = Errno;
+
+    fn try_from((count, ring): (u16, u16)) -> Result<Self, Errno> {
+        (1..=ring).contains(&count).then_some(Self { count, ring }).ok_or(Errno::Invalid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn rank_numbers_spread_evenly() {
+        let (dir, stripes) = (FileId::new(ShardId(5), 9), Stripes::new(8, 8));
+        let mut names = [0; 8];
+        for rank in 0..80_000 {
+            let name = Name::new(format!("restart.{rank:06}.nc")).unwrap();
+            names[usize::from(stripes.locate(dir, NameKey(7).hash(&name)).0)] += 1;
+        }
+        assert!(names.iter().all(|count| (9_500..10_500).contains(count)), "{names:?}");
+    }
+
+    #[test]
+    fn a_peer_cannot_send_what_a_constructor_refuses() {
+        for bad in [&b""[..], b"..", b"a/b", b"a\0", &[b'x'; 256]] {
+            assert!(codec::decode::<Name>(&codec::encode(bad)).is_err());
+        }
+        assert!(codec::decode::<Stripes>(&codec::encode(&(2_u16, 0_u16))).is_err());
+    }
+}
