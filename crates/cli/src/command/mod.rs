@@ -1,0 +1,25 @@
+//! The subcommands. Each file has an `Args`, with examples in its help, and a `run`.
+//!
+//! A failure is returned, with what to do next in its message; `main` prints it and exits 1.
+
+/// Makes `Command` from one line for each subcommand, in the order of `shoal --help`.
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self { $(Self::$variant(args) => $module::run(args),)* }
+            }
+        }
+    };
+}
+
+mod local;
+
+commands! {
+    Local => local,
+}

@@ -1,0 +1,28 @@
+//! Logs go to standard error, so that standard output holds only results.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logs")]
+#[group(id = "logs")]
+pub struct Options {
+    /// What to log: a level, or a filter such as "info,shoal_rpc=debug".
+    #[arg(long, global = true, env = "SHOAL_LOG", value_name = "FILTER")]
+    #[arg(default_value = "warn,shoal=info")]
+    log: String,
+    /// Log one JSON object a line.
+    #[arg(long, global = true, env = "SHOAL_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Options {
+    pub fn install(&self) {
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(&self.log))
+            .with_writer(stderr)
+            .with_ansi(stderr().is_terminal());
+        if self.log_json { logs.json().init() } else { logs.init() }
+    }
+}

@@ -1,0 +1,50 @@
+//! The `shoal` program. Each subcommand is a file under `command/`.
+
+mod command;
+mod logs;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A parallel file system whose directories spread themselves over many servers.
+#[derive(Parser)]
+#[command(name = "shoal", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: command::Command,
+    #[command(flatten)]
+    logs: logs::Options,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal local up --dir /tmp/shoal --meta 4 --object 6 --mounts 2
+  shoal bench checkpoint --config /tmp/shoal/client.toml --clients 200 --ranks 20000 --bytes 4096
+  shoal local down --dir /tmp/shoal";
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logs.install();
+    if let Err(error) = raise_open_file_limit() {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+    match cli.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("shoal: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// A server has a socket for each of its clients, and the usual soft limit is 1,024.
+fn raise_open_file_limit() -> nix::Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
+}
