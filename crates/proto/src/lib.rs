@@ -9,6 +9,7 @@ pub mod data;
 mod errno;
 mod id;
 pub mod lock;
+pub mod manager;
 pub mod map;
 pub mod meta;
 mod name;

@@ -14,7 +14,8 @@ pub struct ClusterMap {
     pub epoch: u64,
     pub name_key: NameKey,
     pub nodes: BTreeMap<NodeId, Node>,
-    /// The replicas of each shard, by shard id. The first should lead.
+    /// The replicas of each shard, by shard id. The first should lead; one that is moving out
+    /// comes last.
     pub shards: Vec<Vec<NodeId>>,
 }
 
@@ -28,6 +29,17 @@ pub struct Node {
     pub domain: String,
     /// Whether the managers have heard from it lately.
     pub up: bool,
+    /// Down for so long, or vouched to be lost, that what it holds is made again elsewhere.
+    pub gone: bool,
+    /// An operator wants it emptied.
+    pub draining: bool,
+}
+
+impl Node {
+    /// Whether it should keep what it holds.
+    pub fn stays(&self) -> bool {
+        !self.gone && !self.draining
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

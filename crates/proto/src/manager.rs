@@ -1,0 +1,220 @@
+//! What clients, servers and operators ask of the managers.
+//!
+//! Each request has one reply. Only the leader answers; any request may be sent again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::{ClusterMap, Fences, Node, Role};
+use crate::{NodeId, SessionId, ShardId, Term};
+
+/// How often a server sends its [`Heartbeat`].
+pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// A repeat opens another session, which nobody keeps alive. Answer: `Session`.
+    OpenSession { host: String },
+    /// Ends a session, be it closed by its client or evicted by an operator. Answer: `Done`.
+    EndSession(SessionId),
+    /// Answer: `Map`, or `Done` if there is none later than this epoch. Epochs start at 1.
+    Map { known: u64 },
+    /// From a server. The first of an unknown one adds it to the cluster. Answer: `Orders`.
+    Heartbeat(Box<Heartbeat>),
+    /// Held until the servers have reported afresh, for two seconds at most. Answer: `Status`.
+    Status,
+    /// Answer: `Sessions`, those of these that are open.
+    Hosts(Vec<SessionId>),
+    /// From an operator, about the server of this name. Answer: `Done`.
+    Operate { server: String, verb: Verb },
+}
+
+/// What an operator may do to a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verb {
+    /// Move everything off it, and put nothing new there.
+    Drain,
+    /// Undo `Drain`.
+    Resume,
+    /// Strike it from the map, for good. It must hold nothing.
+    Forget,
+    /// It will not come back, and the other members of its groups have their latest disks: they
+    /// need not wait for it before they vote.
+    Vouch,
+}
+
+pub type Reply = Result<Answer, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Session(SessionId),
+    Map(Arc<ClusterMap>),
+    Orders(Box<Orders>),
+    Status(Box<Status>),
+    Sessions(Vec<(SessionId, String)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Not final: ask another manager.
+    #[error("this manager does not lead")]
+    NotLeader,
+    /// Not final: ask the same manager again after a pause.
+    #[error("the file system is still forming, or the managers are busy")]
+    NotReady,
+    #[error("this key may not ask that")]
+    Denied,
+    #[error("there is no such server; `shoal status` lists them")]
+    NoSuchServer,
+    #[error("there is no such session")]
+    NoSuchSession,
+    #[error("the server still holds data; drain it, and wait until `shoal status` shows it empty")]
+    StillHolds,
+    #[error("the server is up; vouch only for the survivors of one that is gone for good")]
+    StillUp,
+    #[error("the managers are fixed; start a lost one again under its name, on an empty disk")]
+    IsManager,
+    #[error("this server's id or name is another's, or was forgotten; give it new ones")]
+    Impostor,
+}
+
+/// A server's sign of life, and all that it has to tell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub id: NodeId,
+    pub identity: Identity,
+    /// Copied from the last [`Orders`] that the server had acted on when it looked at `report`.
+    /// The default, until it has had some.
+    pub seen: Seen,
+    pub space: Space,
+    pub report: Report,
+}
+
+/// What a server's configuration says of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: String,
+    pub role: Role,
+    pub address: String,
+    pub domain: String,
+}
+
+/// How far a server has followed the managers, so that they send only what is new.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub epoch: u64,
+    pub fences: u64,
+    /// Rises with each [`Request::Status`]. A report that echoes it was made after that request.
+    pub round: (Term, u64),
+}
+
+/// The size of a server's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    Manager(ReplicaState),
+    Meta(MetaReport),
+    Object,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetaReport {
+    /// The sessions heard from since the last heartbeat that was answered.
+    pub sessions: Vec<SessionId>,
+    /// The server has been too busy to read all that its clients sent.
+    pub is_overloaded: bool,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub shard: ShardId,
+    pub state: ReplicaState,
+    /// The latest version of the fences that this replica knows its shard to have logged.
+    pub fences: u64,
+}
+
+/// How one member of a Raft group stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaState {
+    /// Restarted, and waits to hear from these members before it votes.
+    Rejoining {
+        awaited: Vec<NodeId>,
+    },
+    /// Has no leader, or less of the log than it must have to vote.
+    Behind,
+    Following,
+    /// `lagging` has the voters and the would-be voters that are not caught up.
+    Leading {
+        term: Term,
+        voters: Vec<NodeId>,
+        lagging: Vec<NodeId>,
+    },
+}
+
+/// The reply to a heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    pub seen: Seen,
+    /// Present if it has changed. Its list of shards is empty while the file system forms.
+    pub map: Option<Arc<ClusterMap>>,
+    /// For a metadata server. Present if they have changed.
+    pub fences: Option<Arc<Fences>>,
+    /// For a metadata server: every replica that it should have. Present along with `map`.
+    pub duties: Option<Duties>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// How many shards names may be spread over.
+    pub shard_count: u16,
+    pub replicas: Vec<Duty>,
+    /// Servers that an operator has declared gone, and that nobody need wait for.
+    pub vouched: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    pub shard: ShardId,
+    /// Who should be in the group. The first should lead.
+    pub members: Vec<NodeId>,
+    /// No client has been told of this shard, so its members may start it from nothing. Once this
+    /// is false it stays so: replicas that are all empty have then lost their disks, and wait.
+    pub is_new: bool,
+}
+
+/// The cluster as the servers reported it *after* the request came.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub epoch: u64,
+    pub sessions: u64,
+    pub servers: Vec<ServerStatus>,
+    pub shards: Vec<ShardStatus>,
+    /// What keeps the cluster from being healthy, in words that name the culprit.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub id: NodeId,
+    pub node: Node,
+    pub has_answered: bool,
+    /// As last reported.
+    pub space: Space,
+    /// How many shard replicas or placement groups it has a part in.
+    pub holds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
+}
