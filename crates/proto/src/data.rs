@@ -1,5 +1,7 @@
 //! How a file's bytes are described: extents that point into immutable objects.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,10 @@ use crate::{FileId, SessionId};
 pub const SEGMENT_BYTES: u64 = 32 << 20;
 /// The most bytes that one commit may bring to live with the inode.
 pub const INLINE_BYTES: u64 = 64 << 10;
+/// How many bytes of a fragment one checksum covers, and so the least that a reader fetches.
+pub const BLOCK_BYTES: u32 = 16 << 10;
+/// The most bytes of one object on one server.
+pub const MAX_FRAGMENT_BYTES: u32 = 4 << 20;
 /// The largest file.
 pub const MAX_FILE_BYTES: u64 = 1 << 60;
 
@@ -47,6 +53,53 @@ pub struct Object {
     pub id: ObjectId,
     pub len: u32,
     pub placement: Placement,
+}
+
+/// One server's share of an object, or a run of whole blocks of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    pub bytes: Bytes,
+    /// A checksum for each block. The writer makes them, and they reach the reader unchanged.
+    pub sums: Vec<u64>,
+}
+
+impl Placement {
+    pub fn fragments(self) -> u8 {
+        self.positions.count_ones() as u8
+    }
+
+    /// The position in the group of each fragment, in order of index.
+    pub fn each_position(self) -> impl Iterator<Item = usize> {
+        (0..u16::BITS as usize).filter(move |position| self.positions >> position & 1 == 1)
+    }
+}
+
+impl Object {
+    /// Whether the methods below, and the erasure code, make sense of this object. Check one that
+    /// a peer sent before using it.
+    pub fn is_well_formed(&self) -> bool {
+        (1..=self.placement.fragments()).contains(&self.placement.needed)
+            && (1..=MAX_FRAGMENT_BYTES * u32::from(self.placement.needed)).contains(&self.len)
+    }
+
+    /// The length of each fragment. The erasure code works on 64 bytes at a time.
+    pub fn fragment_bytes(&self) -> u32 {
+        match self.placement.needed {
+            1 => self.len,
+            needed => self.len.div_ceil(needed.into()).next_multiple_of(64),
+        }
+    }
+
+    /// How many blocks each fragment has. The last may be short.
+    pub fn blocks(&self) -> u32 {
+        self.fragment_bytes().div_ceil(BLOCK_BYTES)
+    }
+
+    /// Where these blocks lie in each fragment.
+    pub fn block_bytes(&self, blocks: &Range<u32>) -> Range<usize> {
+        let at = |block: u32| block.saturating_mul(BLOCK_BYTES).min(self.fragment_bytes()) as usize;
+        at(blocks.start)..at(blocks.end)
+    }
 }
 
 /// A run of a file's bytes. What no extent covers is a hole.

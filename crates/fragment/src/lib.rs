@@ -1,0 +1,183 @@
+//! The erasure code and the checksums, shared by writers, readers, repair and scrub.
+//!
+//! An object that takes `k` fragments to read is cut into `k` *consecutive* pieces, so a small
+//! read touches one server. The fragments after those are Reed-Solomon parity, or with `k = 1`
+//! plain copies. The code works column by column: any run of blocks of one fragment can be rebuilt
+//! from the same run of any `k` others.
+//!
+//! Every function here takes an object that [is well formed](Object::is_well_formed).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use reed_solomon_simd::ReedSolomonEncoder;
+use shoal_proto::data::{BLOCK_BYTES, Fragment, Object};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Bytes that are not what the writer wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a fragment does not match its checksums")]
+pub struct Corrupt;
+
+/// All the fragments of `object`, whose content is `bytes`, in order of index.
+pub fn encode(object: &Object, bytes: &Bytes) -> Vec<Fragment> {
+    assert_eq!(bytes.len(), object.len as usize, "{object:?} has another length");
+    let needed = usize::from(object.placement.needed);
+    let len = object.fragment_bytes() as usize;
+    let mut pieces: Vec<_> = (0..needed).map(|index| padded(bytes, index * len, len)).collect();
+    pieces.extend(parity(object, &pieces));
+    (0..).zip(pieces).map(|(index, piece)| seal(object, index, 0, piece)).collect()
+}
+
+/// Checks that `fragment` is exactly these `blocks` of fragment `index` of `object`.
+pub fn verify(
+    object: &Object,
+    index: u8,
+    blocks: &Range<u32>,
+    fragment: &Fragment,
+) -> Result<(), Corrupt> {
+    let intact = fragment.bytes.len() == object.block_bytes(blocks).len()
+        && sums(object, index, blocks.start, &fragment.bytes).eq(fragment.sums.iter().copied());
+    intact.then_some(()).ok_or(Corrupt)
+}
+
+/// Makes these `blocks` of fragment `index` from the same blocks of other fragments.
+///
+/// # Panics
+/// Unless `others` holds as many as the object needs, by index, and each has passed [`verify`].
+pub fn rebuild(
+    object: &Object,
+    index: u8,
+    blocks: &Range<u32>,
+    others: &BTreeMap<u8, Bytes>,
+) -> Fragment {
+    let mut pieces = data_pieces(object, others);
+    if usize::from(index) >= pieces.len() {
+        pieces.extend(parity(object, &pieces));
+    }
+    seal(object, index, blocks.start, pieces.swap_remove(index.into()))
+}
+
+fn data_pieces(object: &Object, known: &BTreeMap<u8, Bytes>) -> Vec<Bytes> {
+    let needed = object.placement.needed;
+    assert!(known.len() >= needed.into(), "too few fragments of {object:?}");
+    if needed == 1 || known.range(..needed).count() == needed.into() {
+        return known.values().take(needed.into()).cloned().collect();
+    }
+    let mut restored = reed_solomon_simd::decode(
+        needed.into(),
+        (object.placement.fragments() - needed).into(),
+        known.range(..needed).map(|(&index, piece)| (index.into(), piece)),
+        known.range(needed..).map(|(&index, piece)| ((index - needed).into(), piece)),
+    )
+    .expect("enough pieces of one length decode");
+    let piece = |index| {
+        let restore = || restored.remove(&usize::from(index)).map(Bytes::from);
+        known.get(&index).cloned().or_else(restore).expect("a piece is known or restored")
+    };
+    (0..needed).map(piece).collect()
+}
+
+fn parity(object: &Object, data: &[Bytes]) -> Vec<Bytes> {
+    let count = usize::from(object.placement.fragments()) - data.len();
+    if data.len() == 1 || count == 0 {
+        return vec![data[0].clone(); count];
+    }
+    let code = || -> Result<_, reed_solomon_simd::Error> {
+        let mut encoder = ReedSolomonEncoder::new(data.len(), count, data[0].len())?;
+        data.iter().try_for_each(|piece| encoder.add_original_shard(piece))?;
+        Ok(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice).collect())
+    };
+    code().expect("pieces of one even length encode")
+}
+
+/// `len` bytes from `start` on, with zeros past the end.
+fn padded(bytes: &Bytes, start: usize, len: usize) -> Bytes {
+    if start + len <= bytes.len() {
+        return bytes.slice(start..start + len);
+    }
+    let mut piece = bytes.get(start..).unwrap_or_default().to_vec();
+    piece.resize(len, 0);
+    piece.into()
+}
+
+fn seal(object: &Object, index: u8, first_block: u32, bytes: Bytes) -> Fragment {
+    Fragment { sums: sums(object, index, first_block, &bytes).collect(), bytes }
+}
+
+/// Each checksum is seeded with its block's whole address, so that sound bytes from the wrong
+/// block, fragment or object fail it too.
+fn sums(object: &Object, index: u8, first_block: u32, bytes: &[u8]) -> impl Iterator<Item = u64> {
+    let address = [object.id.file.0, object.id.session.0, object.id.serial, index.into()];
+    let seed = xxh3_64_with_seed(address.map(u64::to_le_bytes).as_flattened(), 0);
+    (u64::from(first_block)..)
+        .zip(bytes.chunks(BLOCK_BYTES as usize))
+        .map(move |(block, bytes)| xxh3_64_with_seed(bytes, seed.wrapping_add(block)))
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::data::{GroupId, ObjectId, Placement};
+    use shoal_proto::{FileId, SessionId};
+
+    use super::*;
+
+    fn sample(len: u32, needed: u8, fragments: u8) -> (Object, Bytes) {
+        let id = ObjectId { file: FileId(7), session: SessionId(3), serial: 1 };
+        let placement = Placement { group: GroupId(0), positions: (1 << fragments) - 1, needed };
+        let bytes = (0..len).map(|at| xxh3_64_with_seed(&at.to_le_bytes(), 0) as u8).collect();
+        (Object { id, len, placement }, bytes)
+    }
+
+    #[test]
+    fn the_data_fragments_are_the_object_in_order() {
+        for (len, needed) in [(1, 1), (1, 8), (65, 2), (300_001, 8), (1 << 20, 4)] {
+            let (object, bytes) = sample(len, needed, needed + 2);
+            let fragments = encode(&object, &bytes);
+            let joined = fragments.iter().flat_map(|fragment| fragment.bytes.clone());
+            assert!(joined.take(len as usize).eq(bytes));
+        }
+    }
+
+    #[test]
+    fn any_two_lost_fragments_are_rebuilt_whole_or_in_part() {
+        for (needed, count) in [(1, 3), (4, 6), (7, 9), (8, 10)] {
+            let (object, bytes) = sample(300_001, needed, count);
+            let fragments = encode(&object, &bytes);
+            for (lost, also_lost) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
+                for blocks in [0..object.blocks(), 1..2, 2..object.blocks()] {
+                    let cut = |index: u8| {
+                        fragments[usize::from(index)].bytes.slice(object.block_bytes(&blocks))
+                    };
+                    let others = (0..count).filter(|index| ![lost, also_lost].contains(index));
+                    let others = others.map(|index| (index, cut(index))).collect();
+                    let rebuilt = rebuild(&object, lost, &blocks, &others);
+                    assert_eq!(rebuilt.bytes, cut(lost));
+                    assert_eq!(verify(&object, lost, &blocks, &rebuilt), Ok(()));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn flipped_short_and_misplaced_bytes_are_caught() {
+        let (object, bytes) = sample(2 * BLOCK_BYTES, 1, 2);
+        let whole = encode(&object, &bytes).remove(0);
+        assert_eq!(verify(&object, 0, &(0..2), &whole), Ok(()));
+
+        let mut flipped = whole.bytes.to_vec();
+        flipped[20_000] ^= 1;
+        let flipped = Fragment { bytes: flipped.into(), ..whole.clone() };
+        assert_eq!(verify(&object, 0, &(0..2), &flipped), Err(Corrupt));
+
+        let first = whole.bytes.slice(..BLOCK_BYTES as usize);
+        let first = Fragment { bytes: first, sums: vec![whole.sums[0]] };
+        assert_eq!(verify(&object, 0, &(0..1), &first), Ok(()));
+        assert_eq!(verify(&object, 0, &(0..2), &first), Err(Corrupt));
+        assert_eq!(verify(&object, 0, &(1..2), &first), Err(Corrupt));
+
+        let other = Object { id: ObjectId { serial: 2, ..object.id }, ..object };
+        assert_eq!(verify(&other, 0, &(0..2), &whole), Err(Corrupt));
+    }
+}
