@@ -1,6 +1,7 @@
 //! What clients, servers and operators ask of the managers.
 //!
-//! Each request has one reply. Only the leader answers; any request may be sent again.
+//! Each request has one reply. Only the leader answers; any request may be sent again. An
+//! operator is anyone with a server's key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,9 @@ pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
 pub enum Request {
     /// A repeat opens another session, which nobody keeps alive. Answer: `Session`.
     OpenSession { host: String },
-    /// Ends a session, be it closed by its client or evicted by an operator. Answer: `Done`.
+    /// The asking session's heartbeat, when no relay can pass it on. Answer: `Done`.
+    KeepAlive,
+    /// From the session itself, or from an operator to evict it. Answer: `Done`.
     EndSession(SessionId),
     /// Answer: `Map`, or `Done` if there is none later than this epoch. Epochs start at 1.
     Map { known: u64 },
@@ -50,7 +53,7 @@ pub type Reply = Result<Answer, Refusal>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Session(SessionId),
+    Session { id: SessionId, secret: [u8; 32], map: Arc<ClusterMap> },
     Map(Arc<ClusterMap>),
     Orders(Box<Orders>),
     Status(Box<Status>),
@@ -65,11 +68,11 @@ pub enum Refusal {
     /// Not final: ask the same manager again after a pause.
     #[error("the file system is still forming, or the managers are busy")]
     NotReady,
-    #[error("this key may not ask that")]
+    #[error("that takes a server's key; use a server's configuration file")]
     Denied,
     #[error("there is no such server; `shoal status` lists them")]
     NoSuchServer,
-    #[error("there is no such session")]
+    #[error("the session is over, or was never opened")]
     NoSuchSession,
     #[error("the server still holds data; drain it, and wait until `shoal status` shows it empty")]
     StillHolds,
