@@ -7,12 +7,14 @@ mod capability;
 pub mod codec;
 pub mod data;
 mod errno;
+pub mod group;
 mod id;
 pub mod lock;
 pub mod manager;
 pub mod map;
 pub mod meta;
 mod name;
+pub mod object;
 pub mod time;
 
 pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{ClusterMap, Fences, Node, Role};
+use crate::object::ObjectReport;
 use crate::{NodeId, SessionId, ShardId, Term};
 
 /// How often a server sends its [`Heartbeat`].
@@ -125,7 +126,7 @@ pub struct Space {
 pub enum Report {
     Manager(ReplicaState),
     Meta(MetaReport),
-    Object,
+    Object(ObjectReport),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

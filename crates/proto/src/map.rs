@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::group::Groups;
 use crate::{NameKey, NodeId, SessionId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
@@ -17,6 +18,7 @@ pub struct ClusterMap {
     /// The replicas of each shard, by shard id. The first should lead; one that is moving out
     /// comes last.
     pub shards: Vec<Vec<NodeId>>,
+    pub groups: Groups,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,89 @@
+//! Placement groups: the part of the cluster map that turns an object into servers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::NodeId;
+use crate::data::GroupId;
+
+/// The most positions in a group: enough for 8+2 with two servers out.
+pub const MAX_WIDTH: usize = 12;
+
+/// How many lost servers an object must survive, in a cluster of this many object servers.
+pub fn losses_to_survive(servers: usize) -> usize {
+    match servers {
+        0 | 1 => 0,
+        2..=5 => 1,
+        _ => 2,
+    }
+}
+
+/// Groups are only ever added, and only ever widen, so a placement stays good for ever.
+///
+/// Each server owns positions in proportion to its disk: a writer that takes the groups in turn
+/// fills the disks evenly.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Groups {
+    /// By [`GroupId`].
+    pub list: Vec<Group>,
+    pub servers: BTreeMap<NodeId, Standing>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// The map's epoch when an owner last changed, restarted or came back. Puts from before it
+    /// are refused, so that one who catches up cannot miss an object that is still on its way.
+    pub epoch: u64,
+    /// By position. No server is here twice.
+    pub owners: SmallVec<[NodeId; MAX_WIDTH]>,
+    /// The positions whose owners may lack fragments, as a bit mask. They take puts all the same.
+    pub catching_up: u16,
+    /// The earlier owners of positions that are still catching up.
+    pub former: Vec<(u8, NodeId)>,
+}
+
+/// What the managers know of an object server, beyond its [`Node`](crate::map::Node).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The run of its process that they last heard from, or `None` while it is down.
+    pub incarnation: Option<Incarnation>,
+    /// Writers should go elsewhere if they can.
+    pub is_full: bool,
+}
+
+/// Drawn at random each time that an object server starts. Its disk may have been swapped for an
+/// older one in between, and nothing on the disk can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation(pub u32);
+
+impl Groups {
+    pub fn get(&self, id: GroupId) -> Option<&Group> {
+        self.list.get(id.0 as usize)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (GroupId, &Group)> {
+        self.list.iter().enumerate().map(|(id, group)| (GroupId(id as u32), group))
+    }
+}
+
+impl Group {
+    pub fn owner(&self, position: u8) -> Option<NodeId> {
+        self.owners.get(usize::from(position)).copied()
+    }
+
+    pub fn position_of(&self, server: NodeId) -> Option<u8> {
+        self.owners.iter().position(|&owner| owner == server).map(|position| position as u8)
+    }
+
+    pub fn is_catching_up(&self, position: u8) -> bool {
+        self.catching_up & (1 << position) != 0
+    }
+
+    /// Who may have the fragments of a position: its owner, then those before it.
+    pub fn holders(&self, position: u8) -> impl Iterator<Item = NodeId> {
+        let former = self.former.iter().filter(move |(held, _)| *held == position);
+        self.owner(position).into_iter().chain(former.map(|&(_, server)| server))
+    }
+}

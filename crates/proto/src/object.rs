@@ -1,0 +1,155 @@
+//! What is asked of an object server. Each request has one reply, and may be sent again.
+//!
+//! `docs/data.md` gives the rules that make these safe.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Capability;
+use crate::data::{GroupId, Object, ObjectId};
+use crate::group::Incarnation;
+
+/// A fragment has a checksum for each block of this size, and is read in whole blocks.
+pub const BLOCK_BYTES: u32 = 16 << 10;
+pub const MAX_FRAGMENT_BYTES: u32 = 4 << 20;
+
+/// Names one fragment of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub object: Object,
+    /// Fragment `i` belongs at the `i`-th of the placement's positions.
+    pub index: u8,
+}
+
+impl Part {
+    /// Every fragment that `object` should have.
+    pub fn all(object: Object) -> impl Iterator<Item = Self> {
+        (0..object.placement.positions.count_ones() as u8).map(move |index| Self { object, index })
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.object.placement.group
+    }
+
+    /// Its position in the group, unless the object has no such fragment.
+    pub fn position(&self) -> Option<u8> {
+        let positions = self.object.placement.positions;
+        (0..16).filter(|bit| positions & (1 << bit) != 0).nth(self.index.into())
+    }
+}
+
+/// A fragment, or some whole blocks of one, with the checksums that its writer made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    pub bytes: Bytes,
+    pub sums: Vec<u64>,
+}
+
+/// A session shows a capability for the object's file; a server shows none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered once synced. An object is stored when all its fragments have been accepted with
+    /// the *same* `epoch`, that of the writer's map: after `Stale`, all are put again.
+    /// Answer: `Done`.
+    Put { capability: Option<Capability>, epoch: u64, part: Part, fragment: Fragment },
+    /// Any capability will do, since compaction reads on a writer's behalf. Answer: `Fragment`.
+    Get { capability: Option<Capability>, part: Part, blocks: Range<u32> },
+    /// These fragments may be missing or bad. Any owner in the group will see to it, so a writer
+    /// that commits without one fragment first says so to the owner of another. Answer: `Done`.
+    Mend { capability: Option<Capability>, parts: Vec<Part> },
+    /// Touches no disk. Answer: `Done`.
+    Ping,
+    /// From a server that catches up: from now on refuses the group's puts from before `epoch`,
+    /// waits for those under way, and lists the group. Answer: `Parts`.
+    Survey { group: GroupId, epoch: u64, after: Option<Cursor> },
+    /// From a server, on a shard's word. Refused if `epoch` is older than a group's.
+    /// Answer: `Done`.
+    Delete { epoch: u64, objects: Vec<Object> },
+    /// From a server that would drop these, refused unless it is of this one's `epoch` for their
+    /// group. Answer: `Parts`, those that this server does not have.
+    Lacking { epoch: u64, parts: Vec<Part> },
+    /// Lists all that the server holds, for `fsck`. Answer: `Parts`.
+    Inventory { after: Option<Cursor>, depth: Depth },
+    /// Looks for these, for `fsck`. Answer: `Parts`, those that the server has.
+    Inspect { parts: Vec<Part>, depth: Depth },
+}
+
+/// How sure a server must be that it has a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Depth {
+    /// Its index says so.
+    Index,
+    /// It has just read every byte, and the checksums agree.
+    Bytes,
+}
+
+/// A place in the order in which a server lists its fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    pub group: GroupId,
+    pub object: ObjectId,
+    pub index: u8,
+}
+
+impl From<Part> for Cursor {
+    fn from(part: Part) -> Self {
+        Self { group: part.group(), object: part.object.id, index: part.index }
+    }
+}
+
+pub type Reply = Result<Answer, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Fragment(Fragment),
+    /// `next` is where to go on from, if there is more.
+    Parts {
+        parts: Vec<Part>,
+        next: Option<Cursor>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the group has changed; fetch a map of epoch {epoch} or later")]
+    Stale { epoch: u64 },
+    #[error("the server is busy; back off, then ask again")]
+    Overloaded,
+    #[error("the server's disk is full")]
+    NoSpace,
+    /// From an owner that has caught up.
+    #[error("the server does not have the fragment")]
+    Missing,
+    /// From one that has not caught up, or is not the owner: it says nothing of the object.
+    #[error("the server may not have the fragment yet")]
+    Unsure,
+    #[error("the fragment does not match its checksums")]
+    Corrupt,
+    #[error("the server's disk failed")]
+    Io,
+    #[error("no capability for this was shown")]
+    Denied,
+    #[error("there can be no such fragment")]
+    Invalid,
+}
+
+/// An object server's part of its heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectReport {
+    pub incarnation: Incarnation,
+    /// The epoch of the map that the rest of this report goes by.
+    pub epoch: u64,
+    /// The groups in which it has yet to catch up, or to find out who lacks what.
+    pub unsettled: Vec<GroupId>,
+    pub fragments: u64,
+    pub stored_bytes: u64,
+    /// Fragments that it should have, and is making again.
+    pub lacking: u64,
+    /// Those of `lacking` of which too few others can be read.
+    pub stuck: u64,
+    /// Fragments of positions that it no longer owns.
+    pub strays: u64,
+}
