@@ -49,13 +49,15 @@ pub struct Group {
 pub struct Standing {
     /// The run of its process that they last heard from, or `None` while it is down.
     pub incarnation: Option<Incarnation>,
+    /// The size of its disk, in MiB.
+    pub weight: u32,
     /// Writers should go elsewhere if they can.
     pub is_full: bool,
 }
 
 /// Drawn at random each time that an object server starts. Its disk may have been swapped for an
 /// older one in between, and nothing on the disk can tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u32);
 
 impl Groups {
@@ -69,6 +71,10 @@ impl Groups {
 }
 
 impl Group {
+    pub fn positions(&self) -> std::ops::Range<u8> {
+        0..self.owners.len() as u8
+    }
+
     pub fn owner(&self, position: u8) -> Option<NodeId> {
         self.owners.get(usize::from(position)).copied()
     }

@@ -4,16 +4,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Capability;
 use crate::data::{GroupId, Object, ObjectId};
 use crate::group::Incarnation;
-
-/// A fragment has a checksum for each block of this size, and is read in whole blocks.
-pub const BLOCK_BYTES: u32 = 16 << 10;
-pub const MAX_FRAGMENT_BYTES: u32 = 4 << 20;
 
 /// Names one fragment of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,35 +21,32 @@ pub struct Part {
 impl Part {
     /// Every fragment that `object` should have.
     pub fn all(object: Object) -> impl Iterator<Item = Self> {
-        (0..object.placement.positions.count_ones() as u8).map(move |index| Self { object, index })
+        (0..object.placement.fragments()).map(move |index| Self { object, index })
     }
 
     pub fn group(&self) -> GroupId {
         self.object.placement.group
     }
 
-    /// Its position in the group, unless the object has no such fragment.
-    pub fn position(&self) -> Option<u8> {
-        let positions = self.object.placement.positions;
-        (0..16).filter(|bit| positions & (1 << bit) != 0).nth(self.index.into())
+    /// Check one that a peer sent before using it.
+    pub fn is_well_formed(&self) -> bool {
+        self.object.is_well_formed() && self.index < self.object.placement.fragments()
     }
-}
 
-/// A fragment, or some whole blocks of one, with the checksums that its writer made.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fragment {
-    pub bytes: Bytes,
-    pub sums: Vec<u64>,
+    pub fn position(&self) -> u8 {
+        let position = self.object.placement.each_position().nth(self.index.into());
+        position.expect("a well formed part has a position") as u8
+    }
 }
 
 /// A session shows a capability for the object's file; a server shows none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered once synced. An object is stored when all its fragments have been accepted with
-    /// the *same* `epoch`, that of the writer's map: after `Stale`, all are put again.
-    /// Answer: `Done`.
-    Put { capability: Option<Capability>, epoch: u64, part: Part, fragment: Fragment },
-    /// Any capability will do, since compaction reads on a writer's behalf. Answer: `Fragment`.
+    /// The fragment's bytes are the payload. Answered once they are synced. An object is stored
+    /// when all its fragments have been accepted with the *same* `epoch`, that of the writer's
+    /// map: after `Stale`, all are put again. Answer: `Done`.
+    Put { capability: Option<Capability>, epoch: u64, part: Part, sums: Vec<u64> },
+    /// Any capability will do, since compaction reads on a writer's behalf. Answer: `Blocks`.
     Get { capability: Option<Capability>, part: Part, blocks: Range<u32> },
     /// These fragments may be missing or bad. Any owner in the group will see to it, so a writer
     /// that commits without one fragment first says so to the owner of another. Answer: `Done`.
@@ -104,7 +96,10 @@ pub type Reply = Result<Answer, Refusal>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Fragment(Fragment),
+    /// The blocks themselves are the payload.
+    Blocks {
+        sums: Vec<u64>,
+    },
     /// `next` is where to go on from, if there is more.
     Parts {
         parts: Vec<Part>,
@@ -137,7 +132,7 @@ pub enum Refusal {
 }
 
 /// An object server's part of its heartbeat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectReport {
     pub incarnation: Incarnation,
     /// The epoch of the map that the rest of this report goes by.

@@ -1,0 +1,197 @@
+use std::collections::BTreeSet;
+
+use shoal_proto::NameKey;
+use shoal_proto::data::GroupId;
+use shoal_proto::group::{Group, Incarnation};
+
+use super::*;
+
+const DISK: u64 = 1 << 40;
+
+struct Cluster {
+    map: ClusterMap,
+    reports: Reports,
+}
+
+impl Cluster {
+    /// Server `n` is in domain `n % domains`.
+    fn new(servers: u32, domains: u32) -> Self {
+        let map = ClusterMap {
+            epoch: 1,
+            name_key: NameKey(0),
+            nodes: BTreeMap::new(),
+            shards: Vec::new(),
+            groups: Groups::default(),
+        };
+        let mut cluster = Self { map, reports: Reports::new() };
+        (0..servers).for_each(|id| cluster.add(id, id % domains, DISK));
+        cluster.settle();
+        cluster
+    }
+
+    fn add(&mut self, id: u32, domain: u32, total_bytes: u64) {
+        let node = Node {
+            name: format!("object{id}"),
+            role: Role::Object,
+            address: String::new(),
+            domain: domain.to_string(),
+            up: true,
+            gone: false,
+            draining: false,
+        };
+        self.map.nodes.insert(NodeId(id), node);
+        let space = Space { total_bytes, free_bytes: total_bytes };
+        self.reports.insert(NodeId(id), (space, ObjectReport::default()));
+    }
+
+    fn node(&mut self, id: u32) -> &mut Node {
+        self.map.nodes.get_mut(&NodeId(id)).unwrap()
+    }
+
+    fn report(&mut self, id: u32) -> &mut (Space, ObjectReport) {
+        self.reports.get_mut(&NodeId(id)).unwrap()
+    }
+
+    fn step(&mut self) -> bool {
+        let Some(groups) = plan(&self.map, &self.reports) else { return false };
+        (self.map.groups, self.map.epoch) = (groups, self.map.epoch + 1);
+        true
+    }
+
+    /// Plans until nothing changes, with servers that catch up at once.
+    fn settle(&mut self) {
+        for _ in 0..100 {
+            self.reports.values_mut().for_each(|(_, report)| report.epoch = self.map.epoch);
+            if !self.step() {
+                return;
+            }
+        }
+        panic!("the plan keeps changing");
+    }
+
+    fn holds(&self, id: u32) -> u64 {
+        holds(&self.map, NodeId(id))
+    }
+
+    fn problems(&self) -> Vec<String> {
+        problems(&self.map, &self.reports)
+    }
+
+    fn most_in_one_domain(&self) -> usize {
+        let most = |group: &Group| {
+            let domains: Vec<_> =
+                group.owners.iter().map(|id| &self.map.nodes[id].domain).collect();
+            domains.iter().map(|a| domains.iter().filter(|b| a == *b).count()).max()
+        };
+        self.map.groups.list.iter().filter_map(most).max().unwrap()
+    }
+
+    /// How many positions that `before` had have another owner now.
+    fn moved_since(&self, before: &Groups) -> u64 {
+        let groups = before.list.iter().zip(&self.map.groups.list);
+        let owners = groups.flat_map(|(old, new)| old.owners.iter().zip(&new.owners));
+        owners.filter(|(old, new)| old != new).count() as u64
+    }
+}
+
+#[test]
+fn groups_are_as_wide_as_leaves_a_spare_and_survives_a_domain() {
+    let cases = [(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 3), (6, 6, 5), (12, 12, 11), (40, 1, 12)];
+    for (servers, domains, width) in cases.into_iter().chain([(12, 3, 6), (5, 3, 3)]) {
+        let cluster = Cluster::new(servers, domains);
+        for group in &cluster.map.groups.list {
+            assert_eq!(group.owners.len(), width, "{servers} servers in {domains} domains");
+            assert_eq!(BTreeSet::from_iter(&group.owners).len(), width);
+        }
+        assert_eq!(cluster.problems(), [""; 0]);
+    }
+    assert_eq!(Cluster::new(12, 3).most_in_one_domain(), 2);
+}
+
+#[test]
+fn three_hundred_servers_own_even_shares_in_a_small_map() {
+    for domains in [300, 30, 15] {
+        let cluster = Cluster::new(300, domains);
+        assert!((0..300).all(|id| (23..=25).contains(&cluster.holds(id))));
+        assert_eq!(cluster.most_in_one_domain(), 1);
+        assert!(shoal_proto::codec::encode(&cluster.map.groups).len() < 20_000);
+    }
+}
+
+#[test]
+fn a_lost_server_is_rebuilt_on_many_and_nothing_else_moves() {
+    let mut cluster = Cluster::new(60, 60);
+    let (before, held) = (cluster.map.groups.clone(), cluster.holds(7));
+    cluster.node(7).up = false;
+    cluster.settle();
+    assert_eq!(cluster.moved_since(&before), 0, "it may only be restarting");
+
+    cluster.node(7).gone = true;
+    cluster.step();
+    assert_eq!(cluster.holds(7), held, "it stays a source until the heirs have caught up");
+    assert!(cluster.problems().len() >= 20, "{:?}", cluster.problems());
+    cluster.settle();
+    assert_eq!(cluster.holds(7), 0);
+    assert!(cluster.moved_since(&before) <= held + 2);
+    assert_eq!(cluster.problems(), [""; 0]);
+}
+
+#[test]
+fn a_restarted_server_is_a_problem_until_it_has_caught_up_under_a_new_epoch() {
+    let mut cluster = Cluster::new(6, 6);
+    cluster.report(2).1.incarnation = Incarnation(1);
+    assert_eq!(cluster.problems(), ["object2 has yet to find out which objects it lacks"]);
+
+    cluster.step();
+    assert!(!cluster.step(), "a report on an older map proves nothing");
+    let owned = cluster.map.groups.iter().filter(|(_, group)| group.owners.contains(&NodeId(2)));
+    let owned: Vec<GroupId> = owned.map(|(id, _)| id).collect();
+    assert!(owned.iter().all(|&id| cluster.map.groups.get(id).unwrap().epoch == cluster.map.epoch));
+
+    cluster.report(2).1.unsettled = vec![owned[0]];
+    cluster.settle();
+    assert_eq!(cluster.problems(), ["object2 is catching up in 1 placement groups"]);
+    cluster.report(2).1.unsettled.clear();
+    cluster.settle();
+    assert_eq!(cluster.problems(), [""; 0]);
+}
+
+#[test]
+fn added_servers_take_shares_by_size_and_drained_ones_give_theirs_up() {
+    let mut cluster = Cluster::new(40, 40);
+    cluster.add(40, 40, DISK);
+    cluster.add(41, 41, 2 * DISK);
+    cluster.node(0).draining = true;
+    cluster.settle();
+    assert_eq!(cluster.holds(0), 0);
+    assert!((1..=40).all(|id| (22..=25).contains(&cluster.holds(id))));
+    assert!((46..=49).contains(&cluster.holds(41)), "{}", cluster.holds(41));
+}
+
+#[test]
+fn a_full_server_is_given_nothing_and_a_drain_with_nowhere_to_go_says_so() {
+    let mut cluster = Cluster::new(20, 20);
+    let held = cluster.holds(3);
+    cluster.report(3).0.free_bytes = 1 << 20;
+    cluster.node(0).draining = true;
+    cluster.settle();
+    assert!(cluster.map.groups.servers[&NodeId(3)].is_full);
+    assert_eq!((cluster.holds(0), cluster.holds(3)), (0, held));
+
+    let mut cluster = Cluster::new(3, 3);
+    cluster.node(0).draining = true;
+    cluster.settle();
+    assert!(cluster.problems()[0].starts_with("object0 still owns"));
+}
+
+#[test]
+fn a_domain_that_returns_relieves_the_crowded_ones() {
+    let mut cluster = Cluster::new(24, 6);
+    let rack = [0, 6, 12, 18];
+    rack.into_iter().for_each(|id| cluster.node(id).gone = true);
+    cluster.settle();
+    assert_eq!(cluster.most_in_one_domain(), 3);
+    rack.into_iter().for_each(|id| cluster.node(id).gone = false);
+    cluster.settle();
+    assert_eq!(cluster.most_in_one_domain(), 2);
+}
