@@ -29,6 +29,8 @@ pub enum Request {
     Heartbeat(Box<Heartbeat>),
     /// Held until the servers have reported afresh, for two seconds at most. Answer: `Status`.
     Status,
+    /// Answer: `Space`, the sum of what the object servers last reported.
+    Space,
     /// Answer: `Sessions`, those of these that are open.
     Hosts(Vec<SessionId>),
     /// From an operator, about the server of this name. Answer: `Done`.
@@ -58,6 +60,7 @@ pub enum Answer {
     Map(Arc<ClusterMap>),
     Orders(Box<Orders>),
     Status(Box<Status>),
+    Space(Space),
     Sessions(Vec<(SessionId, String)>),
 }
 
@@ -83,6 +86,8 @@ pub enum Refusal {
     IsManager,
     #[error("this server's id or name is another's, or was forgotten; give it new ones")]
     Impostor,
+    #[error("this server's disk is of an earlier file system than the managers' disks are")]
+    Stranger,
 }
 
 /// A server's sign of life, and all that it has to tell.
@@ -109,6 +114,9 @@ pub struct Identity {
 /// How far a server has followed the managers, so that they send only what is new.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
+    /// Drawn when the file system formed. Managers that had all lost their disks would form
+    /// another, and must not take this server's data for theirs.
+    pub formation: Option<u64>,
     pub epoch: u64,
     pub fences: u64,
     /// Rises with each [`Request::Status`]. A report that echoes it was made after that request.
@@ -153,6 +161,10 @@ pub enum ReplicaState {
     Rejoining {
         awaited: Vec<NodeId>,
     },
+    /// Every member's disk has been emptied.
+    Lost,
+    /// Its disk takes no writes.
+    DiskFull,
     /// Has no leader, or less of the log than it must have to vote.
     Behind,
     Following,
@@ -172,27 +184,19 @@ pub struct Orders {
     pub map: Option<Arc<ClusterMap>>,
     /// For a metadata server. Present if they have changed.
     pub fences: Option<Arc<Fences>>,
-    /// For a metadata server: every replica that it should have. Present along with `map`.
+    /// For a metadata server. Present along with `map`.
     pub duties: Option<Duties>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duties {
-    /// How many shards names may be spread over.
-    pub shard_count: u16,
-    pub replicas: Vec<Duty>,
+    /// Who should be in each shard's group, by shard id. The first should lead.
+    pub members: Vec<Vec<NodeId>>,
+    /// How many of these shards clients may know of. The rest are new, and their members may start
+    /// them from nothing; if the replicas of any other are all empty, they have lost their disks.
+    pub born: u16,
     /// Servers that an operator has declared gone, and that nobody need wait for.
     pub vouched: Vec<NodeId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duty {
-    pub shard: ShardId,
-    /// Who should be in the group. The first should lead.
-    pub members: Vec<NodeId>,
-    /// No client has been told of this shard, so its members may start it from nothing. Once this
-    /// is false it stays so: replicas that are all empty have then lost their disks, and wait.
-    pub is_new: bool,
 }
 
 /// The cluster as the servers reported it *after* the request came.
