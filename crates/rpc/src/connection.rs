@@ -1,0 +1,256 @@
+//! One authenticated connection, driven by the task that owns it.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use shoal_proto::codec::Malformed;
+use tokio::io::AsyncWrite;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::env::Counted;
+use crate::frame::{ALIVE, Inbox, PING};
+use crate::liveness::{self, Activity, Liveness, TICK, Verdict};
+use crate::seats::Seat;
+use crate::{DialError, Endpoint, Frames, Identity, Lane, Outbox, Stream, Target, handshake};
+
+/// The most pieces handed to one write.
+const WRITE_CHUNKS: usize = 128;
+
+/// Why a connection has ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Closed {
+    #[error("the connection broke: {0}")]
+    Io(#[from] io::Error),
+    #[error("the peer has fallen silent")]
+    Silent,
+    #[error("the peer announced a frame of {0} bytes")]
+    Oversized(usize),
+    #[error("the peer sent a {0}")]
+    Malformed(#[from] Malformed),
+    #[error("the connection was no longer needed")]
+    Dismissed,
+}
+
+/// Nothing is written, and no sign of life given, except while [`Self::receive`] or
+/// [`Self::meanwhile`] is awaited. Both may be cancelled.
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    peer: Identity,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Taken from the outbox, and not yet written.
+    writing: VecDeque<Bytes>,
+    gathering: Gathering,
+    liveness: Liveness,
+    tick: Pin<Box<Sleep>>,
+    is_ticking: bool,
+    seat: Option<Seat>,
+    _counted: Counted,
+}
+
+/// Tokio runs a task right after the one that woke it. A client's connection steps back once
+/// before it writes, so that tasks that were woken together share a packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Gathering {
+    Never,
+    Next,
+    Done,
+}
+
+impl Endpoint {
+    /// Connects, to send what is in `outbox`. A peer that is silent for `patience` is given up, now
+    /// or later.
+    pub async fn dial(
+        &self,
+        target: &Target,
+        lane: Lane,
+        outbox: &Outbox,
+        patience: Duration,
+    ) -> Result<Connection, DialError> {
+        let counted = self.env().count_connection();
+        // Boxed, or every connection's task would keep room for it for life.
+        let attempt = Box::pin(async {
+            let mut stream = self.env().net().connect(&target.address).await?;
+            let server = handshake::introduce(&mut *stream, self, lane, target.node).await?;
+            Ok::<_, DialError>((stream, Identity::Server(server)))
+        });
+        let (stream, peer) =
+            liveness::within(patience, attempt).await.ok_or(DialError::Silent)??;
+        let mut connection = Connection::new(stream, peer, outbox.clone(), counted);
+        connection.liveness = Liveness::dialer(patience);
+        if lane == Lane::Session {
+            connection.gathering = Gathering::Next;
+        }
+        Ok(connection)
+    }
+}
+
+impl Connection {
+    fn new(stream: Box<dyn Stream>, peer: Identity, outbox: Outbox, counted: Counted) -> Self {
+        Self {
+            stream,
+            peer,
+            inbox: Inbox::new(None),
+            outbox,
+            writing: VecDeque::new(),
+            gathering: Gathering::Never,
+            liveness: Liveness::acceptor(),
+            tick: Box::pin(sleep(TICK)),
+            is_ticking: false,
+            seat: None,
+            _counted: counted,
+        }
+    }
+
+    pub(crate) fn accepted(
+        stream: Box<dyn Stream>,
+        peer: Identity,
+        inbox: Inbox,
+        seat: Seat,
+        counted: Counted,
+    ) -> Self {
+        let outbox = seat.outbox().clone();
+        Self { inbox, seat: Some(seat), ..Self::new(stream, peer, outbox, counted) }
+    }
+
+    pub fn peer(&self) -> Identity {
+        self.peer
+    }
+
+    pub fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    /// Waits for frames. There may turn out to be none, if the peer only showed that it lives.
+    pub async fn receive(&mut self) -> Result<Frames, Closed> {
+        poll_fn(|cx| {
+            // Reading comes first: what has already arrived must count before silence is judged.
+            let frames = self.poll_frames(cx)?;
+            self.poll_duties(cx, self.inbox.is_awaiting_memory())?;
+            frames.map(Ok)
+        })
+        .await
+    }
+
+    /// Waits for `work` without reading, which holds the dialer back, but not in doubt.
+    pub async fn meanwhile<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Closed> {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            let done = work.as_mut().poll(cx);
+            if done.is_pending() {
+                self.poll_duties(cx, true)?;
+            }
+            done.map(Ok)
+        })
+        .await
+    }
+
+    fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
+        loop {
+            let frames = ready!(self.inbox.poll_read(cx, &mut *self.stream))?;
+            self.liveness.heard();
+            self.note_use();
+            if let Some(frames) = frames {
+                if frames.has_ping {
+                    self.signal(ALIVE);
+                }
+                return Poll::Ready(Ok(frames));
+            }
+        }
+    }
+
+    /// Writes what it can and keeps time. The task is woken when there is more of either to do.
+    fn poll_duties(&mut self, cx: &mut Context<'_>, is_blocked: bool) -> Result<(), Closed> {
+        loop {
+            let orders = self.outbox.orders(cx.waker());
+            if orders.is_closed {
+                return Err(Closed::Dismissed);
+            }
+            if orders.is_due && self.writing.is_empty() && self.has_gathered(cx) {
+                self.writing = self.outbox.take();
+            }
+            let had_work = !self.writing.is_empty();
+            if self.poll_write(cx)?.is_ready() && had_work {
+                continue;
+            }
+            let is_expecting = orders.is_expecting || !self.writing.is_empty();
+            let holds_memory = self.inbox.holds_memory();
+            let activity = Activity { is_expecting, is_blocked, holds_memory };
+            if self.poll_tick(cx, activity).is_pending() {
+                return Ok(());
+            }
+            match self.liveness.tick(activity) {
+                Verdict::Wait => {}
+                Verdict::Ping => self.signal(PING),
+                Verdict::ShowLife => self.signal(ALIVE),
+                Verdict::Dead => return Err(Closed::Silent),
+            }
+        }
+    }
+
+    fn has_gathered(&mut self, cx: &mut Context<'_>) -> bool {
+        self.gathering = match self.gathering {
+            Gathering::Never => return true,
+            Gathering::Next => {
+                cx.waker().wake_by_ref();
+                Gathering::Done
+            }
+            Gathering::Done => Gathering::Next,
+        };
+        self.gathering == Gathering::Next
+    }
+
+    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.writing.is_empty() {
+            let mut slices = [IoSlice::new(&[]); WRITE_CHUNKS];
+            for (slice, chunk) in slices.iter_mut().zip(&self.writing) {
+                *slice = IoSlice::new(chunk);
+            }
+            let slices = &slices[..self.writing.len().min(WRITE_CHUNKS)];
+            let mut written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
+            if written == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            self.liveness.spoke();
+            self.note_use();
+            while let Some(done) = self.writing.pop_front_if(|chunk| chunk.len() <= written) {
+                written -= done.len();
+            }
+            if let Some(chunk) = self.writing.front_mut() {
+                chunk.advance(written);
+            }
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_tick(&mut self, cx: &mut Context<'_>, activity: Activity) -> Poll<()> {
+        if !self.is_ticking {
+            if !self.liveness.needs_ticks(activity) {
+                return Poll::Pending;
+            }
+            self.tick.as_mut().reset(Instant::now() + TICK);
+            self.is_ticking = true;
+        }
+        ready!(self.tick.as_mut().poll(cx));
+        self.is_ticking = false;
+        Poll::Ready(())
+    }
+
+    /// Bytes that are already on their way say as much as any signal.
+    fn signal(&mut self, signal: u32) {
+        if self.writing.is_empty() {
+            self.writing.push_back(Bytes::copy_from_slice(&signal.to_le_bytes()));
+        }
+    }
+
+    fn note_use(&self) {
+        if let Some(seat) = &self.seat {
+            seat.note_use();
+        }
+    }
+}

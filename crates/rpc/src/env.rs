@@ -1,0 +1,145 @@
+//! The seams between a node and the world: time, the network and chance.
+//!
+//! Timers are tokio's, which a simulator pauses and advances.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use shoal_proto::{Time, Timestamp};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+
+pub trait Clock: Send + Sync {
+    /// Never goes back, and counts suspension.
+    fn now(&self) -> Time;
+
+    fn wall(&self) -> Timestamp;
+}
+
+/// Reliable, ordered bytes in both directions, until it breaks.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub trait Net: Send + Sync {
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Accept>>;
+
+    /// Connects to `HOST:PORT`. May never return: the caller sets the limit.
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
+
+    /// How many connections this process can afford.
+    fn connection_limit(&self) -> usize;
+}
+
+pub trait Accept: Send {
+    /// Dropping the future loses no connection.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
+}
+
+/// One process's world. Clients that share a process should share one, since they share its files.
+#[derive(Clone)]
+pub struct Env(Arc<World>);
+
+struct World {
+    clock: Arc<dyn Clock>,
+    net: Arc<dyn Net>,
+    seed: [u8; 32],
+    draws: AtomicU64,
+    connections: AtomicUsize,
+}
+
+impl Env {
+    /// A world whose chance follows from `seed`, for simulations.
+    pub fn new(clock: Arc<dyn Clock>, net: Arc<dyn Net>, seed: u64) -> Self {
+        Self::with_secret_seed(clock, net, blake3::hash(&seed.to_le_bytes()).into())
+    }
+
+    pub(crate) fn with_secret_seed(
+        clock: Arc<dyn Clock>,
+        net: Arc<dyn Net>,
+        seed: [u8; 32],
+    ) -> Self {
+        Self(Arc::new(World { clock, net, seed, draws: 0.into(), connections: 0.into() }))
+    }
+
+    pub fn now(&self) -> Time {
+        self.0.clock.now()
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.0.clock.wall()
+    }
+
+    pub fn random(&self) -> u64 {
+        u64::from_le_bytes(self.draw())
+    }
+
+    /// Between a half and one and a half times `span`, so that a crowd does not act as one.
+    pub fn jitter(&self, span: Duration) -> Duration {
+        span / 2 + span.mul_f64(self.random() as f64 / u64::MAX as f64)
+    }
+
+    /// Whether there is room for connections that are merely nice to have.
+    pub fn has_spare_connections(&self) -> bool {
+        self.0.connections.load(Relaxed) < self.0.net.connection_limit() / 2
+    }
+
+    pub(crate) fn is_out_of_connections(&self) -> bool {
+        self.0.connections.load(Relaxed) >= self.0.net.connection_limit()
+    }
+
+    pub(crate) fn net(&self) -> &dyn Net {
+        &*self.0.net
+    }
+
+    /// Bytes that nobody without the seed can foresee.
+    pub(crate) fn draw<const N: usize>(&self) -> [u8; N] {
+        let draw = self.0.draws.fetch_add(1, Relaxed);
+        let hash = blake3::keyed_hash(&self.0.seed, &draw.to_le_bytes());
+        *hash.as_bytes().first_chunk().expect("no more than a hash is drawn at once")
+    }
+
+    pub(crate) fn count_connection(&self) -> Counted {
+        self.0.connections.fetch_add(1, Relaxed);
+        Counted(self.clone())
+    }
+}
+
+/// Counts one connection against the process's limit, until it is dropped.
+pub(crate) struct Counted(Env);
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.0.connections.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Pauses between attempts that double up to a limit, with jitter.
+#[derive(Clone, Copy, Debug)]
+pub struct Backoff {
+    first: Duration,
+    longest: Duration,
+    next: Duration,
+}
+
+impl Backoff {
+    pub const fn new(first: Duration, longest: Duration) -> Self {
+        Self { first, longest, next: first }
+    }
+
+    pub fn next(&mut self, env: &Env) -> Duration {
+        let pause = env.jitter(self.next);
+        self.next = self.longest.min(self.next * 2);
+        pause
+    }
+
+    pub fn reset(&mut self) {
+        self.next = self.first;
+    }
+}

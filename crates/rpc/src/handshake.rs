@@ -1,0 +1,227 @@
+//! How the two ends of a connection prove who they are, in one round trip.
+//!
+//! 1. The dialer says who it is, which generation of keys it holds, and a fresh nonce.
+//! 2. The acceptor answers with a nonce of its own and its proof, or says why not.
+//! 3. The dialer sends its proof, and frames right behind it.
+//!
+//! A proof is a keyed hash of all that was said and of which end gives it, so none can be replayed
+//! or reflected. Each message starts with the protocol's name and version, in a form that is fixed
+//! for good.
+
+use std::io;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_config::{ClusterId, Fingerprint, Key, SessionSecret};
+use shoal_proto::{NodeId, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::endpoint::Keys;
+use crate::{Endpoint, Identity, Lane, Stream};
+
+const MAGIC: [u8; 5] = *b"Shoal";
+/// Of all that is sent on any lane. It rises whenever an encoded type changes.
+const VERSION: u16 = 1;
+
+/// Why there is no connection.
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("it does not answer")]
+    Silent,
+    #[error("it does not speak Shoal's protocol")]
+    Garbled,
+    #[error("it speaks version {0} of the protocol, and this program version {VERSION}")]
+    Version(u16),
+    #[error("{0}")]
+    Rejected(#[from] Rejection),
+    #[error("it does not hold this cluster's keys")]
+    Unproven,
+}
+
+impl DialError {
+    /// Whether only an operator can put it right.
+    pub fn is_misconfiguration(&self) -> bool {
+        !matches!(self, Self::Io(_) | Self::Silent | Self::Rejected(Rejection::NotServed))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("it belongs to another cluster; check `cluster` and the address")]
+    OtherCluster,
+    #[error("the key is wrong or has been revoked; check `key_file`")]
+    UnknownKey,
+    #[error("the address now belongs to server {0}")]
+    OtherServer(NodeId),
+    #[error("this key may not use that service")]
+    NotAdmitted,
+    #[error("it is still starting, or has another role")]
+    NotServed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    cluster: ClusterId,
+    pub lane: Lane,
+    pub identity: Identity,
+    expected: Option<NodeId>,
+    key: Fingerprint,
+    nonce: [u8; 16],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Challenge {
+    server: NodeId,
+    nonce: [u8; 16],
+    proof: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+enum End {
+    Dialer,
+    Acceptor,
+}
+
+/// All that the two ends have said, and what else they must both know.
+#[derive(Serialize)]
+struct Transcript<'a> {
+    hello: &'a Hello,
+    server: NodeId,
+    nonce: [u8; 16],
+    secret: Option<SessionSecret>,
+}
+
+impl Transcript<'_> {
+    fn claim(&self, by: End) -> Vec<u8> {
+        codec::encode(&(by, self))
+    }
+
+    fn proof(&self, by: End, key: &Key) -> [u8; 32] {
+        key.tag(&self.claim(by)).into()
+    }
+
+    fn is_proven(&self, by: End, key: &Key, proof: &[u8]) -> bool {
+        key.tag(&self.claim(by)) == *proof
+    }
+}
+
+/// The dialer's part. Returns the server that answered.
+pub(crate) async fn introduce(
+    stream: &mut dyn Stream,
+    endpoint: &Endpoint,
+    lane: Lane,
+    expected: Option<NodeId>,
+) -> Result<NodeId, DialError> {
+    let (keys, identity) = (&endpoint.party.keys, endpoint.identity());
+    let (key, fingerprint) = match keys {
+        Keys::Server(_, keys) => {
+            let newest = &keys.generations()[0];
+            (shared_key(newest, identity), newest.client_key().fingerprint())
+        }
+        Keys::Client(keys) => (keys.key.clone(), keys.key.fingerprint()),
+    };
+    let (cluster, nonce) = (endpoint.party.cluster, endpoint.env().draw());
+    let hello = Hello { cluster, lane, identity, expected, key: fingerprint, nonce };
+    send(stream, &hello).await?;
+
+    let Challenge { server, nonce, proof } = receive::<Result<_, Rejection>>(stream).await??;
+    let secret = endpoint.session.as_ref().map(|session| session.1);
+    let transcript = Transcript { hello: &hello, server, nonce, secret };
+    let is_proven = match (identity, keys) {
+        (Identity::Guest, Keys::Client(keys)) => {
+            keys.is_signed_by_server(&transcript.claim(End::Acceptor), &proof)
+        }
+        _ => transcript.is_proven(End::Acceptor, &key, &proof),
+    };
+    if !is_proven {
+        return Err(DialError::Unproven);
+    }
+    send(stream, &transcript.proof(End::Dialer, &key)).await?;
+    Ok(server)
+}
+
+/// The acceptor's part. What it returns has been proved.
+pub(crate) async fn admit(
+    stream: &mut dyn Stream,
+    endpoint: &Endpoint,
+    is_served: impl FnOnce(Lane) -> bool,
+) -> Result<Hello, DialError> {
+    let Keys::Server(server, keys) = &endpoint.party.keys else {
+        return Err(Rejection::NotServed.into());
+    };
+    let hello: Hello = match receive(stream).await {
+        Err(DialError::Version(theirs)) => {
+            // Any message will do: it starts with our version.
+            send(stream, &()).await?;
+            return Err(DialError::Version(theirs));
+        }
+        other => other?,
+    };
+    let verdict = match keys.find(hello.key) {
+        _ if hello.cluster != endpoint.party.cluster => Err(Rejection::OtherCluster),
+        None => Err(Rejection::UnknownKey),
+        _ if hello.expected.is_some_and(|id| id != *server) => Err(Rejection::OtherServer(*server)),
+        _ if !hello.lane.admits(hello.identity) => Err(Rejection::NotAdmitted),
+        _ if !is_served(hello.lane) => Err(Rejection::NotServed),
+        Some(generation) => Ok(generation),
+    };
+    let generation = match verdict {
+        Ok(generation) => generation,
+        Err(rejection) => {
+            send(stream, &Err::<Challenge, _>(rejection)).await?;
+            return Err(rejection.into());
+        }
+    };
+
+    let secret = match hello.identity {
+        Identity::Session(session) => Some(keys.session_secret(session)),
+        Identity::Server(_) | Identity::Guest => None,
+    };
+    let (key, nonce) = (shared_key(generation, hello.identity), endpoint.env().draw());
+    let transcript = Transcript { hello: &hello, server: *server, nonce, secret };
+    let proof = match hello.identity {
+        // A guest has no secret that other clients lack, so only a signature can convince it.
+        Identity::Guest => generation.sign(&transcript.claim(End::Acceptor)),
+        _ => transcript.proof(End::Acceptor, &key).into(),
+    };
+    send(stream, &Ok::<_, Rejection>(Challenge { server: *server, nonce, proof })).await?;
+
+    let proof: [u8; 32] = receive(stream).await?;
+    if !transcript.is_proven(End::Dialer, &key, &proof) {
+        return Err(DialError::Unproven);
+    }
+    Ok(hello)
+}
+
+/// The key of this generation that `dialer` must hold.
+fn shared_key(generation: &Key, dialer: Identity) -> Key {
+    match dialer {
+        Identity::Server(_) => generation.clone(),
+        Identity::Guest | Identity::Session(_) => generation.client_key(),
+    }
+}
+
+/// A length of one byte bounds what a stranger can make us hold.
+async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
+    let body = codec::encode(message);
+    let length = u8::try_from(body.len()).expect("handshake messages are short");
+    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), &[length], &body].concat()).await?;
+    stream.flush().await
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, DialError> {
+    let mut preamble = [0; 8];
+    stream.read_exact(&mut preamble).await?;
+    let [magic @ .., low, high, length] = preamble;
+    if magic != MAGIC {
+        return Err(DialError::Garbled);
+    }
+    let mut body = vec![0; length.into()];
+    stream.read_exact(&mut body).await?;
+    match u16::from_le_bytes([low, high]) {
+        VERSION => codec::decode(&body).map_err(|_| DialError::Garbled),
+        other => Err(DialError::Version(other)),
+    }
+}

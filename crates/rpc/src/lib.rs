@@ -1,0 +1,32 @@
+//! Authenticated connections that carry framed messages.
+//!
+//! An [`Endpoint`] is who a node is, in the [`Env`] where it runs. It listens and dials. On top of
+//! the [`Connection`]s that result there are two ways to talk: a [`Link`] sends one way and may
+//! lose messages, and a [`Remote`] makes calls that [`Incoming::serve`] answers.
+//!
+//! A frame is a small encoded *head* and a *payload* of raw bytes, which is copied only if it is
+//! small. Whatever is queued when a connection gets its turn leaves in one system call.
+
+mod call;
+mod connection;
+mod endpoint;
+mod env;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod liveness;
+mod outbox;
+mod seats;
+mod system;
+
+pub use call::{CallError, Remote};
+pub use connection::{Closed, Connection};
+pub use endpoint::{Endpoint, Identity, Lane, Target};
+pub use env::{Accept, Backoff, BoxFuture, Clock, Env, Net, Stream};
+pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
+pub use handshake::{DialError, Rejection};
+pub use link::{Link, LinkEvent};
+pub use listener::{Incoming, ListenError, Listener};
+pub use liveness::PATIENCE;
+pub use outbox::{Outbox, Unsent};

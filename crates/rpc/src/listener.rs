@@ -1,0 +1,178 @@
+//! Accepting connections on a server's one port, and handing each to its lane.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::env::Counted;
+use crate::frame::Inbox;
+use crate::seats::{Seat, Seats};
+use crate::{Accept, Closed, Connection, Endpoint, Identity, Lane, Stream, handshake, liveness};
+
+/// Generous, since a dialer may be one of thousands in a process that all connect at once.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(15);
+/// How much a lane holds of large frames that are being read or served.
+const LANE_MEMORY_BYTES: usize = 512 << 20;
+/// Time for connections that were told to close to do so.
+const SHED_PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot listen on {address}: {cause}")]
+pub struct ListenError {
+    address: SocketAddr,
+    cause: io::Error,
+}
+
+/// Accepts connections until it is dropped.
+pub struct Listener {
+    lanes: Lanes,
+    _task: AbortOnDropHandle<()>,
+}
+
+type Lanes = Arc<Mutex<BTreeMap<Lane, Door>>>;
+
+#[derive(Clone)]
+struct Door {
+    connections: mpsc::Sender<Connection>,
+    memory: Arc<Semaphore>,
+}
+
+impl Endpoint {
+    pub fn listen(&self, address: SocketAddr) -> Result<Listener, ListenError> {
+        let socket = self.env().net().listen(address);
+        let socket = socket.map_err(|cause| ListenError { address, cause })?;
+        let lanes = Lanes::default();
+        let task = tokio::spawn(accept(self.clone(), socket, lanes.clone()));
+        Ok(Listener { lanes, _task: AbortOnDropHandle::new(task) })
+    }
+}
+
+impl Listener {
+    /// Until a lane is opened, those who dial it are turned away.
+    pub fn open(&self, lane: Lane) -> Incoming {
+        let (connections, incoming) = mpsc::channel(64);
+        let door = Door { connections, memory: Arc::new(Semaphore::new(LANE_MEMORY_BYTES)) };
+        let earlier = self.lanes.lock().insert(lane, door);
+        assert!(earlier.is_none(), "the {lane:?} lane was opened twice");
+        Incoming(incoming)
+    }
+}
+
+async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
+    let (seats, mut handshakes) = (Arc::new(Seats::default()), JoinSet::new());
+    let mut seconds = interval(Duration::from_secs(1));
+    seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            _ = seconds.tick() => { seats.close_idle(); continue }
+            Some(_) = handshakes.join_next() => continue,
+            accepted = socket.accept() => accepted,
+        };
+        let is_short_of_files = match accepted {
+            Ok(stream) => {
+                let (seat, counted) = (seats.take(), endpoint.env().count_connection());
+                handshakes.spawn(greet(endpoint.clone(), lanes.clone(), stream, seat, counted));
+                endpoint.env().is_out_of_connections()
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot accept a connection");
+                matches!(error.raw_os_error(), Some(nix::libc::EMFILE | nix::libc::ENFILE))
+            }
+        };
+        if is_short_of_files {
+            seats.shed();
+            sleep(SHED_PAUSE).await;
+        }
+    }
+}
+
+async fn greet(
+    endpoint: Endpoint,
+    lanes: Lanes,
+    mut stream: Box<dyn Stream>,
+    seat: Seat,
+    counted: Counted,
+) {
+    let is_served = |lane| lanes.lock().contains_key(&lane);
+    let handshake = Box::pin(handshake::admit(&mut *stream, &endpoint, is_served));
+    let outcome = tokio::select! {
+        biased;
+        () = seat.outbox().closed() => None,
+        outcome = liveness::within(HANDSHAKE_LIMIT, handshake) => outcome,
+    };
+    let hello = match outcome {
+        Some(Ok(hello)) => hello,
+        // Strangers must not be able to fill the log. An honest dialer is told, and reports it.
+        Some(Err(error)) => return tracing::debug!(%error, "turned a connection away"),
+        None => return,
+    };
+    seat.note_proven(hello.identity);
+    let door = lanes.lock()[&hello.lane].clone();
+    let inbox = Inbox::new(Some(door.memory));
+    let connection = Connection::accepted(stream, hello.identity, inbox, seat, counted);
+    // If the lane's owner has gone, closing the connection is all there is to do.
+    let _ = door.connections.send(connection).await;
+}
+
+/// The connections that come to one lane.
+pub struct Incoming(mpsc::Receiver<Connection>);
+
+impl Incoming {
+    /// Runs a task for each connection. Dropping the future ends them all.
+    pub async fn each<F>(mut self, mut attend: impl FnMut(Connection) -> F)
+    where
+        F: Future<Output = Result<(), Closed>> + Send + 'static,
+    {
+        let mut tasks = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = tasks.join_next() => {}
+                connection = self.0.recv() => {
+                    let Some(connection) = connection else { return };
+                    let (peer, work) = (connection.peer(), Box::pin(attend(connection)));
+                    tasks.spawn(async move {
+                        if let Err(error @ (Closed::Malformed(_) | Closed::Oversized(_))) = work.await {
+                            tracing::warn!(?peer, %error, "closed a connection");
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    /// Takes what [`Link`](crate::Link)s send. Each connection's messages are handled in order, and
+    /// no more is read from it until `handle` is done.
+    pub async fn receive<Message, F>(
+        self,
+        handle: impl Fn(Identity, Message, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        Message: DeserializeOwned + Send,
+        F: Future<Output = ()> + Send,
+    {
+        let handle = Arc::new(handle);
+        self.each(|mut connection| {
+            let handle = handle.clone();
+            async move {
+                loop {
+                    for frame in connection.receive().await? {
+                        let (message, payload) = frame.open()?;
+                        connection.meanwhile(handle(connection.peer(), message, payload)).await?;
+                    }
+                }
+            }
+        })
+        .await;
+    }
+}

@@ -1,0 +1,203 @@
+//! The bounded queue of frames that wait for a connection.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::task::Waker;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use shoal_proto::codec;
+use tokio::sync::Notify;
+
+use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES};
+
+/// A payload up to this long is cheaper to copy than to pass to the kernel apart.
+const COPIED_BYTES: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsent {
+    #[error("the queue to the peer is full")]
+    Full,
+    #[error("the connection is closed")]
+    Closed,
+    #[error("the message is longer than a frame")]
+    TooLarge,
+}
+
+/// The sending side of a connection, for any thread to use. It may be filled before the connection
+/// is made, and outlive it to serve the next.
+#[derive(Clone)]
+pub struct Outbox(Arc<Shared>);
+
+struct Shared {
+    queue: Mutex<Queue>,
+    /// Told when the queue is emptied or closed.
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    chunks: VecDeque<Bytes>,
+    /// Follows `chunks`.
+    tail: Vec<u8>,
+    bytes: usize,
+    limit: usize,
+    is_due: bool,
+    is_expecting: bool,
+    is_closed: bool,
+    connection: Option<Waker>,
+}
+
+impl Queue {
+    fn seal_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.chunks.push_back(mem::take(&mut self.tail).into());
+        }
+    }
+
+    fn append(&mut self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
+        if self.is_closed {
+            return Err(Unsent::Closed);
+        }
+        if self.bytes >= self.limit {
+            return Err(Unsent::Full);
+        }
+        let start = self.tail.len();
+        self.tail.reserve(128);
+        self.tail.extend([0; LENGTH_BYTES]);
+        codec::encode_into(head, &mut self.tail);
+        let length = self.tail.len() - start - LENGTH_BYTES + payload.len();
+        assert!(length > 0, "an empty frame would be taken for a sign of life");
+        if length > MAX_FRAME_BYTES {
+            self.tail.truncate(start);
+            return Err(Unsent::TooLarge);
+        }
+        self.tail[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        self.bytes += LENGTH_BYTES + length;
+        if payload.len() <= COPIED_BYTES {
+            self.tail.extend_from_slice(payload);
+        } else {
+            self.seal_tail();
+            self.chunks.push_back(payload.clone());
+        }
+        Ok(())
+    }
+}
+
+/// What a connection finds when it looks at its outbox.
+pub(crate) struct Orders {
+    pub is_due: bool,
+    pub is_expecting: bool,
+    pub is_closed: bool,
+}
+
+impl Outbox {
+    /// Takes frames while it holds less than `limit` bytes, so any one frame fits. The connection
+    /// may hold as much again while it writes.
+    pub fn new(limit: usize) -> Self {
+        let queue = Mutex::new(Queue { limit, ..Queue::default() });
+        Self(Arc::new(Shared { queue, changed: Notify::new() }))
+    }
+
+    pub fn send(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
+        self.hold(head, payload)?;
+        self.flush();
+        Ok(())
+    }
+
+    /// As [`Self::send`], but waits for room.
+    pub async fn send_when_ready(
+        &self,
+        head: &impl Serialize,
+        payload: &Bytes,
+    ) -> Result<(), Unsent> {
+        loop {
+            match self.send(head, payload) {
+                Err(Unsent::Full) => self.ready().await,
+                done => return done,
+            }
+        }
+    }
+
+    /// Queues a frame that stays until the next [`Self::flush`] or [`Self::send`].
+    pub fn hold(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
+        self.0.queue.lock().append(head, payload)
+    }
+
+    pub fn flush(&self) {
+        self.tell_connection(|queue| queue.is_due = queue.bytes > 0);
+    }
+
+    /// Says whether the peer owes us something. While it does, its silence is probed.
+    pub fn set_expecting(&self, is_expecting: bool) {
+        let was_expecting = mem::replace(&mut self.0.queue.lock().is_expecting, is_expecting);
+        if is_expecting && !was_expecting {
+            self.tell_connection(|_| ());
+        }
+    }
+
+    /// Ends the connection, and refuses all further frames.
+    pub fn close(&self) {
+        self.tell_connection(|queue| queue.is_closed = true);
+        self.clear();
+    }
+
+    /// Drops what is queued.
+    pub fn clear(&self) {
+        self.take();
+    }
+
+    /// Waits until there is room, or never will be.
+    pub async fn ready(&self) {
+        self.wait_until(|queue| queue.is_closed || queue.bytes < queue.limit).await;
+    }
+
+    pub async fn closed(&self) {
+        self.wait_until(|queue| queue.is_closed).await;
+    }
+
+    /// `connection` is woken when the orders next change.
+    pub(crate) fn orders(&self, connection: &Waker) -> Orders {
+        let mut queue = self.0.queue.lock();
+        if !queue.connection.as_ref().is_some_and(|known| known.will_wake(connection)) {
+            queue.connection = Some(connection.clone());
+        }
+        let Queue { is_due, is_expecting, is_closed, .. } = *queue;
+        Orders { is_due, is_expecting, is_closed }
+    }
+
+    pub(crate) fn take(&self) -> VecDeque<Bytes> {
+        let mut queue = self.0.queue.lock();
+        let was_full = queue.bytes >= queue.limit || queue.is_closed;
+        queue.seal_tail();
+        (queue.bytes, queue.is_due) = (0, false);
+        let chunks = mem::take(&mut queue.chunks);
+        drop(queue);
+        if was_full {
+            self.0.changed.notify_waiters();
+        }
+        chunks
+    }
+
+    fn tell_connection(&self, change: impl FnOnce(&mut Queue)) {
+        let mut queue = self.0.queue.lock();
+        change(&mut queue);
+        let connection = queue.connection.take();
+        drop(queue);
+        if let Some(connection) = connection {
+            connection.wake();
+        }
+    }
+
+    async fn wait_until(&self, holds: impl Fn(&Queue) -> bool) {
+        loop {
+            let changed = self.0.changed.notified();
+            if holds(&self.0.queue.lock()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+}
