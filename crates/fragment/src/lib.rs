@@ -7,11 +7,14 @@
 //!
 //! Every function here takes an object that [is well formed](Object::is_well_formed).
 
+mod servers;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
+pub use servers::{Failure, Server, Servers};
 use shoal_proto::data::{BLOCK_BYTES, Fragment, Object};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

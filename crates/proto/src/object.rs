@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Capability;
 use crate::data::{GroupId, Object, ObjectId};
 use crate::group::Incarnation;
+use crate::{Capability, FileId, SessionId};
 
 /// Names one fragment of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub enum Request {
     /// Touches no disk. Answer: `Done`.
     Ping,
     /// From a server that catches up: from now on refuses the group's puts from before `epoch`,
-    /// waits for those under way, and lists the group. Answer: `Parts`.
+    /// even those under way, and lists the group. Answer: `Parts`.
     Survey { group: GroupId, epoch: u64, after: Option<Cursor> },
     /// From a server, on a shard's word. Refused if `epoch` is older than a group's.
     /// Answer: `Done`.
@@ -83,6 +83,14 @@ pub struct Cursor {
     pub group: GroupId,
     pub object: ObjectId,
     pub index: u8,
+}
+
+impl Cursor {
+    /// Orders before every other cursor of the group.
+    pub fn first_of(group: GroupId) -> Self {
+        let object = ObjectId { file: FileId(0), session: SessionId(0), serial: 0 };
+        Self { group, object, index: 0 }
+    }
 }
 
 impl From<Part> for Cursor {

@@ -1,0 +1,108 @@
+//! Calls to the object servers, for clients, repair and `fsck` alike.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_proto::data::Fragment;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
+use shoal_proto::{Capability, NodeId};
+use shoal_rpc::{CallError, Endpoint, Lane, Remote, Target};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The request may have been served.
+    #[error(transparent)]
+    Unanswered(#[from] CallError),
+    #[error("the server is not in the map, or answered another question")]
+    Confused,
+}
+
+/// A connection to each object server, made when it is first needed. Every call is one attempt.
+pub struct Servers {
+    endpoint: Endpoint,
+    remotes: Mutex<BTreeMap<NodeId, Remote<Request, Reply>>>,
+}
+
+impl Servers {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self { endpoint: endpoint.clone(), remotes: Mutex::default() }
+    }
+
+    pub fn at<'a>(&'a self, map: &'a ClusterMap, id: NodeId) -> Server<'a> {
+        Server { servers: self, map, id }
+    }
+}
+
+/// One server, at the address that a map gives it.
+#[derive(Clone, Copy)]
+pub struct Server<'a> {
+    servers: &'a Servers,
+    map: &'a ClusterMap,
+    id: NodeId,
+}
+
+impl Server<'_> {
+    /// Under the epoch of the map.
+    pub async fn put(
+        self,
+        capability: Option<Capability>,
+        part: Part,
+        Fragment { bytes, sums }: Fragment,
+    ) -> Result<(), Failure> {
+        let put = Request::Put { capability, epoch: self.map.epoch, part, sums };
+        self.call(&put, bytes).await.map(drop)
+    }
+
+    /// What this returns has been checked against its writer's checksums.
+    pub async fn get(
+        self,
+        capability: Option<Capability>,
+        part: Part,
+        blocks: Range<u32>,
+    ) -> Result<Fragment, Failure> {
+        let get = Request::Get { capability, part, blocks: blocks.clone() };
+        let (Answer::Blocks { sums }, bytes) = self.call(&get, Bytes::new()).await? else {
+            return Err(Failure::Confused);
+        };
+        let fragment = Fragment { bytes, sums };
+        crate::verify(&part.object, part.index, &blocks, &fragment).or(Err(Refusal::Corrupt))?;
+        Ok(fragment)
+    }
+
+    /// Makes a request whose answer is `Done`.
+    pub async fn tell(self, request: &Request) -> Result<(), Failure> {
+        self.call(request, Bytes::new()).await.map(drop)
+    }
+
+    /// Makes a request whose answer is `Parts`, and returns them and where to go on from.
+    pub async fn list(self, request: &Request) -> Result<(Vec<Part>, Option<Cursor>), Failure> {
+        match self.call(request, Bytes::new()).await? {
+            (Answer::Parts { parts, next }, _) if parts.iter().all(Part::is_well_formed) => {
+                Ok((parts, next))
+            }
+            _ => Err(Failure::Confused),
+        }
+    }
+
+    async fn call(self, request: &Request, payload: Bytes) -> Result<(Answer, Bytes), Failure> {
+        let (reply, payload) = self.remote()?.call(request, payload).await?;
+        Ok((reply?, payload))
+    }
+
+    fn remote(self) -> Result<Remote<Request, Reply>, Failure> {
+        let address = &self.map.nodes.get(&self.id).ok_or(Failure::Confused)?.address;
+        let mut remotes = self.servers.remotes.lock();
+        let known = remotes.get(&self.id).filter(|remote| remote.target().address == *address);
+        Ok(known.cloned().unwrap_or_else(|| {
+            let target = Target::node(self.id, address);
+            let remote = Remote::new(&self.servers.endpoint, target, Lane::Object);
+            remotes.insert(self.id, remote.clone());
+            remote
+        }))
+    }
+}
