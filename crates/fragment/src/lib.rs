@@ -55,14 +55,15 @@ pub fn rebuild(
     blocks: &Range<u32>,
     others: &BTreeMap<u8, Bytes>,
 ) -> Fragment {
-    let mut pieces = data_pieces(object, others);
+    let mut pieces = decode(object, others);
     if usize::from(index) >= pieces.len() {
         pieces.extend(parity(object, &pieces));
     }
     seal(object, index, blocks.start, pieces.swap_remove(index.into()))
 }
 
-fn data_pieces(object: &Object, known: &BTreeMap<u8, Bytes>) -> Vec<Bytes> {
+/// The same blocks of all the data fragments. `known` is as for [`rebuild`].
+pub fn decode(object: &Object, known: &BTreeMap<u8, Bytes>) -> Vec<Bytes> {
     let needed = object.placement.needed;
     assert!(known.len() >= needed.into(), "too few fragments of {object:?}");
     if needed == 1 || known.range(..needed).count() == needed.into() {

@@ -68,7 +68,7 @@ impl Placement {
         self.positions.count_ones() as u8
     }
 
-    /// The position in the group of each fragment, in order of index.
+    /// The positions in the group that hold a fragment.
     pub fn each_position(self) -> impl Iterator<Item = usize> {
         (0..u16::BITS as usize).filter(move |position| self.positions >> position & 1 == 1)
     }
@@ -121,6 +121,10 @@ impl Extent {
             Source::Inline(bytes) => bytes.len() as u64,
             Source::Object { len, .. } => u64::from(*len),
         }
+    }
+
+    pub fn is_inline(&self) -> bool {
+        matches!(self.source, Source::Inline(_))
     }
 
     pub fn end(&self) -> u64 {

@@ -14,7 +14,7 @@ use crate::{Capability, FileId, SessionId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     pub object: Object,
-    /// Fragment `i` belongs at the `i`-th of the placement's positions.
+    /// The data fragments come first, then parity.
     pub index: u8,
 }
 
@@ -33,8 +33,13 @@ impl Part {
         self.object.is_well_formed() && self.index < self.object.placement.fragments()
     }
 
+    /// Fragments take the placement's positions in order, from a start that differs from object to
+    /// object. Otherwise the last positions would hold only parity, and serve no reads.
     pub fn position(&self) -> u8 {
-        let position = self.object.placement.each_position().nth(self.index.into());
+        let Object { id, placement, .. } = self.object;
+        let (count, first) = (u64::from(placement.fragments()), id.file.0 ^ id.serial);
+        let nth = (first % count + u64::from(self.index)) % count;
+        let position = placement.each_position().nth(nth as usize);
         position.expect("a well formed part has a position") as u8
     }
 }

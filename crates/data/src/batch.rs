@@ -1,0 +1,171 @@
+//! The writes that one commit will make visible, and the uploads that carry them off meanwhile.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_proto::data::{Extent, Layout};
+use shoal_proto::meta::{Commit, CommitMode};
+use shoal_proto::{Capability, Errno};
+use tokio::task::JoinHandle;
+
+use crate::dirty::Dirty;
+use crate::memory::Charge;
+use crate::{Data, place};
+
+/// Clones share one batch.
+#[derive(Clone)]
+pub struct Batch(Arc<Shared>);
+
+struct Shared {
+    data: Data,
+    capability: Capability,
+    layout: Layout,
+    mode: CommitMode,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    dirty: Dirty,
+    /// Counts the log toward what all of the client's files hold unsent.
+    charge: Option<Charge>,
+    uploads: Vec<JoinHandle<()>>,
+    /// Once one pack is lost, the rest must never be committed.
+    failed: Option<Errno>,
+}
+
+impl Batch {
+    pub fn new(data: &Data, capability: Capability, layout: Layout, mode: CommitMode) -> Self {
+        let state = Mutex::default();
+        Self(Arc::new(Shared { data: data.clone(), capability, layout, mode, state }))
+    }
+
+    pub fn mode(&self) -> CommitMode {
+        self.0.mode
+    }
+
+    pub fn check(&self) -> Result<(), Errno> {
+        self.0.state.lock().failed.map_or(Ok(()), Err)
+    }
+
+    pub fn ranges(&self) -> usize {
+        self.0.state.lock().dirty.ranges()
+    }
+
+    /// The size of a file of `committed` bytes, once this is laid over it.
+    pub fn size(&self, committed: u64) -> u64 {
+        committed.max(self.base(committed) + self.0.state.lock().dirty.min_size())
+    }
+
+    /// See [`Dirty::overlay`].
+    pub fn overlay(&self, size: u64, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
+        self.0.state.lock().dirty.overlay(self.base(size), range, committed)
+    }
+
+    pub fn punch(&self, range: Range<u64>) {
+        self.0.state.lock().dirty.punch(range);
+    }
+
+    pub fn grow(&self, size: u64) {
+        self.0.state.lock().dirty.grow(size);
+    }
+
+    /// Sets aside `len` bytes after all earlier appends, and says where.
+    pub fn claim_tail(&self, len: u64) -> u64 {
+        let dirty = &mut self.0.state.lock().dirty;
+        let offset = dirty.min_size();
+        dirty.grow(offset + len);
+        offset
+    }
+
+    /// Waits only while the client has as much on its way to the object servers as it may.
+    pub async fn write(&self, mut offset: u64, mut bytes: &[u8]) -> Result<(), Errno> {
+        while !bytes.is_empty() {
+            let (taken, is_full) = self.log(offset, bytes)?;
+            (offset, bytes) = (offset + taken as u64, &bytes[taken..]);
+            if is_full {
+                self.send().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
+    pub async fn finish(&self) -> Result<Commit, Errno> {
+        let data = &self.0.data;
+        if self.0.state.lock().dirty.logged_bytes() > data.0.settings.inline_bytes {
+            self.send().await;
+        }
+        self.settle().await;
+        let mut state = self.0.state.lock();
+        state.failed.map_or(Ok(()), Err)?;
+        // Left at zero where there is nothing to give up, so that the shard stores nothing.
+        let abandon_below = if state.dirty.has_packs() { data.0.objects.next_serial() } else { 0 };
+        Ok(std::mem::take(&mut state.dirty).into_commit(self.0.mode, abandon_below))
+    }
+
+    /// Waits for the uploads under way, however they end.
+    async fn settle(&self) {
+        let uploads = std::mem::take(&mut self.0.state.lock().uploads);
+        for upload in uploads {
+            if upload.await.is_err() {
+                self.0.state.lock().failed = Some(Errno::Io);
+            }
+        }
+    }
+
+    fn base(&self, committed: u64) -> u64 {
+        if self.0.mode == CommitMode::Append { committed } else { 0 }
+    }
+
+    /// Logs as much as fits in one object. Says how much, and whether the log must now be sent.
+    fn log(&self, offset: u64, bytes: &[u8]) -> Result<(usize, bool), Errno> {
+        let data = &self.0.data.0;
+        let state = &mut *self.0.state.lock();
+        state.failed.map_or(Ok(()), Err)?;
+
+        let logged = state.dirty.logged_bytes();
+        let may_stay_inline = logged + bytes.len() <= data.settings.inline_bytes;
+        let limit = if may_stay_inline {
+            usize::MAX
+        } else {
+            place::object_bytes(&data.objects.map(), self.0.layout)
+        };
+        if logged == 0 && state.dirty.has_packs() && !may_stay_inline {
+            state.dirty.reserve(limit);
+        }
+        let taken = bytes.len().min(limit.saturating_sub(logged));
+        if taken > 0 {
+            state.dirty.write(offset, &bytes[..taken]);
+        }
+        let logged = state.dirty.logged_bytes();
+        state.charge.get_or_insert_with(|| data.memory.charge()).set(logged);
+        Ok((taken, !may_stay_inline && (logged >= limit || data.memory.is_short())))
+    }
+
+    /// Seals the log, and starts to upload it.
+    async fn send(&self) {
+        let logged = self.0.state.lock().dirty.logged_bytes();
+        let room = self.0.data.0.memory.room_to_send(logged).await;
+        let state = &mut *self.0.state.lock();
+        // Another writer, which waited for room as well, has sent it.
+        if state.dirty.logged_bytes() < logged {
+            return;
+        }
+        state.charge = None;
+        let Some((pack, bytes)) = state.dirty.seal() else { return };
+        let Self(batch) = self.clone();
+        state.uploads.retain(|upload| !upload.is_finished());
+        state.uploads.push(tokio::spawn(async move {
+            let objects = &batch.data.0.objects;
+            let stored = objects.put(batch.capability, batch.layout, bytes).await;
+            let mut state = batch.state.lock();
+            match stored {
+                Ok(object) => state.dirty.stored(pack, object),
+                Err(errno) => state.failed = Some(errno),
+            }
+            drop(room);
+        }));
+    }
+}

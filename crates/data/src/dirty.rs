@@ -1,0 +1,206 @@
+//! What a client has done to a file since its last commit. Nothing here does I/O.
+//!
+//! Written bytes go to the end of a **log**. A full log is sealed into a **pack**, which becomes
+//! one object however scattered its bytes are in the file. The commit names what is still visible
+//! of each pack, and carries what is left in the log inline.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeMap;
+use shoal_proto::data::{Extent, Object, Source};
+use shoal_proto::meta::{Commit, CommitMode};
+
+#[derive(Debug, Default)]
+pub struct Dirty {
+    log: Vec<u8>,
+    /// The ranges of the file whose newest bytes are in the log.
+    logged: RangeMap<u64, Shift>,
+    /// All other changed ranges. Invariant: disjoint from `logged`.
+    settled: RangeMap<u64, Settled>,
+    packs: Vec<Pack>,
+    min_size: u64,
+}
+
+/// Turns a file offset into a position in a log or pack. It is the same all along a range, so a
+/// range can be cut anywhere, and neighbours that continue each other merge by themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Shift(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Settled {
+    Hole,
+    Packed(PackId, Shift),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PackId(usize);
+
+#[derive(Debug)]
+enum Pack {
+    Sending(Bytes),
+    Stored(Object),
+}
+
+impl Shift {
+    fn between(offset: u64, position: usize) -> Self {
+        Self((position as u64).wrapping_sub(offset))
+    }
+
+    fn apply(self, range: &Range<u64>) -> Range<usize> {
+        range.start.wrapping_add(self.0) as usize..range.end.wrapping_add(self.0) as usize
+    }
+}
+
+impl Dirty {
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) {
+        let range = offset..offset + bytes.len() as u64;
+        self.grow(range.end);
+        match self.logged.get_key_value(&offset) {
+            Some((logged, shift)) if range.end <= logged.end => {
+                self.log[shift.apply(&range)].copy_from_slice(bytes);
+            }
+            _ => {
+                self.settled.remove(range.clone());
+                self.logged.insert(range, Shift::between(offset, self.log.len()));
+                self.log.extend_from_slice(bytes);
+            }
+        }
+    }
+
+    pub fn punch(&mut self, range: Range<u64>) {
+        self.logged.remove(range.clone());
+        self.settled.insert(range, Settled::Hole);
+    }
+
+    pub fn grow(&mut self, size: u64) {
+        self.min_size = self.min_size.max(size);
+    }
+
+    /// The size that the file will at least have after the commit.
+    pub fn min_size(&self) -> u64 {
+        self.min_size
+    }
+
+    /// The length of the log, overwritten bytes included.
+    pub fn logged_bytes(&self) -> usize {
+        self.log.len()
+    }
+
+    /// How many extents and holes the commit would have.
+    pub fn ranges(&self) -> usize {
+        self.logged.len() + self.settled.len()
+    }
+
+    pub fn has_packs(&self) -> bool {
+        !self.packs.is_empty()
+    }
+
+    /// Makes room for a log of this length at once, so that it is not copied as it grows.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.log.reserve_exact(bytes.saturating_sub(self.log.len()));
+    }
+
+    /// Empties the log. What was still visible of it, if anything, is to be stored as an object.
+    pub fn seal(&mut self) -> Option<(PackId, Bytes)> {
+        let (bytes, ranges) = self.take_log();
+        let id = (!bytes.is_empty()).then_some(PackId(self.packs.len()))?;
+        self.settled.extend(ranges.into_iter().map(|(at, shift)| (at, Settled::Packed(id, shift))));
+        self.packs.push(Pack::Sending(bytes.clone()));
+        Some((id, bytes))
+    }
+
+    /// Frees a pack's bytes: from now on they are read from `object`.
+    pub fn stored(&mut self, pack: PackId, object: Object) {
+        self.packs[pack.0] = Pack::Stored(object);
+    }
+
+    /// The extents within `range` of a file that had `committed` there. Offsets here count from
+    /// `base`, which is the end of the file for appends.
+    pub fn overlay(&self, base: u64, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
+        let wanted = range.start.saturating_sub(base)..range.end.saturating_sub(base);
+        if wanted.is_empty() {
+            return committed;
+        }
+        let clip = |found: &Range<u64>| found.start.max(wanted.start)..found.end.min(wanted.end);
+        let logged = self.logged.overlapping(&wanted).map(|(found, shift)| {
+            let bytes = Bytes::copy_from_slice(&self.log[shift.apply(&clip(found))]);
+            Extent { offset: clip(found).start, source: Source::Inline(bytes) }
+        });
+        let packed = (self.settled.overlapping(&wanted))
+            .filter_map(|(found, &settled)| self.extent(&clip(found), settled));
+        let own = logged.chain(packed).map(|own| Extent { offset: own.offset + base, ..own });
+
+        let mut extents: Vec<_> = own.collect();
+        if base == 0 {
+            let unchanged = |old: &Extent| self.unchanged(old.offset..old.end());
+            for old in &committed {
+                extents.extend(unchanged(old).iter().filter_map(|at| old.clip(at.start, at.end)));
+            }
+        } else {
+            extents.extend(committed);
+        }
+        extents.sort_unstable_by_key(|extent| extent.offset);
+        extents
+    }
+
+    /// # Panics
+    /// If a pack is not yet stored.
+    pub fn into_commit(mut self, mode: CommitMode, abandon_below: u64) -> Commit {
+        let stored = self.packs.iter().all(|pack| matches!(pack, Pack::Stored(_)));
+        assert!(stored, "a commit may name only objects that are synced");
+        let (log, logged) = self.take_log();
+        let inline = logged.into_iter().map(|(range, shift)| Extent {
+            offset: range.start,
+            source: Source::Inline(log.slice(shift.apply(&range))),
+        });
+        let packed = self.settled.iter().filter_map(|(range, &what)| self.extent(range, what));
+        let holes = self.settled.iter().filter(|(_, what)| **what == Settled::Hole);
+        Commit {
+            mode,
+            holes: holes.map(|(range, _)| range.clone()).collect(),
+            extents: inline.chain(packed).collect(),
+            min_size: self.min_size,
+            abandon_below,
+        }
+    }
+
+    /// The visible bytes of the log in the order of the file, so that writes which came out of
+    /// order still make one extent. A log that was written in order is not copied.
+    fn take_log(&mut self) -> (Bytes, Vec<(Range<u64>, Shift)>) {
+        let (log, logged) = (std::mem::take(&mut self.log), std::mem::take(&mut self.logged));
+        let mut ranges: Vec<(Range<u64>, Shift)> = Vec::new();
+        let (mut len, mut in_order) = (0, true);
+        for (range, shift) in logged.iter() {
+            let tidy = Shift::between(range.start, len);
+            in_order &= tidy == *shift;
+            len += shift.apply(range).len();
+            match ranges.last_mut() {
+                Some((last, _)) if last.end == range.start => last.end = range.end,
+                _ => ranges.push((range.clone(), tidy)),
+            }
+        }
+        if in_order {
+            return (Bytes::from(log).slice(..len), ranges);
+        }
+        let pieces: Vec<_> = logged.iter().map(|(range, shift)| &log[shift.apply(range)]).collect();
+        (pieces.concat().into(), ranges)
+    }
+
+    fn extent(&self, range: &Range<u64>, settled: Settled) -> Option<Extent> {
+        let Settled::Packed(pack, shift) = settled else { return None };
+        let within = shift.apply(range);
+        let source = match &self.packs[pack.0] {
+            Pack::Sending(bytes) => Source::Inline(bytes.slice(within)),
+            &Pack::Stored(object) => {
+                Source::Object { object, skip: within.start as u32, len: within.len() as u32 }
+            }
+        };
+        Some(Extent { offset: range.start, source })
+    }
+
+    fn unchanged(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let unsettled = self.settled.gaps(&range);
+        unsettled.flat_map(|gap| self.logged.gaps(&gap).collect::<Vec<_>>()).collect()
+    }
+}

@@ -1,0 +1,351 @@
+//! One client's view of one file's bytes: what is committed, under what it has written since.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, Segment};
+use shoal_proto::meta::{Commit, CommitMode, Committed};
+use shoal_proto::{Attr, Capability, Errno, FileId};
+use tokio::sync::{RwLock, RwLockReadGuard};
+
+use crate::batch::Batch;
+use crate::segments::{self, SegmentPage, Segments};
+use crate::streams::Streams;
+use crate::{Data, compact};
+
+/// The most extents and holes in a commit, which has to fit in one frame and one log record.
+/// Writes more scattered than this are the only ones that commit before they are asked to.
+const MOST_RANGES: usize = 90_000;
+/// How many segments are fetched beyond those that a read needs.
+const SEGMENTS_AHEAD: u64 = 4;
+
+/// The way to a file's shard, for one open handle. The caller keeps the locks and leases.
+pub trait Link: Sync {
+    fn capability(&self) -> Capability;
+
+    /// Sends `Query::Segments`.
+    fn segments(
+        &self,
+        first: u64,
+        count: u32,
+    ) -> impl Future<Output = Result<SegmentPage, Errno>> + Send;
+
+    /// Sends `Change::Commit`.
+    fn commit(&self, commit: Commit) -> impl Future<Output = Result<Committed, Errno>> + Send;
+}
+
+/// The bytes of a file, shared by all of one client's handles on it.
+///
+/// Once a write is lost, so are all others since the last commit, and every later write and commit
+/// fails with the same error until [`discard`](Self::discard).
+pub struct FileData {
+    data: Data,
+    file: FileId,
+    /// A commit holds this alone. So it covers whole writes, commits follow one another, and no
+    /// read meets bytes that are neither unflushed nor known to be committed.
+    turn: RwLock<()>,
+    /// Taken after `turn`, and before a batch's own lock.
+    state: Mutex<State>,
+}
+
+struct State {
+    committed: Segments,
+    unflushed: Unflushed,
+    streams: Streams,
+}
+
+enum Unflushed {
+    None,
+    Open(Batch),
+    /// The commit is on its way, and will make the file at least this long.
+    Sent {
+        size: u64,
+    },
+    Lost(Errno),
+}
+
+impl State {
+    /// For one who has the turn: a commit that is still `Sent` was dropped, with an unknown outcome.
+    fn batch(&self) -> Result<Option<Batch>, Errno> {
+        match &self.unflushed {
+            Unflushed::None => Ok(None),
+            Unflushed::Open(batch) => Ok(Some(batch.clone())),
+            Unflushed::Sent { .. } => Err(Errno::Io),
+            Unflushed::Lost(errno) => Err(*errno),
+        }
+    }
+
+    /// The batch that reads should see.
+    fn visible(&self) -> Option<Batch> {
+        self.batch().ok().flatten().filter(|batch| batch.check().is_ok())
+    }
+
+    fn size(&self) -> u64 {
+        let committed = self.committed.size;
+        match self.unflushed {
+            Unflushed::Sent { size } => committed.max(size),
+            _ => self.visible().map_or(committed, |batch| batch.size(committed)),
+        }
+    }
+}
+
+impl FileData {
+    /// `head` is segment 0, if it came with `attr`.
+    pub fn new(data: &Data, attr: &Attr, head: Option<Segment>) -> Self {
+        let (committed, streams) = (Segments::new(attr), Streams::default());
+        let state = Mutex::new(State { committed, unflushed: Unflushed::None, streams });
+        let file = Self { data: data.clone(), file: attr.file, turn: RwLock::new(()), state };
+        file.refresh(attr, head);
+        file
+    }
+
+    /// Reads from now on see at least the version of `attr`. Unflushed writes stay.
+    pub fn refresh(&self, attr: &Attr, head: Option<Segment>) {
+        let span = 0..u64::from(head.is_some());
+        self.state.lock().committed.learn(attr, span, head.into_iter().collect());
+    }
+
+    /// The size, with this client's unflushed writes.
+    pub fn size(&self) -> u64 {
+        self.state.lock().size()
+    }
+
+    /// Whether [`commit`](Self::commit) has anything to do, or an error to report.
+    pub fn is_dirty(&self) -> bool {
+        !matches!(self.state.lock().unflushed, Unflushed::None)
+    }
+
+    /// Forgets unflushed writes, and the error if they were lost.
+    pub fn discard(&self) {
+        self.state.lock().unflushed = Unflushed::None;
+    }
+
+    /// Up to `len` bytes, fewer only at the end of the file.
+    pub async fn read(&self, link: &impl Link, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let wanted = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
+        let reader = &self.data.0.reader;
+        let (mut range, mut extents) = self.view(link, wanted.clone()).await?;
+        if !extents.iter().all(Extent::is_inline) {
+            self.read_ahead(link, &range).await;
+        }
+        loop {
+            let read = reader.gather(link.capability(), &range, &extents).await;
+            let Err(errno) = read else { return read };
+            // The bytes may have moved to other objects, and these been collected.
+            self.state.lock().committed.forget();
+            let failed = std::mem::take(&mut extents);
+            (range, extents) = self.view(link, wanted.clone()).await?;
+            if extents == failed {
+                return Err(errno);
+            }
+        }
+    }
+
+    pub async fn write(&self, link: &impl Link, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        end_of(offset, bytes.len() as u64)?;
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let (_turn, batch) = self.batch(link, CommitMode::Write).await?;
+        batch.write(offset, bytes).await
+    }
+
+    /// Writes at what will be the end of the file when the commit is applied, so appends of
+    /// different clients never overlap. Returns where that is if no other client appends first.
+    pub async fn append(&self, link: &impl Link, bytes: &[u8]) -> Result<u64, Errno> {
+        end_of(self.size(), bytes.len() as u64)?;
+        if bytes.is_empty() {
+            return Ok(self.size());
+        }
+        let (_turn, batch) = self.batch(link, CommitMode::Append).await?;
+        let offset = batch.claim_tail(bytes.len() as u64);
+        batch.write(offset, bytes).await?;
+        Ok(self.state.lock().committed.size + offset)
+    }
+
+    /// Makes a hole. The size stays.
+    pub async fn punch(&self, link: &impl Link, offset: u64, len: u64) -> Result<(), Errno> {
+        let end = end_of(offset, len)?;
+        if len > 0 {
+            self.batch(link, CommitMode::Write).await?.1.punch(offset..end);
+        }
+        Ok(())
+    }
+
+    /// Makes the file at least `size` bytes long. No space is set aside: writes go to new objects.
+    pub async fn allocate(&self, link: &impl Link, size: u64) -> Result<(), Errno> {
+        end_of(0, size)?;
+        self.batch(link, CommitMode::Write).await?.1.grow(size);
+        Ok(())
+    }
+
+    /// Makes all earlier writes durable and visible, together. Returns the new attributes, if there
+    /// were any writes. Dropping the future may count as losing them.
+    pub async fn commit(&self, link: &impl Link) -> Result<Option<Attr>, Errno> {
+        let _turn = self.turn.write().await;
+        let batch = {
+            let mut state = self.state.lock();
+            let Some(batch) = state.batch()? else { return Ok(None) };
+            state.unflushed = Unflushed::Sent { size: state.size() };
+            batch
+        };
+        let result = self.send(link, &batch).await;
+        self.state.lock().unflushed = match result {
+            Ok(_) => Unflushed::None,
+            Err(errno) => Unflushed::Lost(errno),
+        };
+        let Committed { attr, mut scattered, .. } = result?;
+
+        // Whoever scatters a segment waits while it is compacted. That is what bounds it: writers
+        // that keep spoiling each other's attempts all end up here, and then one succeeds.
+        if !scattered.is_empty() {
+            let first = self.data.0.objects.random() as usize % scattered.len();
+            scattered.rotate_left(first);
+        }
+        for segment in scattered {
+            if let Err(errno) = Box::pin(self.compact(link, segment)).await {
+                tracing::debug!(file = %self.file, segment, %errno, "compaction gave way");
+            }
+        }
+        Ok(Some(attr))
+    }
+
+    /// The open batch, with a share of the turn. One commit has one mode, so a switch between
+    /// appending and writing commits first.
+    async fn batch(
+        &self,
+        link: &impl Link,
+        mode: CommitMode,
+    ) -> Result<(RwLockReadGuard<'_, ()>, Batch), Errno> {
+        loop {
+            let turn = self.turn.read().await;
+            let batch = {
+                let mut state = self.state.lock();
+                state.batch()?.unwrap_or_else(|| {
+                    let layout = state.committed.layout;
+                    let batch = Batch::new(&self.data, link.capability(), layout, mode);
+                    state.unflushed = Unflushed::Open(batch.clone());
+                    batch
+                })
+            };
+            batch.check()?;
+            if batch.mode() == mode && batch.ranges() < MOST_RANGES {
+                return Ok((turn, batch));
+            }
+            drop(turn);
+            Box::pin(self.commit(link)).await?;
+        }
+    }
+
+    /// Commits a batch, or else gives up its objects so that their space comes back.
+    async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
+        let (has_objects, result) = match batch.finish().await {
+            Ok(commit) => (commit.abandon_below > 0, link.commit(commit).await),
+            Err(errno) => (true, Err(errno)),
+        };
+        match &result {
+            Ok(committed) => self.refresh(&committed.attr, None),
+            // After a timeout the shard is out of reach, and the session's end will free them.
+            Err(errno) if has_objects && *errno != Errno::TimedOut => self.abandon(link).await,
+            Err(_) => {}
+        }
+        result
+    }
+
+    async fn abandon(&self, link: &impl Link) {
+        let abandon_below = self.data.0.objects.next_serial();
+        let (holes, extents) = (Vec::new(), Vec::new());
+        let nothing =
+            Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below };
+        if let Err(errno) = Box::pin(link.commit(nothing)).await {
+            tracing::debug!(file = %self.file, %errno, "could not give up objects");
+        }
+    }
+
+    async fn compact(&self, link: &impl Link, index: u64) -> Result<(), Errno> {
+        let page = link.segments(index, 1).await?;
+        let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
+            return Ok(());
+        };
+        let small = compact::worth_rewriting(&segment.extents);
+        if small.is_empty() {
+            return Ok(());
+        }
+        let mode = CommitMode::Compact { segment: index, version: segment.version };
+        let batch = Batch::new(&self.data, link.capability(), page.attr.layout, mode);
+        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), &small).await? {
+            // The batch keeps a failure, and `send` reports it.
+            let _ = batch.write(offset, &bytes).await;
+        }
+        self.send(link, &batch).await?;
+        self.state.lock().committed.forget();
+        Ok(())
+    }
+
+    /// The part of `wanted` that is within the file, and the extents there.
+    async fn view(
+        &self,
+        link: &impl Link,
+        wanted: Range<u64>,
+    ) -> Result<(Range<u64>, Vec<Extent>), Errno> {
+        let _turn = self.turn.read().await;
+        let (mut size, mut extents) = self.committed(link, &wanted).await?;
+        if let Some(batch) = self.state.lock().visible() {
+            extents = batch.overlay(size, &wanted, extents);
+            size = batch.size(size);
+        }
+        Ok((wanted.start..wanted.end.min(size).max(wanted.start), extents))
+    }
+
+    /// The committed extents within `range`, and the size of the same version of the file.
+    async fn committed(
+        &self,
+        link: &impl Link,
+        range: &Range<u64>,
+    ) -> Result<(u64, Vec<Extent>), Errno> {
+        {
+            let known = &self.state.lock().committed;
+            if let Some(extents) = known.extents(range) {
+                return Ok((known.size, extents));
+            }
+        }
+        let Range { start: mut first, end } = segments::indexes(range);
+        let (mut size, mut extents) = (u64::MAX, Vec::new());
+        while first < end {
+            let beyond = (end + SEGMENTS_AHEAD).min(first + u64::from(u8::MAX));
+            let page = link.segments(first, (beyond - first) as u32).await?;
+            let span = first..page.next.min(beyond);
+            if span.is_empty() {
+                return Err(Errno::Io);
+            }
+            size = size.min(page.attr.size);
+            for segment in &page.segments {
+                extents.extend(segments::clip(&segment.extents, range));
+            }
+            first = span.end;
+            self.state.lock().committed.learn(&page.attr, span, page.segments);
+        }
+        Ok((size, extents))
+    }
+
+    /// Notes a read, and if it continues earlier ones starts to fetch what comes next.
+    async fn read_ahead(&self, link: &impl Link, read: &Range<u64>) {
+        let Some(window) = self.state.lock().streams.note(read) else { return };
+        if let Ok((_, extents)) = self.view(link, window).await {
+            self.data.0.reader.prefetch(link.capability(), &extents);
+        }
+    }
+}
+
+impl Drop for FileData {
+    fn drop(&mut self) {
+        if !self.state.get_mut().streams.is_empty() {
+            self.data.0.reader.forget(self.file);
+        }
+    }
+}
+
+fn end_of(offset: u64, len: u64) -> Result<u64, Errno> {
+    offset.checked_add(len).filter(|&end| end <= MAX_FILE_BYTES).ok_or(Errno::TooLarge)
+}

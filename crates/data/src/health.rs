@@ -1,0 +1,170 @@
+//! What one client makes of the object servers, from how they answer it. Nothing here does I/O.
+//!
+//! The hard part is to tell one slow server from a cluster that is merely busy: going around a
+//! server costs extra work, and in a busy cluster extra work makes more servers look slow. Three
+//! rules keep that from feeding itself. A server is slow only compared with the others; only a few
+//! may count as slow at once; and objects are written again only out of a budget that stored
+//! objects refill.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_proto::map::ClusterMap;
+use shoal_proto::{HashMap, NodeId};
+use tokio::time::Instant;
+
+/// No server is slow for taking less than this. It leaves time to go around it within a second.
+pub const LEAST_PATIENCE: Duration = Duration::from_millis(600);
+/// A server is slow if it takes this many times the median of recent answers.
+const SLOW_FACTOR: u32 = 3;
+const RECENT_ANSWERS: usize = 32;
+/// How long a server that failed or was full is not asked to store anything.
+const REST: Duration = Duration::from_millis(500);
+/// How long a server is avoided: the first time, and at most if it keeps giving cause.
+const FIRST_AVOIDANCE: Duration = Duration::from_secs(2);
+const LONGEST_AVOIDANCE: Duration = Duration::from_secs(64);
+/// How many stored objects pay for writing one again.
+const REWRITE_PRICE: u32 = 10;
+/// Enough to write again all that is on its way when a server stops.
+const FULL_BUDGET: u32 = 64 * REWRITE_PRICE;
+
+/// How good a choice a server is. Better ones sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// `load` is the bytes that this client has on their way to or from it.
+    Fit {
+        load: u64,
+    },
+    /// To be used only for want of others.
+    Doubtful,
+    Full,
+    Down,
+}
+
+#[derive(Default)]
+pub struct Health {
+    servers: HashMap<NodeId, Record>,
+    recent: VecDeque<Duration>,
+    spent: u32,
+}
+
+#[derive(Default)]
+struct Record {
+    load: u64,
+    avoided: Option<Avoidance>,
+    full_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Avoidance {
+    cause: Cause,
+    since: Instant,
+    span: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    Slow,
+    Failed,
+}
+
+impl Record {
+    fn avoidance(&self, now: Instant) -> Option<Avoidance> {
+        self.avoided.filter(|avoided| now < avoided.since + avoided.span)
+    }
+
+    fn avoid(&mut self, cause: Cause, now: Instant) {
+        let span = match self.avoided {
+            Some(last) if now < last.since + last.span => last.span,
+            Some(last) if now < last.since + 4 * last.span => LONGEST_AVOIDANCE.min(2 * last.span),
+            _ => FIRST_AVOIDANCE,
+        };
+        self.avoided = Some(Avoidance { cause, since: now, span });
+    }
+}
+
+impl Health {
+    pub fn for_reading(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
+        if !map.nodes.get(&server).is_some_and(|node| node.up) {
+            return Condition::Down;
+        }
+        let Some(record) = self.servers.get(&server) else { return Condition::Fit { load: 0 } };
+        match record.avoidance(now) {
+            Some(Avoidance { cause: Cause::Failed, since, .. }) if now < since + REST => {
+                Condition::Down
+            }
+            Some(_) => Condition::Doubtful,
+            None => Condition::Fit { load: record.load },
+        }
+    }
+
+    pub fn for_writing(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
+        let refused = self.servers.get(&server).and_then(|record| record.full_since);
+        let nearly_full = map.groups.servers.get(&server).is_some_and(|standing| standing.is_full);
+        let space = match refused.map(|since| now - since) {
+            Some(ago) if ago < REST => Condition::Full,
+            Some(ago) if ago < 10 * REST => Condition::Doubtful,
+            _ if nearly_full => Condition::Doubtful,
+            _ => Condition::Fit { load: 0 },
+        };
+        space.max(self.for_reading(map, server, now))
+    }
+
+    pub fn asked(&mut self, server: NodeId, bytes: u64) {
+        self.servers.entry(server).or_default().load += bytes;
+    }
+
+    /// Undoes [`asked`](Self::asked), whatever became of the request.
+    pub fn finished(&mut self, server: NodeId, bytes: u64) {
+        self.servers.entry(server).or_default().load -= bytes;
+    }
+
+    pub fn served_in(&mut self, took: Duration) {
+        self.recent.truncate(RECENT_ANSWERS - 1);
+        self.recent.push_front(took);
+    }
+
+    pub fn failed(&mut self, server: NodeId, now: Instant) {
+        self.servers.entry(server).or_default().avoid(Cause::Failed, now);
+    }
+
+    pub fn was_full(&mut self, server: NodeId, now: Instant) {
+        self.servers.entry(server).or_default().full_since = Some(now);
+    }
+
+    /// Whether to go around a server that was asked at `asked` and has not answered.
+    pub fn finds_slow(
+        &mut self,
+        map: &ClusterMap,
+        server: NodeId,
+        asked: Instant,
+        now: Instant,
+    ) -> bool {
+        let mut recent = Vec::from(self.recent.clone());
+        recent.sort_unstable();
+        let usual = recent.get(recent.len() / 2).copied().unwrap_or_default();
+        if now - asked < LEAST_PATIENCE.max(SLOW_FACTOR * usual) {
+            return false;
+        }
+        let is_slow = |record: &&Record| {
+            record.avoidance(now).is_some_and(|avoided| avoided.cause == Cause::Slow)
+        };
+        let slow = self.servers.values().filter(is_slow).count();
+        let record = self.servers.entry(server).or_default();
+        if record.avoidance(now).is_none() && slow < (map.groups.servers.len() / 8).max(2) {
+            record.avoid(Cause::Slow, now);
+        }
+        record.avoidance(now).is_some()
+    }
+
+    pub fn stored_an_object(&mut self) {
+        self.spent = self.spent.saturating_sub(1);
+    }
+
+    /// Pays for writing an object again because a server is slow, if the budget allows.
+    pub fn afford_rewrite(&mut self) -> bool {
+        let affordable = self.spent + REWRITE_PRICE <= FULL_BUDGET;
+        self.spent += if affordable { REWRITE_PRICE } else { 0 };
+        affordable
+    }
+}

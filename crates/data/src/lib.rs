@@ -1,0 +1,78 @@
+//! A client's side of file data. `docs/data.md` has the design.
+//!
+//! [`FileData`] is one file's bytes as one client sees them. Its writes collect in a `batch`,
+//! which packs them into immutable objects; `objects` stores those where `place` says, and goes
+//! around servers that `health` doubts. One commit then makes them all visible. Reads look up
+//! `segments`, and the `reader` fetches what they point to, ahead of time for `streams`.
+//!
+//! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
+
+mod batch;
+mod compact;
+mod dirty;
+mod file;
+mod health;
+mod memory;
+mod objects;
+mod place;
+mod reader;
+mod segments;
+mod servers;
+mod streams;
+
+use std::sync::Arc;
+
+use shoal_proto::data::INLINE_BYTES;
+
+pub use file::{FileData, Link};
+pub use segments::SegmentPage;
+pub use servers::{Servers, Unreachable};
+
+use memory::Memory;
+use objects::Objects;
+use reader::Reader;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// A commit of up to this many bytes carries them itself, and touches no object server.
+    /// More than [`INLINE_BYTES`] counts as that.
+    pub inline_bytes: usize,
+    /// Bounds written bytes that are not yet on the object servers. Parity comes on top, as does
+    /// up to `inline_bytes` for each file.
+    pub write_memory_bytes: usize,
+    /// Bounds bytes that are fetched before they are asked for.
+    pub read_memory_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            inline_bytes: INLINE_BYTES as usize,
+            write_memory_bytes: 512 << 20,
+            read_memory_bytes: 256 << 20,
+        }
+    }
+}
+
+/// What all the files of one session share. It holds no memory and opens no connection until a
+/// file needs an object. Clones are the same.
+#[derive(Clone)]
+pub struct Data(Arc<Shared>);
+
+struct Shared {
+    settings: Settings,
+    memory: Memory,
+    objects: Arc<Objects>,
+    reader: Reader,
+}
+
+impl Data {
+    /// There must be only one for a session, since it numbers the session's objects.
+    pub fn new(servers: impl Servers, mut settings: Settings) -> Self {
+        settings.inline_bytes = settings.inline_bytes.min(INLINE_BYTES as usize);
+        let objects = Arc::new(Objects::new(Box::new(servers)));
+        let reader = Reader::new(objects.clone(), settings.read_memory_bytes);
+        let memory = Memory::new(settings.write_memory_bytes);
+        Self(Arc::new(Shared { settings, memory, objects, reader }))
+    }
+}

@@ -1,0 +1,53 @@
+//! The bound on what one client holds of unwritten data, over all its files.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Half of the limit is for logs that are still filling, and half for packs on their way out.
+pub struct Memory {
+    half: usize,
+    logged: Arc<AtomicUsize>,
+    sending: Arc<Semaphore>,
+}
+
+/// One log's share of [`Memory`], given back on drop.
+pub struct Charge {
+    bytes: usize,
+    total: Arc<AtomicUsize>,
+}
+
+impl Memory {
+    pub fn new(limit: usize) -> Self {
+        let half = (limit / 2).clamp(1, u32::MAX as usize);
+        Self { half, logged: Arc::default(), sending: Arc::new(Semaphore::new(half)) }
+    }
+
+    pub fn charge(&self) -> Charge {
+        Charge { bytes: 0, total: self.logged.clone() }
+    }
+
+    /// Whether logs should be sent off before they are full.
+    pub fn is_short(&self) -> bool {
+        self.logged.load(Relaxed) > self.half
+    }
+
+    pub async fn room_to_send(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let room = self.sending.clone().acquire_many_owned(bytes.min(self.half) as u32);
+        room.await.expect("the semaphore is never closed")
+    }
+}
+
+impl Charge {
+    pub fn set(&mut self, bytes: usize) {
+        self.total.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}

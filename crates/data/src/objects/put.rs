@@ -1,0 +1,135 @@
+//! Storing an object. An attempt that meets trouble is given up, and the next has a new id and
+//! other servers: objects never change, so there is nothing to reconcile. The file's next commit
+//! abandons what the earlier attempts left behind.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use shoal_proto::data::{Layout, Object, ObjectId};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::object::{Part, Refusal, Request};
+use shoal_proto::{Capability, Errno, NodeId};
+use tokio::time::{Instant, timeout};
+
+use super::{Failure, GLANCE, Objects, PATIENCE};
+use crate::place::{self, Plan, Unplaceable, Wish};
+
+/// Why an attempt was given up.
+#[derive(Clone, Copy, Debug)]
+enum Trouble {
+    Failed(NodeId, Failure),
+    Slow,
+}
+
+impl Objects {
+    /// Returns once the object is synced on enough servers.
+    pub async fn put(
+        &self,
+        capability: Capability,
+        layout: Layout,
+        bytes: Bytes,
+    ) -> Result<Object, Errno> {
+        let (file, len) = (capability.file, bytes.len());
+        let (mut tries, mut troubled_since) = (0, None);
+        loop {
+            let map = self.map();
+            let wish = Wish { file, layout, len, turn: self.turn.fetch_add(1, Relaxed) };
+            match self.plan(&map, wish) {
+                Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
+                    Ok(object) => return Ok(object),
+                    Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
+                        tracing::warn!(%file, %server, "an object server denied a write");
+                        return Err(Errno::Io);
+                    }
+                    // Only a newer map can help, and sending the bytes again meanwhile is costly.
+                    Err(Trouble::Failed(_, Failure::Refused(Refusal::Stale { epoch }))) => {
+                        let _ = timeout(PATIENCE / 32, self.servers.await_map(epoch)).await;
+                    }
+                    Err(trouble) => tracing::debug!(%file, ?trouble, "writing an object again"),
+                },
+                Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
+                Err(Unplaceable::TooFewServers) => {}
+            }
+            if troubled_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                tracing::warn!(%file, "too few object servers take writes");
+                return Err(Errno::Io);
+            }
+            self.await_change(&map, tries).await;
+            tries += 1;
+        }
+    }
+
+    fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
+        let (health, now) = (self.health.lock(), Instant::now());
+        place::choose(map, wish, |server| health.for_writing(map, server, now))
+    }
+
+    /// Puts every fragment under the epoch of one map.
+    async fn attempt(
+        &self,
+        map: &ClusterMap,
+        wish: Wish,
+        plan: Plan,
+        capability: Capability,
+        bytes: &Bytes,
+    ) -> Result<Object, Trouble> {
+        let serial = self.next_serial.fetch_add(1, Relaxed);
+        let id = ObjectId { file: wish.file, session: self.servers.session(), serial };
+        let object = Object { id, len: bytes.len() as u32, placement: plan.placement };
+        let capability = Some(capability);
+        let is_skipped = |part: &Part| plan.skipped >> part.position() & 1 == 1;
+
+        let (mut silent, mut puts) = (Vec::new(), FuturesUnordered::new());
+        for (part, fragment) in Part::all(object).zip(shoal_fragment::encode(&object, bytes)) {
+            if !is_skipped(&part) {
+                let (server, len) = (owner(map, part), fragment.bytes.len() as u64);
+                let put = Request::Put { capability, epoch: map.epoch, part, sums: fragment.sums };
+                puts.push(
+                    async move { (server, self.call(server, put, fragment.bytes, len).await) },
+                );
+                silent.push(server);
+            }
+        }
+        let (witness, asked, all) = (silent[0], Instant::now(), silent.len());
+        while !silent.is_empty() {
+            match timeout(GLANCE, puts.next()).await {
+                Ok(Some((server, Err(failure)))) => return Err(Trouble::Failed(server, failure)),
+                Ok(Some((server, Ok(_)))) => silent.retain(|&other| other != server),
+                // While most of them are silent, it is the cluster or this client that is slow.
+                _ if silent.len() <= 2.min(all - 1)
+                    && self.goes_around(map, wish, &silent, asked) =>
+                {
+                    return Err(Trouble::Slow);
+                }
+                _ => {}
+            }
+        }
+
+        let parts: Vec<_> = Part::all(object).filter(is_skipped).collect();
+        if !parts.is_empty() {
+            let mend = self.call(witness, Request::Mend { capability, parts }, Bytes::new(), 0);
+            mend.await.map_err(|failure| Trouble::Failed(witness, failure))?;
+        }
+        self.health.lock().stored_an_object();
+        Ok(object)
+    }
+
+    /// Whether the `silent` servers are slow, and another attempt could do without them.
+    fn goes_around(&self, map: &ClusterMap, wish: Wish, silent: &[NodeId], asked: Instant) -> bool {
+        let is_slow = |&server| self.health.lock().finds_slow(map, server, asked, Instant::now());
+        let spares_them = |plan: Plan| {
+            let owners = &map.groups.list[plan.placement.group.0 as usize].owners;
+            plan.placement.each_position().all(|position| !silent.contains(&owners[position]))
+        };
+        silent.iter().all(is_slow)
+            && self.plan(map, wish).is_ok_and(spares_them)
+            && self.health.lock().afford_rewrite()
+    }
+}
+
+fn owner(map: &ClusterMap, part: Part) -> NodeId {
+    let owner = map.groups.get(part.group()).and_then(|group| group.owner(part.position()));
+    owner.expect("the placement was made from this map")
+}

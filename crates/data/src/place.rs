@@ -1,0 +1,155 @@
+//! How large an object is, which code it gets, and which servers. Nothing here does I/O.
+//!
+//! With the default layout a file widens by itself. A small object is a few copies; one of 1 MiB
+//! or more has eight data fragments; and each further object goes to the next group, so that a
+//! large file is on every server.
+
+use shoal_proto::data::{BLOCK_BYTES, GroupId, Layout, MAX_FRAGMENT_BYTES, Placement};
+use shoal_proto::group::{Group, losses_to_survive};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::{FileId, NodeId};
+
+use crate::health::Condition;
+
+const DEFAULT_STRIPE_BYTES: u32 = 1 << 20;
+const MOST_DATA_FRAGMENTS: usize = 8;
+/// An object is not cut into fragments smaller than this: each costs a request and a seek.
+const LEAST_FRAGMENT_BYTES: usize = 128 << 10;
+/// How many groups are tried for one that can take the whole code, before a narrower one will do.
+const GROUPS_TRIED: usize = 8;
+
+/// An object that is about to be written.
+#[derive(Clone, Copy, Debug)]
+pub struct Wish {
+    pub file: FileId,
+    pub layout: Layout,
+    pub len: usize,
+    /// Rises by one with each object of the client, from a random start.
+    pub turn: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub placement: Placement,
+    /// Positions of the placement whose owners are down. Repair must be told to fill them in.
+    pub skipped: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unplaceable {
+    NoSpace,
+    TooFewServers,
+}
+
+/// How many bytes of a file make a full object.
+pub fn object_bytes(map: &ClusterMap, layout: Layout) -> usize {
+    let stripe = match layout.stripe_bytes {
+        0 => DEFAULT_STRIPE_BYTES,
+        bytes => bytes.clamp(BLOCK_BYTES, MAX_FRAGMENT_BYTES),
+    };
+    stripe as usize * widest(map, layout)
+}
+
+pub fn choose(
+    map: &ClusterMap,
+    wish: Wish,
+    condition: impl Fn(NodeId) -> Condition,
+) -> Result<Plan, Unplaceable> {
+    let groups = &map.groups.list;
+    let parity = parity(map);
+    let stripe = object_bytes(map, wish.layout) / widest(map, wish.layout);
+    let wanted = (wish.len / LEAST_FRAGMENT_BYTES.min(stripe)).clamp(1, widest(map, wish.layout));
+    // A narrower code has larger fragments, and they have a limit.
+    let fewest = wish.len.div_ceil(MAX_FRAGMENT_BYTES as usize);
+
+    // A file with a stripe count keeps to the same few groups, and to the same owners in them.
+    let count = usize::from(wish.layout.stripe_count);
+    let is_pinned = (1..map.groups.servers.len()).contains(&count);
+    let first = match is_pinned {
+        true => wish.file.0 as usize + wish.turn as usize % count.div_ceil(MOST_DATA_FRAGMENTS),
+        false => wish.turn as usize,
+    };
+    let condition = |server| match condition(server) {
+        Condition::Fit { .. } if is_pinned => Condition::Fit { load: 0 },
+        other => other,
+    };
+
+    let mut best: Option<Seating> = None;
+    for tried in 0..groups.len() {
+        let id = (first + tried) % groups.len();
+        // Ties go to neighbouring positions, from a start that moves on with each turn.
+        let start = first / groups.len() + id;
+        let seating = Seating::new(GroupId(id as u32), &groups[id], start, condition);
+        if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
+            best = Some(seating);
+        }
+        let fit = best.as_ref().map_or(0, |best| best.merit().0);
+        if fit >= wanted + parity || (tried >= GROUPS_TRIED && fit >= fewest + parity) {
+            break;
+        }
+    }
+    let best = best.ok_or(Unplaceable::TooFewServers)?;
+    let (fit, usable) = best.merit();
+    let fragments = fit.min(wanted + parity).max(fewest + parity);
+    let missing = fragments.saturating_sub(usable);
+    let down = best.owners.iter().filter(|(condition, _)| *condition == Condition::Down).count();
+
+    // With servers down, a fragment may be left to repair while the rest survives a further loss.
+    // Of two servers, one has to do.
+    let may_skip = usize::from(parity > 1 || map.groups.servers.len() == 2);
+    if missing > down && best.owners.len() >= fragments {
+        return Err(Unplaceable::NoSpace);
+    } else if missing > down.min(may_skip) {
+        return Err(Unplaceable::TooFewServers);
+    }
+    let mask = |owners: &[(Condition, u8)]| owners.iter().map(|(_, at)| 1u16 << at).sum::<u16>();
+    let skipped = mask(&best.owners[best.owners.len() - missing..]);
+    let positions = mask(&best.owners[..fragments - missing]) | skipped;
+    let placement = Placement { group: best.group, positions, needed: (fragments - parity) as u8 };
+    Ok(Plan { placement, skipped })
+}
+
+/// A group's positions, those with the best owners first.
+struct Seating {
+    group: GroupId,
+    owners: Vec<(Condition, u8)>,
+}
+
+impl Seating {
+    fn new(
+        id: GroupId,
+        group: &Group,
+        start: usize,
+        condition: impl Fn(NodeId) -> Condition,
+    ) -> Self {
+        let width = group.owners.len();
+        let positions = (0..width).map(|step| (start + step) % width);
+        let mut owners: Vec<_> =
+            positions.map(|at| (condition(group.owners[at]), at as u8)).collect();
+        owners.sort_by_key(|&(condition, _)| condition);
+        Self { group: id, owners }
+    }
+
+    /// How many owners are fit, and how many can be used at all.
+    fn merit(&self) -> (usize, usize) {
+        let better_than = |bound| self.owners.partition_point(|&(condition, _)| condition < bound);
+        (better_than(Condition::Doubtful), better_than(Condition::Full))
+    }
+}
+
+fn width(map: &ClusterMap) -> usize {
+    map.groups.list.first().map_or(1, |group| group.owners.len().max(1))
+}
+
+fn parity(map: &ClusterMap) -> usize {
+    losses_to_survive(map.groups.servers.len()).min(width(map) - 1)
+}
+
+/// How many data fragments a full object has.
+fn widest(map: &ClusterMap, layout: Layout) -> usize {
+    let possible = (width(map) - parity(map)).min(MOST_DATA_FRAGMENTS);
+    match layout.stripe_count {
+        0 => possible,
+        count => possible.min(count.into()),
+    }
+}
