@@ -141,8 +141,6 @@ pub enum Report {
 pub struct MetaReport {
     /// The sessions heard from since the last heartbeat that was answered.
     pub sessions: Vec<SessionId>,
-    /// The server has been too busy to read all that its clients sent.
-    pub is_overloaded: bool,
     pub replicas: Vec<ReplicaReport>,
 }
 

@@ -1,0 +1,127 @@
+//! The replicated record of the servers and of what each should hold.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::manager::{Duties, Heartbeat, Identity, Refusal, Verb};
+use shoal_proto::map::{ClusterMap, Node, Role};
+use shoal_proto::{NameKey, NodeId, ShardId};
+
+use crate::shards::{Planner, Seats};
+
+/// Invariant: a shard is in `map` only once it is *born*, that is, once the log says that it has
+/// had a leader. Until then its members may start it from nothing, and lose nothing by that, as no
+/// client knows of it. From then on they may not, so emptied disks never pass for a new shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Tells this file system from one that emptied managers would form from the same files.
+    pub formation: u64,
+    pub map: Arc<ClusterMap>,
+    /// Those of `map`, then those that are not born yet.
+    pub shards: Vec<Seats>,
+    pub vouched: BTreeSet<NodeId>,
+    forgotten: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Identity)]) -> Self {
+        let (nodes, shards, groups) = Default::default();
+        let map = ClusterMap { epoch: 0, name_key, nodes, shards, groups };
+        let mut cluster = Self {
+            formation,
+            map: Arc::new(map),
+            shards: Vec::new(),
+            vouched: BTreeSet::new(),
+            forgotten: BTreeSet::new(),
+        };
+        founders.iter().for_each(|(id, identity)| cluster.admit(*id, identity));
+        cluster
+    }
+
+    pub fn map_mut(&mut self) -> &mut ClusterMap {
+        Arc::make_mut(&mut self.map)
+    }
+
+    pub fn born(&self) -> usize {
+        self.map.shards.len()
+    }
+
+    /// Whether a server is who the map says, or may join under this id and name.
+    pub fn vet(&self, heartbeat: &Heartbeat) -> Result<(), Refusal> {
+        let Heartbeat { id, identity, seen, .. } = heartbeat;
+        match self.map.nodes.get(id) {
+            _ if seen.formation.is_some_and(|of| of != self.formation) => Err(Refusal::Stranger),
+            Some(node) if node.name == identity.name && node.role == identity.role => Ok(()),
+            None if identity.role == Role::Manager => Err(Refusal::IsManager),
+            None if !self.forgotten.contains(id) && self.find(&identity.name).is_none() => Ok(()),
+            _ => Err(Refusal::Impostor),
+        }
+    }
+
+    /// Records that a vetted server is up, at this address.
+    pub fn admit(&mut self, id: NodeId, identity: &Identity) {
+        let Identity { name, role, address, domain } = identity.clone();
+        let draining = self.map.nodes.get(&id).is_some_and(|node| node.draining);
+        let node = Node { name, role, address, domain, up: true, gone: false, draining };
+        self.map_mut().nodes.insert(id, node);
+    }
+
+    pub fn operate(&mut self, server: &str, verb: Verb) -> Result<(), Refusal> {
+        let id = self.find(server).ok_or(Refusal::NoSuchServer)?;
+        let holds = self.holds(id);
+        let nodes = &mut self.map_mut().nodes;
+        let node = nodes.get_mut(&id).expect("it was just found");
+        match verb {
+            _ if node.role == Role::Manager => return Err(Refusal::IsManager),
+            Verb::Forget if holds > 0 => return Err(Refusal::StillHolds),
+            Verb::Vouch if node.up => return Err(Refusal::StillUp),
+            Verb::Drain => node.draining = true,
+            Verb::Resume => node.draining = false,
+            Verb::Forget => {
+                nodes.remove(&id);
+                self.forgotten.insert(id);
+            }
+            Verb::Vouch => {
+                node.gone = true;
+                self.vouched.insert(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides where the shards should be, and publishes the first `born`.
+    pub fn place_shards(&mut self, per_server: u16, born: usize) {
+        let map = Arc::make_mut(&mut self.map);
+        let is_all_born = born == self.shards.len();
+        let mut planner =
+            Planner { nodes: &map.nodes, shards: &mut self.shards, epoch: map.epoch + 1 };
+        if is_all_born {
+            planner.grow(per_server);
+        }
+        planner.mend(born);
+        map.shards = self.shards[..born].iter().map(|seats| seats.holders().collect()).collect();
+    }
+
+    pub fn duties(&self) -> Duties {
+        Duties {
+            members: self.shards.iter().map(|seats| seats.members.clone()).collect(),
+            born: self.born() as u16,
+            vouched: self.vouched.iter().copied().collect(),
+        }
+    }
+
+    /// How many shard replicas or placement groups a server has a part in.
+    pub fn holds(&self, server: NodeId) -> u64 {
+        let seats = self.shards.iter().flat_map(Seats::holders).filter(|&id| id == server);
+        seats.count() as u64 + shoal_placement::holds(&self.map, server)
+    }
+
+    pub fn numbered(&self) -> impl Iterator<Item = (ShardId, &Seats)> {
+        self.shards.iter().enumerate().map(|(index, seats)| (ShardId(index as u16), seats))
+    }
+
+    fn find(&self, name: &str) -> Option<NodeId> {
+        self.map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
+    }
+}

@@ -1,0 +1,113 @@
+//! Turns the servers' reports into a verdict that names the culprits.
+
+use shoal_proto::NodeId;
+use shoal_proto::manager::{ReplicaState, ServerStatus, ShardStatus, Status};
+use shoal_proto::map::Role;
+
+use crate::cluster::Cluster;
+use crate::survey::{Group, Survey};
+use crate::watch::Watch;
+
+/// `fresh` has only reports made after the question was asked: whoever is not in it counts as
+/// missing, however lately they were heard.
+pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u64) -> Status {
+    let map = &cluster.map;
+    let servers: Vec<_> = (map.nodes.iter())
+        .map(|(&id, node)| ServerStatus {
+            id,
+            node: node.clone(),
+            has_answered: fresh.servers.contains_key(&id),
+            space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
+            holds: cluster.holds(id),
+        })
+        .collect();
+
+    // A server that holds nothing any more is missed by nobody.
+    let is_missed =
+        |server: &&ServerStatus| !server.has_answered && (server.holds > 0 || server.node.stays());
+    let mut problems: Vec<_> = (servers.iter().filter(is_missed))
+        .map(|ServerStatus { node, .. }| {
+            let trouble = if node.up { "does not answer" } else { "is down" };
+            format!("{} ({}) {trouble}", node.name, node.address)
+        })
+        .collect();
+    if cluster.born() == 0 {
+        problems.push("the file system is forming, which takes every metadata server".to_owned());
+    }
+
+    let doctor = Doctor { cluster, fresh };
+    let managers = map.nodes.iter().filter(|(_, node)| node.role == Role::Manager);
+    let managers: Vec<_> = managers.map(|(&id, _)| id).collect();
+    let troubles = doctor.examine(&fresh.managers, &managers, None);
+    problems.extend(troubles.iter().map(|trouble| format!("managers: {trouble}")));
+
+    let mut shards = Vec::new();
+    for (shard, seats) in cluster.numbered() {
+        let group = fresh.shard(shard);
+        let mut troubles = doctor.examine(&group, &seats.members, Some(seats.members[0]));
+        if troubles.is_empty() && (seats.moving.is_some() || shards.len() >= cluster.born()) {
+            troubles.push("is being placed".to_owned());
+        }
+        problems.extend(troubles.iter().map(|trouble| format!("shard {shard}: {trouble}")));
+        let leader = group.leader().map(|leader| leader.id);
+        shards.push(ShardStatus { leader, members: seats.members.clone() });
+    }
+
+    problems.extend(shoal_placement::problems(map, &fresh.objects));
+    Status { epoch: map.epoch, sessions, servers, shards, problems }
+}
+
+struct Doctor<'a> {
+    cluster: &'a Cluster,
+    fresh: &'a Survey<'a>,
+}
+
+impl Doctor<'_> {
+    /// What is wrong with a Raft group, beyond members whose servers did not answer.
+    fn examine(&self, group: &Group<'_>, members: &[NodeId], heir: Option<NodeId>) -> Vec<String> {
+        let leader = group.leader();
+        let mut troubles = Vec::new();
+        let answered = members.iter().filter(|id| self.fresh.servers.contains_key(id));
+        for member in answered.clone() {
+            let lags = leader.as_ref().is_some_and(|leader| leader.lagging.contains(member));
+            let trouble = match group.0.get(member) {
+                Some(ReplicaState::Following | ReplicaState::Leading { .. }) if !lags => continue,
+                Some(ReplicaState::Rejoining { awaited }) => format!(
+                    "has restarted, and waits for {}; if that is lost for good, see `shoal vouch`",
+                    self.names(awaited)
+                ),
+                Some(ReplicaState::Lost) => {
+                    "is empty, and so are the others; restore a disk".into()
+                }
+                Some(ReplicaState::DiskFull) => "cannot write to its disk".into(),
+                _ if leader.is_none() => continue,
+                _ => "is catching up".into(),
+            };
+            troubles.push(format!("{} {trouble}", self.names(&[*member])));
+        }
+        match (leader, heir) {
+            (None, _) => troubles.insert(0, "has no leader".to_owned()),
+            (Some(leader), _) if !leader.has_seated(members) => troubles.push(format!(
+                "is moving from {} to {}",
+                self.names(leader.voters),
+                self.names(members)
+            )),
+            // A handover stalls changes for a lease, so a cluster is not at rest before it.
+            (Some(leader), Some(heir))
+                if leader.id != heir && answered.count() == members.len() =>
+            {
+                troubles.push(format!("{} is about to take the lead", self.names(&[heir])));
+            }
+            _ => {}
+        }
+        troubles
+    }
+
+    fn names(&self, servers: &[NodeId]) -> String {
+        let name = |id| match self.cluster.map.nodes.get(id) {
+            Some(node) => node.name.clone(),
+            None => format!("server {id}"),
+        };
+        servers.iter().map(name).collect::<Vec<_>>().join(", ")
+    }
+}

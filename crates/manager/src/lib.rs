@@ -1,0 +1,17 @@
+//! The managers: one Raft group that keeps the cluster map and the sessions.
+//!
+//! No file operation waits for them. While they are down, work goes on, servers may restart and
+//! nobody is evicted; only new mounts and the mending of lost copies have to wait.
+
+mod cluster;
+mod health;
+mod machine;
+mod review;
+mod shards;
+mod state;
+mod survey;
+#[cfg(test)]
+mod tests;
+mod watch;
+
+pub use machine::{Call, Config, Manager};

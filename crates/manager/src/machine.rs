@@ -1,0 +1,349 @@
+//! The managers' state machine.
+//!
+//! A leader has at most one record in flight. So it decides everything from applied state, knows
+//! each answer before the record commits, and takes all that arrives meanwhile as one batch.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_config::ServerKeys;
+use shoal_machine::{Context, Machine, Read};
+use shoal_proto::manager::{
+    Answer, Heartbeat, Identity, Orders, Refusal, Reply, Report, Request, Seen, Verb,
+};
+use shoal_proto::map::{Fences, Role};
+use shoal_proto::{NameKey, NodeId, SessionId, Term, Time, codec};
+use shoal_rpc::Identity as Asker;
+
+use crate::cluster::Cluster;
+use crate::state::{Record, State};
+use crate::survey::Survey;
+use crate::watch::Watch;
+use crate::{health, review};
+
+/// How often the leader looks for something to put right.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+/// How long a status waits for a server that is taken to be up.
+const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
+/// The most requests that may wait for the next record, and the most that may wait for a status.
+const MAX_WAITING: usize = 1 << 15;
+/// The most bytes of a host's name that are kept.
+const MAX_HOST_BYTES: usize = 128;
+
+#[derive(Clone)]
+pub struct Config {
+    pub name_key: NameKey,
+    pub keys: ServerKeys,
+    /// The servers of a new cluster. Once it has formed, the log knows better.
+    pub founders: Vec<(NodeId, Identity)>,
+    pub shards_per_server: u16,
+    pub seed: u64,
+}
+
+/// A request, and a ticket that comes back with its reply.
+pub struct Call<Ticket> {
+    pub ticket: Ticket,
+    pub asker: Asker,
+    pub request: Request,
+}
+
+pub struct Manager<Ticket> {
+    config: Config,
+    state: State,
+    lead: Option<Lead<Ticket>>,
+}
+
+/// All that a leader knows beyond the log.
+struct Lead<Ticket> {
+    term: Term,
+    watch: Watch,
+    next_review: Time,
+    /// The fences that every shard is being given time to log. They are held still meanwhile, or
+    /// a stream of ending sessions would keep any from settling.
+    settling: Option<Arc<Fences>>,
+    waiting: Vec<(Ticket, Wish)>,
+    /// The replies to send once the record in flight has applied.
+    in_flight: Option<Vec<(Ticket, Reply)>>,
+    round: u64,
+    /// Requests for a status, each with its round and its deadline.
+    inquiries: Vec<(Ticket, u64, Time)>,
+}
+
+/// A request that has to be logged.
+enum Wish {
+    Open(String),
+    End(SessionId),
+    Operate(String, Verb),
+}
+
+type Cx<'a, Ticket> = Context<'a, (Ticket, Reply)>;
+
+impl<Ticket> Manager<Ticket> {
+    pub fn new(config: Config) -> Self {
+        Self { config, state: State::default(), lead: None }
+    }
+}
+
+impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
+    type Input = Call<Ticket>;
+    type Output = (Ticket, Reply);
+
+    fn load(&mut self, store: &dyn Read) {
+        self.state = State::load(store);
+    }
+
+    fn apply(&mut self, cx: &mut Cx<'_, Ticket>, entry: &[u8]) {
+        self.state.apply(cx.store, entry);
+        if let Some(lead) = &mut self.lead {
+            cx.outputs.extend(lead.in_flight.take().expect("a leader applies only its own record"));
+        }
+    }
+
+    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term) {
+        self.lead = Some(Lead {
+            term,
+            watch: Watch::new(cx.now),
+            next_review: cx.now,
+            settling: None,
+            waiting: Vec::new(),
+            in_flight: None,
+            round: 0,
+            inquiries: Vec::new(),
+        });
+    }
+
+    fn follow(&mut self, cx: &mut Cx<'_, Ticket>) {
+        let Some(lead) = self.lead.take() else { return };
+        let tickets = (lead.waiting.into_iter().map(|(ticket, _)| ticket))
+            .chain(lead.in_flight.into_iter().flatten().map(|(ticket, _)| ticket))
+            .chain(lead.inquiries.into_iter().map(|(ticket, ..)| ticket));
+        cx.outputs.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotLeader))));
+    }
+
+    fn handle(&mut self, cx: &mut Cx<'_, Ticket>, call: Call<Ticket>) {
+        // A deposed leader's orders could call a shard new after clients have used it.
+        let reply = match (&mut self.lead, &self.state.cluster) {
+            (Some(lead), Some(cluster)) if cx.is_confirmed => {
+                lead.take(cx.now, &self.state, cluster, call)
+            }
+            _ => Some((call.ticket, Err(Refusal::NotLeader))),
+        };
+        cx.outputs.extend(reply);
+    }
+
+    fn flush(&mut self, cx: &mut Cx<'_, Ticket>) {
+        let Some(lead) = self.lead.as_mut().filter(|_| cx.is_confirmed) else { return };
+        let Some(cluster) = &self.state.cluster else {
+            return lead.form(cx, &self.config);
+        };
+        let is_review_due = cx.now >= lead.next_review;
+        if lead.in_flight.is_some() || (lead.waiting.is_empty() && !is_review_due) {
+            return;
+        }
+        let (mut next, mut record) = (cluster.clone(), Record::default());
+        let replies = lead.grant(cx.now, &self.config, &self.state, &mut next, &mut record);
+        if is_review_due {
+            lead.next_review = cx.now + REVIEW_PERIOD;
+            lead.review(cx.now, &self.config, &self.state, &mut next, &mut record);
+        }
+        if next != *cluster {
+            next.map_mut().epoch += 1;
+            review::narrate(cluster, &next);
+            record.cluster = Some(next);
+        }
+        if is_review_due {
+            lead.answer_inquiries(cx, &self.state, record.cluster.as_ref().unwrap_or(cluster));
+        }
+        lead.propose(cx, &record, replies);
+    }
+}
+
+impl<Ticket> Lead<Ticket> {
+    /// Answers a request, or keeps it for later.
+    fn take(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &Cluster,
+        Call { ticket, asker, request }: Call<Ticket>,
+    ) -> Option<(Ticket, Reply)> {
+        let is_busy = self.waiting.len().max(self.inquiries.len()) >= MAX_WAITING;
+        let mut wait = |ticket, wish| {
+            self.waiting.push((ticket, wish));
+            None
+        };
+        let reply = match (request, asker) {
+            (Request::Heartbeat(heartbeat), Asker::Server(id)) if id == heartbeat.id => {
+                self.hear(now, state, cluster, *heartbeat)
+            }
+            (Request::KeepAlive, Asker::Session(session)) => {
+                self.keep_alive(now, state, session).map(|()| Answer::Done)
+            }
+            (Request::Map { .. } | Request::OpenSession { .. }, _) if cluster.born() == 0 => {
+                Err(Refusal::NotReady)
+            }
+            (Request::Map { known }, _) if known >= cluster.map.epoch => Ok(Answer::Done),
+            (Request::Map { .. }, _) => Ok(Answer::Map(cluster.map.clone())),
+            (Request::Space, _) => self.watch.space(&cluster.map).map(Answer::Space),
+            (Request::Hosts(sessions), _) => {
+                let host = |session| Some((session, state.sessions.get(&session)?.clone()));
+                let sessions = BTreeSet::from_iter(sessions);
+                Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
+            }
+            _ if is_busy => Err(Refusal::NotReady),
+            (Request::Status, _) => {
+                self.round += 1;
+                self.inquiries.push((ticket, self.round, now + STATUS_PATIENCE));
+                return None;
+            }
+            (Request::OpenSession { mut host }, _) => {
+                host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
+                return wait(ticket, Wish::Open(host));
+            }
+            (Request::EndSession(session), asker)
+                if matches!(asker, Asker::Server(_)) || asker == Asker::Session(session) =>
+            {
+                return wait(ticket, Wish::End(session));
+            }
+            (Request::Operate { server, verb }, Asker::Server(_)) => {
+                return wait(ticket, Wish::Operate(server, verb));
+            }
+            _ => Err(Refusal::Denied),
+        };
+        Some((ticket, reply))
+    }
+
+    fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Result<(), Refusal> {
+        state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
+        self.watch.hear_session(now, session);
+        Ok(())
+    }
+
+    fn hear(&mut self, now: Time, state: &State, cluster: &Cluster, mut beat: Heartbeat) -> Reply {
+        cluster.vet(&beat)?;
+        if let Report::Meta(report) = &mut beat.report {
+            for session in mem::take(&mut report.sessions) {
+                // One that is over learns so from its relay, which has the fences.
+                let _ = self.keep_alive(now, state, session);
+            }
+        }
+        let (map, fences) = (&cluster.map, &state.ledger.fences);
+        let (is_meta, is_behind) = (beat.identity.role == Role::Meta, beat.seen.epoch != map.epoch);
+        let orders = Orders {
+            seen: Seen {
+                formation: Some(cluster.formation),
+                epoch: map.epoch,
+                fences: fences.version,
+                round: (self.term, self.round),
+            },
+            map: is_behind.then(|| map.clone()),
+            fences: (is_meta && beat.seen.fences != fences.version).then(|| fences.clone()),
+            duties: (is_meta && is_behind).then(|| cluster.duties()),
+        };
+        self.watch.hear_server(now, beat);
+        Ok(Answer::Orders(Box::new(orders)))
+    }
+
+    fn form(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config) {
+        if self.in_flight.is_none() {
+            let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
+            cluster.place_shards(config.shards_per_server, 0);
+            cluster.map_mut().epoch += 1;
+            self.propose(cx, &Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
+        }
+    }
+
+    /// Puts the waiting wishes into the record, and returns the replies that will then be true.
+    fn grant(
+        &mut self,
+        now: Time,
+        config: &Config,
+        state: &State,
+        cluster: &mut Cluster,
+        record: &mut Record,
+    ) -> Vec<(Ticket, Reply)> {
+        let ledger = &state.ledger;
+        let mut grant = |wish| match wish {
+            Wish::Open(host) => {
+                record.opened.push(host);
+                let id = SessionId(ledger.last_opened.0 + record.opened.len() as u64);
+                self.watch.hear_session(now, id);
+                let secret = config.keys.session_secret(id);
+                let map = state.cluster.as_ref().expect("it has formed").map.clone();
+                Ok(Answer::Session { id, secret, map })
+            }
+            Wish::End(session) if ledger.fences.has_ended(session) => Ok(Answer::Done),
+            Wish::End(session) if state.sessions.contains_key(&session) => {
+                self.watch.forget_session(session);
+                record.ended.push(session);
+                Ok(Answer::Done)
+            }
+            Wish::End(_) => Err(Refusal::NoSuchSession),
+            Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
+        };
+        self.waiting.drain(..).map(|(ticket, wish)| (ticket, grant(wish))).collect()
+    }
+
+    fn review(
+        &mut self,
+        now: Time,
+        config: &Config,
+        state: &State,
+        cluster: &mut Cluster,
+        record: &mut Record,
+    ) {
+        self.watch.look(now, &cluster.map);
+        for (&session, host) in &state.sessions {
+            if self.watch.is_overdue(now, session) {
+                tracing::warn!(%session, host, "evicting a silent client");
+                self.watch.forget_session(session);
+                record.ended.push(session);
+            }
+        }
+
+        let survey: Survey<'_> = self.watch.heartbeats(now).collect();
+        review::mark_servers(cluster, &self.watch, now);
+        review::note_progress(cluster, &survey);
+        let born = review::count_born(cluster, &survey, state.ledger.settled_version);
+        cluster.place_shards(config.shards_per_server, born);
+        if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
+            cluster.map_mut().groups = groups;
+        }
+
+        let fences = &state.ledger.fences;
+        if fences.settled != fences.ended {
+            let version = self.settling.get_or_insert_with(|| fences.clone()).version;
+            let mut shards = cluster.numbered().take(born);
+            if shards.all(|(shard, _)| survey.fences(shard) >= version) {
+                record.logged = self.settling.take();
+            }
+        }
+    }
+
+    fn answer_inquiries(&mut self, cx: &mut Cx<'_, Ticket>, state: &State, cluster: &Cluster) {
+        let (now, map) = (cx.now, &cluster.map);
+        let is_fresh = |heartbeat: &Heartbeat, round| heartbeat.seen.round >= (self.term, round);
+        let is_due = |&mut (_, round, deadline): &mut (Ticket, u64, Time)| {
+            let is_current = |beat| is_fresh(beat, round) && beat.seen.epoch == map.epoch;
+            let mut expected = map.nodes.iter().filter(|(_, node)| node.up);
+            now >= deadline
+                || expected.all(|(&id, _)| self.watch.last_heartbeat(id).is_some_and(is_current))
+        };
+        for (ticket, round, _) in self.inquiries.extract_if(.., is_due) {
+            let fresh = self.watch.heartbeats(now).filter(|beat| is_fresh(beat, round)).collect();
+            let status = health::status(cluster, &self.watch, &fresh, state.sessions.len() as u64);
+            cx.outputs.push((ticket, Ok(Answer::Status(Box::new(status)))));
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, record: &Record, replies: Vec<(Ticket, Reply)>) {
+        if *record == Record::default() {
+            cx.outputs.extend(replies);
+        } else {
+            cx.proposals.push(codec::encode(record));
+            self.in_flight = Some(replies);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! How the leader brings the cluster's record into line with what it hears.
+
+use shoal_proto::Time;
+use shoal_proto::manager::Heartbeat;
+
+use crate::cluster::Cluster;
+use crate::survey::Survey;
+use crate::watch::{Presence, Watch};
+
+/// Admits the servers that are heard, and marks those that are not.
+pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
+    for heartbeat @ Heartbeat { id, identity, .. } in watch.heartbeats(now) {
+        // It was vetted on arrival, but may have been forgotten or lost its name to another since.
+        if cluster.vet(heartbeat).is_ok() {
+            cluster.admit(*id, identity);
+        }
+    }
+    for (&id, node) in &mut cluster.map_mut().nodes {
+        match watch.presence(now, id, node.role) {
+            Presence::Up | Presence::Unknown => {}
+            Presence::Down => node.up = false,
+            Presence::Gone => (node.up, node.gone) = (false, true),
+        }
+    }
+}
+
+/// Ends the moves that are complete, and the vouchers that have been used.
+pub fn note_progress(cluster: &mut Cluster, survey: &Survey<'_>) {
+    let is_moved = cluster.numbered().map(|(shard, seats)| {
+        (seats.moving.as_ref().zip(survey.shard(shard).leader())).is_some_and(|(moving, leader)| {
+            survey.servers[&leader.id].seen.epoch >= moving.since
+                && leader.has_seated(&seats.members)
+        })
+    });
+    for (is_moved, seats) in is_moved.collect::<Vec<_>>().into_iter().zip(&mut cluster.shards) {
+        seats.moving.take_if(|_| is_moved);
+    }
+    // An operator vouches for the disks as they are now, not for every restart to come.
+    cluster.vouched.retain(|&server| survey.is_awaited(server));
+}
+
+/// How many shards clients may know of. New ones are born together, once each has a leader and
+/// has logged the fences that count as logged everywhere.
+pub fn count_born(cluster: &Cluster, survey: &Survey<'_>, settled_version: u64) -> usize {
+    let is_ready = cluster.numbered().skip(cluster.born()).all(|(shard, _)| {
+        survey.shard(shard).leader().is_some() && survey.fences(shard) >= settled_version
+    });
+    if is_ready { cluster.shards.len() } else { cluster.born() }
+}
+
+/// Logs what an operator would want to find later.
+pub fn narrate(before: &Cluster, after: &Cluster) {
+    for (id, node) in &after.map.nodes {
+        let was = before.map.nodes.get(id).map(|was| (was.up, was.gone, was.draining));
+        if was != Some((node.up, node.gone, node.draining)) {
+            let (up, gone, draining) = (node.up, node.gone, node.draining);
+            tracing::info!(server = node.name, up, gone, draining, "server changed");
+        }
+    }
+    for (shard, seats) in after.numbered() {
+        if before.shards.get(usize::from(shard.0)).is_none_or(|was| was.members != seats.members) {
+            tracing::info!(%shard, members = ?seats.members, "shard placed");
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Some servers' heartbeats, sorted by what they are about.
+
+use std::collections::BTreeMap;
+
+use shoal_proto::manager::{Heartbeat, ReplicaReport, ReplicaState, Report};
+use shoal_proto::{NodeId, ShardId};
+
+#[derive(Default)]
+pub struct Survey<'a> {
+    pub servers: BTreeMap<NodeId, &'a Heartbeat>,
+    pub managers: Group<'a>,
+    pub objects: shoal_placement::Reports,
+    shards: BTreeMap<ShardId, Vec<(NodeId, &'a ReplicaReport)>>,
+}
+
+/// How the members of one Raft group say that they stand.
+#[derive(Default)]
+pub struct Group<'a>(pub BTreeMap<NodeId, &'a ReplicaState>);
+
+pub struct Leader<'a> {
+    pub id: NodeId,
+    pub voters: &'a [NodeId],
+    pub lagging: &'a [NodeId],
+}
+
+impl<'a> FromIterator<&'a Heartbeat> for Survey<'a> {
+    fn from_iter<I: IntoIterator<Item = &'a Heartbeat>>(heartbeats: I) -> Self {
+        let mut survey = Self::default();
+        for heartbeat @ Heartbeat { id, space, report, .. } in heartbeats {
+            survey.servers.insert(*id, heartbeat);
+            match report {
+                Report::Manager(state) => survey.managers.0.extend([(*id, state)]),
+                Report::Object(report) => survey.objects.extend([(*id, (*space, report.clone()))]),
+                Report::Meta(report) => {
+                    for replica in &report.replicas {
+                        survey.shards.entry(replica.shard).or_default().push((*id, replica));
+                    }
+                }
+            }
+        }
+        survey
+    }
+}
+
+impl<'a> Survey<'a> {
+    pub fn shard(&self, shard: ShardId) -> Group<'a> {
+        Group(self.replicas(shard).map(|(id, replica)| (id, &replica.state)).collect())
+    }
+
+    /// The latest version of the fences that a shard is known to have logged.
+    pub fn fences(&self, shard: ShardId) -> u64 {
+        self.replicas(shard).map(|(_, replica)| replica.fences).max().unwrap_or(0)
+    }
+
+    /// Whether some replica cannot rejoin until it hears from this server.
+    pub fn is_awaited(&self, server: NodeId) -> bool {
+        self.shards.values().flatten().any(|(_, replica)| {
+            matches!(&replica.state, ReplicaState::Rejoining { awaited } if awaited.contains(&server))
+        })
+    }
+
+    fn replicas(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &'a ReplicaReport)> {
+        self.shards.get(&shard).into_iter().flatten().copied()
+    }
+}
+
+impl<'a> Group<'a> {
+    /// Of those who claim to lead, the one with the latest term.
+    pub fn leader(&self) -> Option<Leader<'a>> {
+        let claims = self.0.iter().filter_map(|(&id, state)| match state {
+            ReplicaState::Leading { term, voters, lagging } => {
+                Some((term, Leader { id, voters, lagging }))
+            }
+            _ => None,
+        });
+        claims.max_by_key(|(term, _)| **term).map(|(_, leader)| leader)
+    }
+}
+
+impl Leader<'_> {
+    /// Whether these vote, and no others.
+    pub fn has_seated(&self, members: &[NodeId]) -> bool {
+        self.voters.len() == members.len() && members.iter().all(|id| self.voters.contains(id))
+    }
+}

@@ -1,0 +1,326 @@
+//! The real machine, with the test playing its log and its servers, in steps of 50 ms.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shoal_config::ServerKeys;
+use shoal_machine::{Context, Machine, MemoryStore};
+use shoal_proto::manager::*;
+use shoal_proto::map::{Fences, Role};
+use shoal_proto::{NameKey, NodeId, SessionId, ShardId, Term, Time, Timestamp};
+use shoal_rpc::Identity as Asker;
+
+use crate::{Call, Config, Manager};
+
+const STEP: Duration = Duration::from_millis(50);
+const OPERATOR: Asker = Asker::Server(NodeId(0));
+
+/// A metadata server that does at once what it is told.
+#[derive(Default)]
+struct Server {
+    seen: Seen,
+    duties: Duties,
+    fences: Fences,
+    sessions: Vec<SessionId>,
+}
+
+struct World {
+    manager: Manager<()>,
+    store: MemoryStore,
+    now: Time,
+    term: u64,
+    records: usize,
+    replies: Vec<Reply>,
+    servers: BTreeMap<u32, Server>,
+    silent: BTreeSet<u32>,
+    /// Shards that have no leader, and so log nothing.
+    stalled: BTreeSet<usize>,
+}
+
+fn identity(id: u32) -> Identity {
+    let name = format!("meta{id}");
+    Identity { role: Role::Meta, address: format!("{name}:7001"), domain: name.clone(), name }
+}
+
+impl World {
+    fn new(servers: u32) -> Self {
+        let founders = (0..servers).map(|id| (NodeId(id), identity(id))).collect();
+        let keys = ServerKeys::from_seed(1);
+        let config = Config { name_key: NameKey(1), keys, founders, shards_per_server: 2, seed: 9 };
+        let mut world = Self {
+            manager: Manager::new(config),
+            store: MemoryStore::default(),
+            now: Time::default(),
+            term: 0,
+            records: 0,
+            replies: Vec::new(),
+            servers: (0..servers).map(|id| (id, Server::default())).collect(),
+            silent: BTreeSet::new(),
+            stalled: BTreeSet::new(),
+        };
+        world.fail_over();
+        world
+    }
+
+    fn formed(servers: u32) -> Self {
+        let mut world = Self::new(servers);
+        world.run(1);
+        world
+    }
+
+    fn turn(&mut self, act: impl FnOnce(&mut Manager<()>, &mut Context<'_, ((), Reply)>)) {
+        let (mut proposals, mut outputs) = (Vec::new(), Vec::new());
+        let mut cx = Context {
+            now: self.now,
+            wall: Timestamp::default(),
+            is_confirmed: true,
+            is_short_of_space: false,
+            store: &mut self.store,
+            proposals: &mut proposals,
+            outputs: &mut outputs,
+        };
+        act(&mut self.manager, &mut cx);
+        if let Some(record) = cx.proposals.pop() {
+            self.records += 1;
+            self.manager.apply(&mut cx, &record);
+        }
+        self.replies.extend(outputs.into_iter().map(|((), reply)| reply));
+    }
+
+    /// A leader that knows only what is stored takes over.
+    fn fail_over(&mut self) {
+        self.term += 1;
+        let term = Term(self.term);
+        self.turn(|manager, cx| {
+            manager.follow(cx);
+            manager.load(cx.store);
+            manager.lead(cx, term);
+            manager.flush(cx);
+        });
+    }
+
+    fn send(&mut self, asker: Asker, request: Request) {
+        self.turn(|manager, cx| manager.handle(cx, Call { ticket: (), asker, request }));
+    }
+
+    fn ask(&mut self, asker: Asker, request: Request) -> Reply {
+        self.send(asker, request);
+        while self.replies.is_empty() {
+            self.step();
+        }
+        self.replies.remove(0)
+    }
+
+    fn beat(&mut self, id: u32) -> Result<(), Refusal> {
+        let server = &self.servers[&id];
+        let replicas = server.duties.members.iter().enumerate().filter_map(|(shard, members)| {
+            let leader = members.iter().find(|member| !self.silent.contains(&member.0));
+            let (voters, lagging) = (members.clone(), Vec::new());
+            let (state, fences) = match leader {
+                _ if self.stalled.contains(&shard) => (ReplicaState::Behind, 0),
+                Some(leader) if leader.0 == id => {
+                    (ReplicaState::Leading { term: Term(1), voters, lagging }, server.seen.fences)
+                }
+                _ => (ReplicaState::Following, 0),
+            };
+            let shard = ShardId(shard as u16);
+            members.contains(&NodeId(id)).then_some(ReplicaReport { shard, state, fences })
+        });
+        let (sessions, replicas) = (server.sessions.clone(), replicas.collect());
+        let heartbeat = Heartbeat {
+            id: NodeId(id),
+            identity: identity(id),
+            seen: server.seen,
+            space: Space::default(),
+            report: Report::Meta(MetaReport { sessions, replicas }),
+        };
+        self.send(Asker::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
+        let Answer::Orders(orders) = self.replies.pop().unwrap()? else { panic!("not orders") };
+        let server = self.servers.get_mut(&id).unwrap();
+        server.seen = orders.seen;
+        server.duties = orders.duties.unwrap_or(server.duties.clone());
+        server.fences = orders.fences.as_deref().unwrap_or(&server.fences).clone();
+        Ok(())
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        self.turn(|manager, cx| manager.flush(cx));
+        for id in &self.servers.keys().copied().collect::<BTreeSet<_>>() - &self.silent {
+            self.beat(id).unwrap();
+        }
+    }
+
+    fn run(&mut self, seconds: u32) {
+        (0..seconds * 20).for_each(|_| self.step());
+    }
+
+    fn open(&mut self) -> SessionId {
+        match self.ask(Asker::Guest, Request::OpenSession { host: "c1".into() }) {
+            Ok(Answer::Session { id, .. }) => id,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn status(&mut self) -> Status {
+        match self.ask(Asker::Guest, Request::Status) {
+            Ok(Answer::Status(status)) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn operate(&mut self, server: &str, verb: Verb) -> Reply {
+        self.ask(OPERATOR, Request::Operate { server: server.into(), verb })
+    }
+
+    /// As the first server has been told.
+    fn fences(&self) -> &Fences {
+        &self.servers[&0].fences
+    }
+
+    fn duties(&self) -> &Duties {
+        &self.servers[&0].duties
+    }
+}
+
+#[test]
+fn no_client_learns_of_a_shard_that_may_still_be_started_from_nothing() {
+    let mut world = World::new(3);
+    world.stalled.insert(4);
+    world.run(5);
+    assert_eq!((world.duties().members.len(), world.duties().born), (6, 0));
+    assert_eq!(world.ask(Asker::Guest, Request::Map { known: 0 }), Err(Refusal::NotReady));
+
+    world.stalled = [7].into();
+    world.run(1);
+    world.servers.insert(3, Server::default());
+    world.run(5);
+    assert_eq!((world.duties().members.len(), world.duties().born), (8, 6));
+    let Ok(Answer::Map(map)) = world.ask(Asker::Guest, Request::Map { known: 0 }) else { panic!() };
+    assert_eq!(map.shards.len(), 6);
+
+    world.stalled.clear();
+    world.run(1);
+    world.stalled = (0..8).collect();
+    world.fail_over();
+    world.run(5);
+    assert_eq!(world.duties().born, 8, "a shard that was born is never new again");
+}
+
+#[test]
+fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
+    let mut world = World::formed(3);
+    let records = world.records;
+    for _ in 0..20_000 {
+        world.send(Asker::Guest, Request::OpenSession { host: "c".into() });
+    }
+    world.step();
+    let ids = world.replies.drain(..).map(|reply| match reply {
+        Ok(Answer::Session { id, .. }) => id.0,
+        other => panic!("{other:?}"),
+    });
+    assert!(ids.eq(1..=20_000));
+    assert_eq!(world.records, records + 1);
+
+    world.ask(OPERATOR, Request::EndSession(SessionId(20_000))).unwrap();
+    world.fail_over();
+    assert_eq!(world.open(), SessionId(20_001));
+    assert_eq!(world.status().sessions, 20_000);
+}
+
+#[test]
+fn a_silent_session_is_evicted_and_settles_only_when_every_shard_has_logged_it() {
+    let mut world = World::formed(3);
+    let (relayed, direct, silent) = (world.open(), world.open(), world.open());
+    world.servers.get_mut(&1).unwrap().sessions.push(relayed);
+    world.stalled.insert(5);
+    world.run(29);
+    assert!(world.fences().ended.is_empty());
+    world.ask(Asker::Session(direct), Request::KeepAlive).unwrap();
+
+    world.run(10);
+    assert_eq!(
+        [relayed, direct, silent].map(|id| world.fences().has_ended(id)),
+        [false, false, true]
+    );
+    assert_eq!(world.ask(Asker::Session(silent), Request::KeepAlive), Err(Refusal::NoSuchSession));
+    assert!(!world.fences().has_settled(silent));
+
+    world.stalled.clear();
+    world.run(1);
+    assert!(world.fences().has_settled(silent));
+}
+
+#[test]
+fn nobody_is_evicted_or_replaced_for_a_silence_that_was_the_managers_own() {
+    let deafnesses: [fn(&mut World); 3] = [
+        |paused| paused.now = paused.now + Duration::from_secs(100),
+        |deposed| deposed.fail_over(),
+        |cut_off| {
+            cut_off.silent = [1, 2, 3].into();
+            cut_off.run(100);
+            cut_off.silent.clear();
+        },
+    ];
+    for deafen in deafnesses {
+        let mut world = World::formed(4);
+        let (session, members) = (world.open(), world.duties().members.clone());
+        world.run(25);
+        deafen(&mut world);
+        world.run(29);
+        assert!(!world.fences().has_ended(session));
+        assert_eq!(world.duties().members, members);
+        world.run(2);
+        assert!(world.fences().has_ended(session));
+    }
+}
+
+#[test]
+fn a_status_is_unhealthy_from_the_moment_of_a_death_until_the_replicas_are_replaced() {
+    let mut world = World::formed(4);
+    let about_servers = |status: Status| {
+        Vec::from_iter(status.problems.into_iter().filter(|problem| problem.contains("meta")))
+    };
+    assert_eq!(about_servers(world.status()), [""; 0]);
+
+    world.silent.insert(2);
+    assert_eq!(about_servers(world.status()), ["meta2 (meta2:7001) does not answer"]);
+    world.run(50);
+    assert_eq!(about_servers(world.status()), ["meta2 (meta2:7001) is down"]);
+    world.run(10);
+    assert_eq!(about_servers(world.status()), [""; 0]);
+    assert!(!world.duties().members.concat().contains(&NodeId(2)));
+}
+
+#[test]
+fn a_server_is_forgotten_only_when_drained_and_then_for_good() {
+    let mut world = World::formed(4);
+    assert_eq!(world.operate("meta3", Verb::Forget), Err(Refusal::StillHolds));
+    assert_eq!(world.operate("meta3", Verb::Vouch), Err(Refusal::StillUp));
+    assert_eq!(world.operate("meta3", Verb::Drain), Ok(Answer::Done));
+    world.run(2);
+    world.silent.insert(3);
+    assert_eq!(world.operate("meta3", Verb::Forget), Ok(Answer::Done));
+    world.run(2);
+    assert_eq!(world.status().servers.len(), 3);
+    assert_eq!(world.beat(3), Err(Refusal::Impostor));
+}
+
+#[test]
+fn a_client_may_end_only_its_own_session_and_operate_on_nothing() {
+    let mut world = World::formed(3);
+    let (mine, theirs) = (world.open(), world.open());
+    let drain = Request::Operate { server: "meta0".into(), verb: Verb::Drain };
+    for asker in [Asker::Guest, Asker::Session(mine)] {
+        assert_eq!(world.ask(asker, Request::EndSession(theirs)), Err(Refusal::Denied));
+        assert_eq!(world.ask(asker, drain.clone()), Err(Refusal::Denied));
+    }
+    assert_eq!(world.ask(Asker::Session(mine), Request::EndSession(mine)), Ok(Answer::Done));
+}
+
+#[test]
+fn managers_that_lost_all_their_disks_do_not_adopt_the_old_servers() {
+    let mut world = World::formed(3);
+    world.servers.get_mut(&0).unwrap().seen.formation = Some(8);
+    assert_eq!(world.beat(0), Err(Refusal::Stranger));
+}

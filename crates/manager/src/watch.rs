@@ -1,0 +1,135 @@
+//! What a leader has heard, and what it may conclude from silence.
+//!
+//! None of this is logged, so a new leader restarts every timer. Silence counts against others
+//! only while the leader has reason to think that it would have heard them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_proto::manager::{Heartbeat, Refusal, Space};
+use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::{HashMap, NodeId, SessionId, Time};
+
+/// The silence after which a server is marked down.
+pub const DOWN_AFTER: Duration = Duration::from_secs(3);
+/// The silence after which what a server holds is made again elsewhere. It outlasts a restart.
+pub const GONE_AFTER: Duration = Duration::from_secs(60);
+/// A gap this long between two looks means that the leader itself was away.
+const ABSENCE: Duration = Duration::from_secs(1);
+
+pub struct Watch {
+    last_look: Time,
+    /// Since when the leader has been running, and sure of its lead, without a break.
+    awake_since: Time,
+    /// Since when it has also heard, without a break, at least half of the servers of a role.
+    /// When it hears fewer, the fault is more likely its own than theirs.
+    hears_meta_since: Time,
+    hears_object_since: Time,
+    servers: BTreeMap<NodeId, (Time, Heartbeat)>,
+    sessions: HashMap<SessionId, Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Up,
+    /// Not heard from, but not listened for long enough either.
+    Unknown,
+    Down,
+    Gone,
+}
+
+impl Watch {
+    pub fn new(now: Time) -> Self {
+        Self {
+            last_look: now,
+            awake_since: now,
+            hears_meta_since: now,
+            hears_object_since: now,
+            servers: BTreeMap::new(),
+            sessions: HashMap::default(),
+        }
+    }
+
+    /// Called many times a second while the leader is confirmed, and before it judges anyone.
+    pub fn look(&mut self, now: Time, map: &ClusterMap) {
+        if now - self.last_look > ABSENCE {
+            self.awake_since = now;
+        }
+        self.last_look = now;
+        self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
+        let since = |role, so_far: Time| {
+            let expected = map.nodes.iter().filter(|(_, node)| node.role == role && !node.gone);
+            let (heard, silent): (Vec<_>, Vec<_>) =
+                expected.partition(|(id, _)| self.is_heard(now, **id));
+            if heard.len() < silent.len() { now } else { so_far.max(self.awake_since) }
+        };
+        (self.hears_meta_since, self.hears_object_since) = (
+            since(Role::Meta, self.hears_meta_since),
+            since(Role::Object, self.hears_object_since),
+        );
+    }
+
+    pub fn hear_server(&mut self, now: Time, heartbeat: Heartbeat) {
+        self.servers.insert(heartbeat.id, (now, heartbeat));
+    }
+
+    pub fn hear_session(&mut self, now: Time, session: SessionId) {
+        self.sessions.insert(session, now);
+    }
+
+    pub fn forget_session(&mut self, session: SessionId) {
+        self.sessions.remove(&session);
+    }
+
+    pub fn presence(&self, now: Time, server: NodeId, role: Role) -> Presence {
+        let heard = self.servers.get(&server).map(|(at, _)| *at).unwrap_or_default();
+        let hears_peers_since = match role {
+            Role::Meta => self.hears_meta_since,
+            Role::Object => self.hears_object_since,
+            Role::Manager => now,
+        };
+        if self.is_heard(now, server) {
+            Presence::Up
+        } else if now - heard.max(hears_peers_since) >= GONE_AFTER {
+            Presence::Gone
+        } else if now - self.awake_since >= DOWN_AFTER {
+            Presence::Down
+        } else {
+            Presence::Unknown
+        }
+    }
+
+    /// Sessions' heartbeats come through the metadata servers, so their silence means nothing
+    /// while those are not heard.
+    pub fn is_overdue(&self, now: Time, session: SessionId) -> bool {
+        let heard = self.sessions.get(&session).copied().unwrap_or_default();
+        now - heard.max(self.hears_meta_since) >= EVICTION_TIMEOUT
+    }
+
+    /// A server's last heartbeat, however old.
+    pub fn last_heartbeat(&self, server: NodeId) -> Option<&Heartbeat> {
+        self.servers.get(&server).map(|(_, heartbeat)| heartbeat)
+    }
+
+    /// The last heartbeat of each server that is up.
+    pub fn heartbeats(&self, now: Time) -> impl Iterator<Item = &Heartbeat> {
+        let recent = self.servers.values().filter(move |(at, _)| now - *at < DOWN_AFTER);
+        recent.map(|(_, heartbeat)| heartbeat)
+    }
+
+    /// The object servers' disks together. A new leader must hear from them first.
+    pub fn space(&self, map: &ClusterMap) -> Result<Space, Refusal> {
+        let mut sum = Space::default();
+        for (&id, _) in map.nodes.iter().filter(|(_, node)| node.role == Role::Object && node.up) {
+            let space = self.last_heartbeat(id).ok_or(Refusal::NotReady)?.space;
+            sum.total_bytes = sum.total_bytes.saturating_add(space.total_bytes);
+            sum.free_bytes = sum.free_bytes.saturating_add(space.free_bytes);
+        }
+        Ok(sum)
+    }
+
+    fn is_heard(&self, now: Time, server: NodeId) -> bool {
+        self.servers.get(&server).is_some_and(|(at, _)| now - *at < DOWN_AFTER)
+    }
+}
