@@ -8,7 +8,7 @@ use serde::Serialize;
 #[derive(clap::Args, Clone, Copy)]
 pub struct Output {
     /// Print one JSON object, and nothing else, on standard output.
-    #[arg(long)]
+    #[arg(long, global = true)]
     pub json: bool,
 }
 

@@ -1,17 +1,121 @@
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use shoal_local::{Cluster, Error, Node, Shape};
+
 use crate::output::Output;
 
-/// Run a whole cluster on this machine.
+/// Run a whole cluster on this machine, each node its own process.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    /// The cluster's directory: its configs, data, logs and mounts.
+    #[arg(long, global = true, env = "SHOAL_DIR", default_value = "shoal-local")]
+    dir: PathBuf,
     #[command(flatten)]
     output: Output,
 }
 
 const EXAMPLES: &str = "\
 Examples:
-  shoal local up --dir /tmp/shoal --meta 4 --object 6 --mounts 2";
+  shoal local up --dir /tmp/shoal --meta 4 --object 6 --mounts 2
+  shoal local status --dir /tmp/shoal
+  shoal local start --dir /tmp/shoal meta2
+  shoal local down --dir /tmp/shoal";
+
+const SMALLEST: Shape = Shape { meta: 3, object: 3, mounts: 1 };
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Start every node that is down, keeping its data, and wait until the file system serves.
+    Up {
+        /// How many metadata servers [default: as before, or 3].
+        #[arg(long, value_name = "N")]
+        meta: Option<usize>,
+        /// How many object servers [default: as before, or 3].
+        #[arg(long, value_name = "N")]
+        object: Option<usize>,
+        /// How many independent clients to mount, under DIR/mnt [default: as before, or 1].
+        #[arg(long, value_name = "N")]
+        mounts: Option<usize>,
+    },
+    /// List the nodes.
+    Status,
+    /// Start one stopped node again, on whatever its disk now holds.
+    Start {
+        /// As `shoal local status` lists it.
+        name: String,
+    },
+    /// Unmount and stop everything. The data is kept.
+    Down,
+}
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.output.print(&"no nodes")
+    let program = std::env::current_exe()?;
+    let cluster = match (&args.verb, Cluster::open(&program, &args.dir)) {
+        (Verb::Up { meta, object, mounts }, old @ (Ok(_) | Err(Error::NoCluster(_)))) => {
+            let before = old.map_or(SMALLEST, |cluster| cluster.shape());
+            let shape = Shape {
+                meta: meta.unwrap_or(before.meta),
+                object: object.unwrap_or(before.object),
+                mounts: mounts.unwrap_or(before.mounts),
+            };
+            Cluster::create(&program, &args.dir, shape)?
+        }
+        (_, cluster) => cluster?,
+    };
+    let summary = match &args.verb {
+        Verb::Up { .. } => cluster.up().map(|()| Some(serving(&cluster)))?,
+        Verb::Status => None,
+        Verb::Start { name } => cluster.start(name).map(|()| Some(format!("Started {name}.")))?,
+        Verb::Down => cluster.down().map(|()| Some("Stopped. The data is kept.".into()))?,
+    };
+    let nodes = cluster.nodes().iter().map(|node| Row { node, pid: cluster.pid(node) }).collect();
+    args.output.print(&Report { nodes, summary })
+}
+
+fn serving(cluster: &Cluster) -> String {
+    let Shape { meta, object, mounts } = cluster.shape();
+    let dir = cluster.dir().display();
+    let mounted = match mounts {
+        0 => String::new(),
+        1 => format!("Mount:  {dir}/mnt/0\n"),
+        _ => format!("Mounts: {dir}/mnt/0 to {dir}/mnt/{}\n", mounts - 1),
+    };
+    format!(
+        "Serving, with {meta} metadata servers and {object} object servers.\n\
+         {mounted}Config: {dir}/client.toml"
+    )
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    nodes: Vec<Row<'a>>,
+    /// What a person is told in place of the table.
+    #[serde(skip)]
+    summary: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    #[serde(flatten)]
+    node: &'a Node,
+    pid: Option<u32>,
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(summary) = &self.summary {
+            return f.write_str(summary);
+        }
+        writeln!(f, "{:<10} {:>8}  {:<22} PATH", "NODE", "PID", "ADDRESS")?;
+        self.nodes.iter().try_for_each(|Row { node, pid }| {
+            let pid = pid.map_or("down".into(), |pid| pid.to_string());
+            let path = node.place.path().display();
+            writeln!(f, "{:<10} {pid:>8}  {:<22} {path}", node.name, node.address)
+        })
+    }
 }

@@ -1,0 +1,60 @@
+# `make demo` and `make test` need only Rust and make on a Debian machine, and install the rest.
+
+DEMO_DIR ?= /tmp/shoal-demo
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+SHOAL := $(TARGET)/release/shoal
+CORES := $(shell nproc)
+
+BUILD_PACKAGES := g++ libclang-dev fuse3
+TEST_PACKAGES := git rsync attr gfortran pkg-config \
+	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev
+TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
+
+# RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
+# for clippy. They link the release build's instead, unless you point them at your own.
+ROCKSDB_ONCE := ROCKSDB_STATIC=1 ROCKSDB_LIB_DIR=$(or $(ROCKSDB_LIB_DIR),$(TARGET)/rocksdb)
+
+# Installs those of the Debian packages $(1) that are missing.
+define install-packages
+	@missing=$$(for package in $(1); do \
+		dpkg-query -Wf '$${Status}' $$package 2>/dev/null | grep -q 'ok installed' || echo $$package; \
+	done); \
+	[ -z "$$missing" ] || { \
+		apt="$$([ $$(id -u) = 0 ] || echo sudo) env DEBIAN_FRONTEND=noninteractive apt-get -q"; \
+		$$apt update && $$apt -o DPkg::Lock::Timeout=300 install -y --no-install-recommends $$missing; \
+	}
+endef
+
+.PHONY: build demo test lint rocksdb test-tools
+
+build:
+	$(call install-packages,$(BUILD_PACKAGES))
+	cargo build --release --locked
+
+demo: build
+	$(SHOAL) local up --dir $(DEMO_DIR) --meta 4 --object 6 --mounts 1
+	$(SHOAL) bench checkpoint --config $(DEMO_DIR)/client.toml \
+		--clients $$((25 * $(CORES))) --ranks $$((2500 * $(CORES))) --bytes 4096
+	@echo
+	@echo "The file system is mounted at $(DEMO_DIR)/mnt/0."
+	@echo "Stop it with: $(SHOAL) local down --dir $(DEMO_DIR)"
+
+# The tests mount file systems and act as other users, so they need root.
+test: lint test-tools
+	PATH="$(TARGET)/tools/bin:$$PATH" $(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
+
+lint: rocksdb
+	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 \
+		|| rustup component add rustfmt clippy
+	cargo fmt --all --check
+	$(ROCKSDB_ONCE) cargo clippy --workspace --all-targets --locked -- -D warnings
+
+rocksdb: build
+ifndef ROCKSDB_LIB_DIR
+	@mkdir -p $(TARGET)/rocksdb
+	@cp -u $$(ls -t $(TARGET)/release/build/librocksdb-sys-*/out/librocksdb.a | head -n 1) $(TARGET)/rocksdb
+endif
+
+test-tools:
+	$(call install-packages,$(TEST_PACKAGES))
+	cargo install --quiet --locked --root $(TARGET)/tools $(TEST_CRATES)

@@ -1,0 +1,3 @@
+//! The mount: the kernel's requests, answered by a client.
+
+pub mod table;

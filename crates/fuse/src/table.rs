@@ -1,0 +1,100 @@
+//! The kernel's table of Shoal mounts. Reading it asks no daemon, so it works on a dead mount.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::errno::Errno;
+use nix::mount::{MntFlags, umount2};
+
+/// A mount's type is `fuse.shoal`, and its source is the path of its client config.
+pub(crate) const SUBTYPE: &str = "shoal";
+
+/// One line of the table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mounted {
+    pub mountpoint: PathBuf,
+    pub config: PathBuf,
+    /// The directory of the file system that shows at `mountpoint`: `/`, but for a bind mount.
+    pub root: PathBuf,
+}
+
+/// A mounted path, as a client of the cluster would name it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located {
+    pub config: PathBuf,
+    /// From the file system's root.
+    pub path: PathBuf,
+}
+
+/// The Shoal mounts that this process can see, oldest first.
+pub fn mounts() -> io::Result<Vec<Mounted>> {
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    Ok(table.split(|&byte| byte == b'\n').filter_map(parse).collect())
+}
+
+/// Finds the cluster that `path` is in, or `None` if it is not on a Shoal mount.
+pub fn locate(path: &Path) -> io::Result<Option<Located>> {
+    let path = path.canonicalize()?;
+    let within = mounts()?.into_iter().filter_map(|mount| {
+        let rest = path.strip_prefix(&mount.mountpoint).ok()?;
+        let path = mount.root.components().chain(rest.components()).collect();
+        Some((mount.mountpoint.as_os_str().len(), Located { config: mount.config, path }))
+    });
+    Ok(within.max_by_key(|(depth, _)| *depth).map(|(_, located)| located))
+}
+
+/// Takes a mount out of the tree at once, even if it is busy or its daemon is paused or dead.
+pub fn detach(mountpoint: &Path) -> io::Result<()> {
+    match umount2(mountpoint, MntFlags::MNT_DETACH | MntFlags::UMOUNT_NOFOLLOW) {
+        Err(Errno::EPERM) => {
+            let helper = Command::new("fusermount3").arg("-uz").arg(mountpoint).output()?;
+            let complaint = String::from_utf8_lossy(&helper.stderr);
+            helper.status.success().then_some(()).ok_or_else(|| io::Error::other(complaint.trim()))
+        }
+        result => Ok(result?),
+    }
+}
+
+/// See proc_pid_mountinfo(5).
+fn parse(line: &[u8]) -> Option<Mounted> {
+    let mut fields = line.split(|&byte| byte == b' ');
+    let (root, mountpoint) = (fields.nth(3)?, fields.next()?);
+    let mut fields = fields.skip_while(|field| *field != b"-").skip(1);
+    let (kind, source) = (fields.next()?, fields.next()?);
+    (kind.strip_prefix(b"fuse.")? == SUBTYPE.as_bytes()).then(|| Mounted {
+        mountpoint: unescape(mountpoint),
+        config: unescape(source),
+        root: unescape(root),
+    })
+}
+
+/// The kernel writes white space and backslashes as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_shoal_mounts_are_listed_and_their_paths_are_unescaped() {
+        let ours = br"91 29 0:52 /run7 /my\040runs rw shared:4 - fuse.shoal /etc/a\134b.toml rw";
+        let expected = Mounted {
+            mountpoint: "/my runs".into(),
+            config: r"/etc/a\b.toml".into(),
+            root: "/run7".into(),
+        };
+        assert_eq!(parse(ours), Some(expected));
+        assert_eq!(parse(b"92 29 0:53 / /remote rw - fuse.sshfs host: rw"), None);
+    }
+}

@@ -1,0 +1,281 @@
+//! Starting, stopping and watching the nodes of a plan.
+
+use std::ffi::OsStr;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use nix::sys::signal::Signal;
+use serde::Deserialize;
+use shoal_fuse::table;
+
+use crate::error::At;
+use crate::plan::Plan;
+use crate::process::{Daemon, State};
+use crate::{Error, Node, Place, Role, Shape};
+
+/// Long enough for hundreds of nodes to start on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(180);
+/// How long a mount gets to flush its files and end its session before it is killed.
+const MOUNT_FAREWELL: Duration = Duration::from_secs(5);
+/// How long a server that has just been started is watched for refusing its config or its disk.
+const FIRST_STEPS: Duration = Duration::from_millis(300);
+
+/// The controls of a cluster. Dropping them stops nothing.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    program: PathBuf,
+    dir: PathBuf,
+    plan: Plan,
+    nodes: Vec<Node>,
+}
+
+/// The part of `shoal status --json` that we wait on.
+#[derive(Deserialize)]
+struct Health {
+    healthy: bool,
+    #[serde(default)]
+    problems: Vec<String>,
+}
+
+impl Cluster {
+    /// The cluster in `dir`, whose nodes are run by the `shoal` at `program`.
+    pub fn open(program: &Path, dir: &Path) -> Result<Self, Error> {
+        let plan = Plan::load(dir)?;
+        let dir = dir.canonicalize().at(dir)?;
+        Ok(Self { program: program.into(), nodes: plan.nodes(&dir), dir, plan })
+    }
+
+    /// Makes a cluster in `dir`, or gives the one that is there this shape. Starts nothing.
+    pub fn create(program: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
+        fs::create_dir_all(dir).at(dir)?;
+        let dir = &dir.canonicalize().at(dir)?;
+        let mut plan = match Self::open(program, dir) {
+            Ok(old) => {
+                shape.check(old.shape())?;
+                old.unmount(&old.of_role(Role::Mount).skip(shape.mounts).collect::<Vec<_>>())?;
+                old.plan
+            }
+            Err(Error::NoCluster(_)) => Plan::found(dir, shape)?,
+            Err(error) => return Err(error),
+        };
+        plan.shape = shape;
+        plan.save(dir)?;
+        Self::open(program, dir)
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn program(&self) -> &Path {
+        &self.program
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.plan.shape
+    }
+
+    pub fn client_config(&self) -> PathBuf {
+        self.dir.join("client.toml")
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn of_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node, Error> {
+        self.nodes.iter().find(|node| node.name == name).ok_or_else(|| Error::NoNode(name.into()))
+    }
+
+    /// `None` if the node is down. A paused node is not.
+    pub fn pid(&self, node: &Node) -> Option<u32> {
+        self.daemon(node).filter(|daemon| daemon.state() == State::Alive).map(|daemon| daemon.pid)
+    }
+
+    /// Starts every node that is down, and returns once all is healthy and the mounts serve.
+    pub fn up(&self) -> Result<(), Error> {
+        let (mounts, servers): (Vec<_>, _) =
+            self.nodes.iter().partition(|node| node.role == Role::Mount);
+        self.launch_missing(&servers)?;
+        self.wait_for(&servers, || self.ailment())?;
+        self.launch_missing(&mounts)?;
+        self.wait_until_mounted(&mounts)?;
+        mounts.iter().map(|node| node.place.path()).try_for_each(|root| {
+            fs::metadata(root).at(root)?;
+            Ok(())
+        })
+    }
+
+    /// Starts one stopped node, on whatever its disk now holds. Waits for no other node.
+    pub fn start(&self, name: &str) -> Result<(), Error> {
+        let node = self.node(name)?;
+        if self.pid(node).is_some() {
+            return Err(Error::Running(name.into()));
+        }
+        self.launch_missing(&[node])?;
+        if node.role == Role::Mount {
+            return self.wait_until_mounted(&[node]);
+        }
+        let started = Instant::now();
+        self.wait_for(&[node], || (started.elapsed() < FIRST_STEPS).then(String::new))
+    }
+
+    /// Unmounts and stops everything. Servers are killed outright, which loses nothing: they
+    /// acknowledge only what they have synced.
+    pub fn down(&self) -> Result<(), Error> {
+        let everyone: Vec<_> = self.nodes.iter().collect();
+        self.signal(&everyone, Signal::SIGCONT)?;
+        let unmounted = self.unmount(&self.of_role(Role::Mount).collect::<Vec<_>>());
+        self.end(&everyone).and(unmounted)
+    }
+
+    /// Ends a node as a crash would, and returns once it is gone.
+    pub fn kill(&self, name: &str) -> Result<(), Error> {
+        self.end(&[self.node(name)?])
+    }
+
+    pub fn pause(&self, name: &str) -> Result<(), Error> {
+        self.signal(&[self.node(name)?], Signal::SIGSTOP)
+    }
+
+    pub fn resume(&self, name: &str) -> Result<(), Error> {
+        self.signal(&[self.node(name)?], Signal::SIGCONT)
+    }
+
+    /// Returns once `shoal status` says that the cluster is healthy.
+    pub fn wait_until_healthy(&self) -> Result<(), Error> {
+        self.wait_for(&[], || self.ailment())
+    }
+
+    /// The last `lines` that a node has logged.
+    pub fn log_tail(&self, node: &Node, lines: usize) -> String {
+        let log = fs::read(&node.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let log: Vec<_> = log.lines().collect();
+        log[log.len().saturating_sub(lines)..].join("\n")
+    }
+
+    fn record(&self, node: &Node) -> PathBuf {
+        self.dir.join("run").join(&node.name)
+    }
+
+    fn daemon(&self, node: &Node) -> Option<Daemon> {
+        Daemon::recorded(&self.record(node))
+    }
+
+    fn signal(&self, nodes: &[&Node], signal: Signal) -> Result<(), Error> {
+        nodes.iter().try_for_each(|node| match self.daemon(node) {
+            Some(daemon) => daemon.signal(signal).at(self.record(node)),
+            None => Ok(()),
+        })
+    }
+
+    fn launch_missing(&self, nodes: &[&Node]) -> Result<(), Error> {
+        let down: Vec<_> = nodes.iter().copied().filter(|node| self.pid(node).is_none()).collect();
+        self.wait_until_gone(&down, PATIENCE)?;
+        // Every port is tried first, so that a refusal leaves no half-started cluster.
+        for &Node { name, address, .. } in down.iter().filter(|node| node.role != Role::Mount) {
+            let refusal = |cause| Error::Listen { node: name.clone(), address: *address, cause };
+            TcpListener::bind(address).map_err(refusal)?;
+        }
+        down.iter().try_for_each(|node| self.launch(node))
+    }
+
+    fn launch(&self, node: &Node) -> Result<(), Error> {
+        let mut command = Command::new(&self.program);
+        command.args([node.role.name(), "--config"]).arg(&node.config);
+        if let Place::Mountpoint(mountpoint) = &node.place {
+            clear(mountpoint)?;
+            command.arg(mountpoint);
+        }
+        fs::create_dir_all(node.place.path()).at(node.place.path())?;
+        Daemon::spawn(command, &node.log, &self.record(node)).at(&self.program)
+    }
+
+    fn unmount(&self, mounts: &[&Node]) -> Result<(), Error> {
+        self.signal(mounts, Signal::SIGTERM)?;
+        self.wait_until_gone(mounts, MOUNT_FAREWELL).or_else(|_| self.end(mounts))?;
+        mounts.iter().try_for_each(|node| clear(node.place.path()))
+    }
+
+    fn end(&self, nodes: &[&Node]) -> Result<(), Error> {
+        self.signal(nodes, Signal::SIGKILL)?;
+        self.wait_until_gone(nodes, PATIENCE)
+    }
+
+    /// Why the cluster is not healthy, if it is not.
+    fn ailment(&self) -> Option<String> {
+        let config = self.client_config();
+        let arguments =
+            [OsStr::new("status"), "--json".as_ref(), "--config".as_ref(), config.as_ref()];
+        let status = match Command::new(&self.program).args(arguments).output() {
+            Ok(status) => status,
+            Err(error) => return Some(format!("{}: {error}", self.program.display())),
+        };
+        match serde_json::from_slice(&status.stdout) {
+            Ok(Health { healthy, problems }) => (!healthy).then(|| problems.join("; ")),
+            Err(_) => Some(String::from_utf8_lossy(&status.stderr).trim().into()),
+        }
+    }
+
+    fn wait_until_mounted(&self, mounts: &[&Node]) -> Result<(), Error> {
+        self.wait_for(mounts, || {
+            let table = table::mounts().unwrap_or_default();
+            let is_mounted = |path| table.iter().any(|mount| mount.mountpoint == path);
+            let late = mounts.iter().find(|node| !is_mounted(node.place.path()))?;
+            Some(format!("{} has not mounted; see {}", late.name, late.log.display()))
+        })
+    }
+
+    fn wait_until_gone(&self, nodes: &[&Node], patience: Duration) -> Result<(), Error> {
+        let lingers = |node| self.daemon(node).is_some_and(|daemon| daemon.state() != State::Gone);
+        poll(patience, || {
+            let node = nodes.iter().find(|node| lingers(node));
+            Ok(node.map(|node| format!("{} has not exited", node.name)))
+        })
+    }
+
+    /// Waits until there is no `obstacle`, or one of the `watched` nodes has stopped.
+    fn wait_for(
+        &self,
+        watched: &[&Node],
+        obstacle: impl Fn() -> Option<String>,
+    ) -> Result<(), Error> {
+        poll(PATIENCE, || match watched.iter().find(|node| self.pid(node).is_none()) {
+            Some(node) => Err(Error::Exited {
+                node: node.name.clone(),
+                log: node.log.clone(),
+                tail: self.log_tail(node, 5),
+            }),
+            None => Ok(obstacle()),
+        })
+    }
+}
+
+fn poll(
+    patience: Duration,
+    obstacle: impl Fn() -> Result<Option<String>, Error>,
+) -> Result<(), Error> {
+    let started = Instant::now();
+    while let Some(obstacle) = obstacle()? {
+        if started.elapsed() > patience {
+            return Err(Error::TimedOut { after: patience, obstacle });
+        }
+        thread::sleep((started.elapsed() / 10).max(Duration::from_millis(5)).min(FIRST_STEPS));
+    }
+    Ok(())
+}
+
+/// Removes what a dead daemon has left on its mount point.
+fn clear(mountpoint: &Path) -> Result<(), Error> {
+    let table = table::mounts().at("/proc/self/mountinfo")?;
+    let mut leftovers = table.iter().filter(|mount| mount.mountpoint == mountpoint);
+    leftovers.try_for_each(|_| table::detach(mountpoint).at(mountpoint))
+}

@@ -1,0 +1,41 @@
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no cluster in {0}; make one with `shoal local up --dir {0}`")]
+    NoCluster(PathBuf),
+    #[error("there is no node {0}; `shoal local status` lists them")]
+    NoNode(String),
+    #[error("{0} is already running")]
+    Running(String),
+    #[error("a cluster needs at least 3 {0}, so that it can lose one")]
+    TooFew(&'static str),
+    #[error("a cluster on one machine can have at most {0} nodes of each role")]
+    TooMany(usize),
+    #[error("this cluster has {0} {1}, which hold its data; ask for no fewer, or use a new --dir")]
+    Shrinks(usize, &'static str),
+    #[error("{node} cannot listen on {address}: {cause}; `ss -ltnp` shows who has the port")]
+    Listen { node: String, address: SocketAddr, cause: io::Error },
+    #[error("{node} stopped by itself. The end of {log}:\n{tail}")]
+    Exited { node: String, log: PathBuf, tail: String },
+    #[error("gave up after {after:?}: {obstacle}")]
+    TimedOut { after: Duration, obstacle: String },
+    #[error("{path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] shoal_config::Error),
+}
+
+/// Names the path that an I/O error is about.
+pub(crate) trait At<T> {
+    fn at(self, path: impl Into<PathBuf>) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: impl Into<PathBuf>) -> Result<T, Error> {
+        self.map_err(|cause| Error::Io { path: path.into(), cause: cause.into() })
+    }
+}

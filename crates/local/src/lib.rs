@@ -1,0 +1,19 @@
+//! A whole cluster on one machine, each node its own process with its own loopback address.
+//!
+//! All that is known of a cluster is in its directory, so any process may take up the controls:
+//!
+//! ```text
+//! cluster.json   the nodes and their addresses      data/NAME   a server's disk, and nothing else
+//! client.toml    for commands and programs          log/NAME.log
+//! config/        keys, and a file for each node     run/NAME    which process is the node
+//! mnt/N          the mounts
+//! ```
+
+mod cluster;
+mod error;
+mod plan;
+mod process;
+
+pub use cluster::Cluster;
+pub use error::Error;
+pub use plan::{Node, Place, Role, Shape};
