@@ -1,6 +1,6 @@
 //! What a node or a client is told before it starts: a TOML file, and the key file that it names.
 
-mod file;
+pub mod file;
 mod keys;
 
 use std::collections::BTreeSet;

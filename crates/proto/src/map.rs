@@ -1,6 +1,7 @@
 //! What the managers tell everyone: who the servers are, and which sessions are over.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,16 @@ pub enum Role {
     Manager,
     Meta,
     Object,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Manager => "manager",
+            Self::Meta => "meta",
+            Self::Object => "object",
+        })
+    }
 }
 
 /// The sessions that are over, for good. Ids are given out in order, so the sets stay small.

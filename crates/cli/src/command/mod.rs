@@ -18,8 +18,10 @@ macro_rules! commands {
     };
 }
 
+mod init;
 mod local;
 
 commands! {
     Local => local,
+    Init => init,
 }

@@ -1,0 +1,41 @@
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+/// Make keys, and every machine's configuration, from one cluster file.
+///
+/// Run it again after each change to the file. The cluster's identity and keys are kept in the
+/// output directory, so keep that, and keep it private.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The cluster file.
+    #[arg(required_unless_present = "example")]
+    file: Option<PathBuf>,
+    /// Where to write.
+    #[arg(long, default_value = "site")]
+    out: PathBuf,
+    /// Print a cluster file to start from.
+    #[arg(long, exclusive = true)]
+    example: bool,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal init --example > cluster.toml
+  shoal init cluster.toml --out site
+  rsync -a site/hosts/mds1/ mds1:/etc/shoal/";
+
+pub fn run(Args { file, out, .. }: Args) -> anyhow::Result<()> {
+    let Some(file) = file else {
+        print!("{}", include_str!("../../../../packaging/cluster.toml"));
+        return Ok(());
+    };
+    let servers = shoal_site::init(&file, &out)?;
+    let hosts: BTreeSet<_> = servers.iter().map(|server| &server.host).collect();
+    let out = out.display();
+    println!("Configured {} servers on {} hosts. Next:", servers.len(), hosts.len());
+    println!("  copy {out}/hosts/HOST/ to /etc/shoal/ on each of them,");
+    println!("  run `systemctl enable --now $(cat /etc/shoal/units)` there,");
+    println!("  and copy {out}/client/ to /etc/shoal/ on each client.");
+    Ok(())
+}

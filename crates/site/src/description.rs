@@ -1,0 +1,107 @@
+//! The cluster file, as an operator writes it. `packaging/cluster.toml` is an example.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use serde::Deserialize;
+use shoal_config::NodeConfig;
+use shoal_proto::map::Role;
+
+/// How far above its own port a server's metrics are.
+const METRICS_OFFSET: u16 = 1000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    #[serde(default)]
+    pub squash_root: bool,
+    #[serde(default = "NodeConfig::default_shards_per_server")]
+    pub shards_per_server: u16,
+    manager: Vec<Section>,
+    meta: Vec<Section>,
+    object: Vec<Section>,
+}
+
+/// Hosts that are set up alike.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Section {
+    hosts: String,
+    disks: Vec<PathBuf>,
+    domain: Option<String>,
+    port: Option<u16>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Server {
+    pub name: String,
+    pub role: Role,
+    pub host: String,
+    pub port: u16,
+    pub metrics_port: u16,
+    pub disk: PathBuf,
+    pub domain: String,
+}
+
+impl Description {
+    /// Every server, or what is wrong with the file.
+    pub fn servers(&self) -> Result<Vec<Server>, String> {
+        let roles = [
+            (Role::Manager, &self.manager, 7100),
+            (Role::Meta, &self.meta, 7200),
+            (Role::Object, &self.object, 7400),
+        ];
+        let mut servers = Vec::new();
+        for (role, sections, default_port) in roles {
+            let of_role = servers_of(role, sections, default_port)?;
+            match (role, of_role.len()) {
+                (Role::Manager, 3) | (Role::Meta | Role::Object, 3..) => servers.extend(of_role),
+                (Role::Manager, count) => return Err(format!("it takes 3 managers, not {count}")),
+                _ => {
+                    return Err(format!("it takes at least 3 {role} servers to survive losing one"));
+                }
+            }
+        }
+        let (mut ports, mut disks) = (BTreeSet::new(), BTreeSet::new());
+        for Server { name, host, port, metrics_port, disk, .. } in &servers {
+            if !ports.insert((host, port)) || !ports.insert((host, metrics_port)) {
+                return Err(format!("{name} needs a port that another server has; set `port`"));
+            }
+            if !disk.is_absolute() || !disks.insert((host, disk)) {
+                return Err(format!("{name} needs an absolute path of its own in `disks`"));
+            }
+        }
+        Ok(servers)
+    }
+}
+
+fn servers_of(role: Role, sections: &[Section], default_port: u16) -> Result<Vec<Server>, String> {
+    let (mut servers, mut counts) = (Vec::new(), BTreeMap::<String, u16>::new());
+    for Section { hosts, disks, domain, port } in sections {
+        let hosts = hostlist_parser::parse(hosts)
+            .map_err(|_| format!("{hosts:?} is not a host list such as \"oss[01-16],spare\""))?;
+        for (host, disk) in hosts.iter().flat_map(|host| disks.iter().map(move |disk| (host, disk)))
+        {
+            let index = *counts.entry(host.clone()).and_modify(|index| *index += 1).or_default();
+            let name = match role {
+                // Named by its place alone, so that a lost one can come back on another host.
+                Role::Manager => format!("manager{}", servers.len()),
+                _ if index == 0 => format!("{role}-{host}"),
+                _ => format!("{role}-{host}.{index}"),
+            };
+            let port = port.unwrap_or(default_port).saturating_add(index);
+            let metrics_port =
+                port.checked_add(METRICS_OFFSET).ok_or(format!("{name}'s port is too high"))?;
+            let (host, disk) = (host.clone(), disk.clone());
+            let domain = domain.as_ref().unwrap_or(&host).clone();
+            servers.push(Server { name, role, host, port, metrics_port, disk, domain });
+        }
+    }
+    Ok(servers)
+}
+
+impl Server {
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+}

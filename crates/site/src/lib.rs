@@ -1,0 +1,165 @@
+//! From one cluster file to every machine's configuration and keys.
+//!
+//! ```text
+//! register.toml, server.key   what must stay the same from one run to the next
+//! hosts/HOST/                 that server host's /etc/shoal
+//! client/                     every other machine's /etc/shoal
+//! prometheus-targets.json     where the metrics are
+//! ```
+
+mod description;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use description::Description;
+pub use description::Server;
+use serde::{Deserialize, Serialize};
+use shoal_config::{ClientConfig, ClusterId, Error, Founder, NodeConfig, ServerKeys, file};
+use shoal_proto::NodeId;
+use shoal_proto::map::Role;
+
+const REGISTER: &str = "register.toml";
+const SERVER_KEY: &str = "server.key";
+const CLIENT_KEY: &str = "client.key";
+
+/// The ids that have been given out. A server that is struck from the cluster file loses its id
+/// for good: if the name comes back, it is a new server's.
+#[derive(Serialize, Deserialize)]
+struct Register {
+    cluster: ClusterId,
+    last_id: NodeId,
+    ids: BTreeMap<String, NodeId>,
+}
+
+struct Site {
+    description: Description,
+    servers: Vec<Server>,
+    register: Register,
+    keys: ServerKeys,
+}
+
+/// Writes the configuration for the cluster file at `path` into `out`, and returns the servers.
+/// If `out` is from an earlier run, the cluster keeps its identity and its keys.
+pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
+    let description: Description = file::read(path)?;
+    let servers =
+        description.servers().map_err(|reason| Error::Invalid { path: path.into(), reason })?;
+    let (mut register, keys) = if out.join(REGISTER).exists() {
+        (file::read(&out.join(REGISTER))?, ServerKeys::load(&out.join(SERVER_KEY))?)
+    } else {
+        let keys = ServerKeys::generate();
+        written(out, |out| DirBuilder::new().recursive(true).mode(0o700).create(out))?;
+        keys.save(&out.join(SERVER_KEY))?;
+        (
+            Register { cluster: ClusterId::generate(), last_id: NodeId(0), ids: BTreeMap::new() },
+            keys,
+        )
+    };
+    register.enrol(&servers);
+    file::write(&out.join(REGISTER), &register)?;
+
+    let site = Site { description, servers, register, keys };
+    site.write_client(&out.join("client"))?;
+    site.write_hosts(&out.join("hosts"))?;
+    written(&out.join("prometheus-targets.json"), |path| fs::write(path, site.targets()))?;
+    Ok(site.servers)
+}
+
+impl Register {
+    fn enrol(&mut self, servers: &[Server]) {
+        self.ids.retain(|name, _| servers.iter().any(|server| server.name == *name));
+        for server in servers {
+            self.ids.entry(server.name.clone()).or_insert_with(|| {
+                self.last_id.0 += 1;
+                self.last_id
+            });
+        }
+    }
+}
+
+impl Site {
+    fn write_client(&self, dir: &Path) -> Result<(), Error> {
+        written(dir, |dir| fs::create_dir_all(dir))?;
+        self.keys.client().save(&dir.join(CLIENT_KEY))?;
+        let config = ClientConfig {
+            cluster: self.register.cluster,
+            managers: self.managers(),
+            key_file: CLIENT_KEY.into(),
+            source: None,
+            route: Default::default(),
+        };
+        config.save(&dir.join("client.toml"))
+    }
+
+    fn write_hosts(&self, dir: &Path) -> Result<(), Error> {
+        if dir.exists() {
+            written(dir, |dir| fs::remove_dir_all(dir))?;
+        }
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        self.servers.iter().for_each(|server| hosts.entry(&server.host).or_default().push(server));
+        for (host, servers) in hosts {
+            let dir = dir.join(host);
+            self.write_client(&dir)?;
+            self.keys.save(&dir.join(SERVER_KEY))?;
+            let mut units = String::new();
+            for server @ Server { name, role, .. } in servers {
+                self.config(server).save(&dir.join(format!("{name}.toml")))?;
+                units += &format!("shoal-{role}@{name}.service\n");
+            }
+            written(&dir.join("units"), |path| fs::write(path, units))?;
+        }
+        Ok(())
+    }
+
+    fn config(&self, server: &Server) -> NodeConfig {
+        let founder = |server: &Server| Founder {
+            id: self.register.ids[&server.name],
+            name: server.name.clone(),
+            role: server.role,
+            address: server.address(),
+            domain: server.domain.clone(),
+        };
+        let Founder { id, name, role, address, domain } = founder(server);
+        NodeConfig {
+            cluster: self.register.cluster,
+            id,
+            name,
+            role,
+            listen: (Ipv4Addr::UNSPECIFIED, server.port).into(),
+            advertise: Some(address),
+            source: None,
+            data_dir: server.disk.clone(),
+            domain,
+            key_file: SERVER_KEY.into(),
+            managers: self.managers(),
+            squash_root: self.description.squash_root,
+            shards_per_server: self.description.shards_per_server,
+            metrics: Some((Ipv4Addr::UNSPECIFIED, server.metrics_port).into()),
+            founders: self.servers.iter().filter(|_| role == Role::Manager).map(founder).collect(),
+        }
+    }
+
+    fn managers(&self) -> Vec<String> {
+        let managers = self.servers.iter().filter(|server| server.role == Role::Manager);
+        managers.map(Server::address).collect()
+    }
+
+    /// In the format of Prometheus's file-based discovery.
+    fn targets(&self) -> String {
+        let target = |Server { name, role, host, metrics_port, .. }: &Server| {
+            let address = format!("{host}:{metrics_port}");
+            serde_json::json!({"targets": [address], "labels": {"server": name, "role": role}})
+        };
+        format!("{:#}\n", serde_json::Value::from_iter(self.servers.iter().map(target)))
+    }
+}
+
+fn written(path: &Path, write: impl FnOnce(&Path) -> std::io::Result<()>) -> Result<(), Error> {
+    write(path).map_err(|cause| Error::Write { path: path.into(), cause })
+}

@@ -1,0 +1,61 @@
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+
+use super::*;
+
+const EXAMPLE: &str = include_str!("../../../packaging/cluster.toml");
+
+fn init_with(dir: &TempDir, text: &str) -> Result<PathBuf, Error> {
+    let (path, out) = (dir.path().join("cluster.toml"), dir.path().join("out"));
+    fs::write(&path, text).unwrap();
+    init(&path, &out).map(|_| out)
+}
+
+fn config(out: &Path, host: &str, name: &str) -> NodeConfig {
+    NodeConfig::load(&out.join(format!("hosts/{host}/{name}.toml"))).unwrap()
+}
+
+#[test]
+fn each_host_gets_its_servers_and_clients_get_no_server_key() {
+    let dir = TempDir::new().unwrap();
+    let out = init_with(&dir, EXAMPLE).unwrap();
+
+    let second = config(&out, "oss3", "object-oss3.1");
+    assert_eq!((second.address().as_str(), second.domain.as_str()), ("oss3:7401", "rack2"));
+    assert_eq!(second.data_dir, Path::new("/srv/nvme1/shoal"));
+    assert_eq!(config(&out, "mds2", "manager1").founders.len(), 3 + 4 + 12);
+
+    let client = ClientConfig::load(&out.join("client/client.toml")).unwrap();
+    assert!(second.keys().unwrap().find(client.keys().unwrap().key.fingerprint()).is_some());
+    assert!(!out.join("client").join(SERVER_KEY).exists());
+}
+
+#[test]
+fn a_second_run_keeps_keys_and_ids_and_never_reuses_one() {
+    let dir = TempDir::new().unwrap();
+    let out = init_with(&dir, EXAMPLE).unwrap();
+    let (kept, struck) = (config(&out, "oss6", "object-oss6"), config(&out, "mds4", "meta-mds4"));
+    let key = fs::read(&kept.key_file).unwrap();
+
+    init_with(&dir, &EXAMPLE.replace("mds[1-4]", "mds[1-3]")).unwrap();
+    assert!(!out.join("hosts/mds4").exists());
+    init_with(&dir, EXAMPLE).unwrap();
+    assert_eq!(config(&out, "oss6", "object-oss6"), kept);
+    assert_eq!(fs::read(&kept.key_file).unwrap(), key);
+    assert_ne!(config(&out, "mds4", "meta-mds4").id, struck.id);
+}
+
+#[test]
+fn a_mistake_in_the_cluster_file_is_named() {
+    for (right, wrong, complaint) in [
+        ("mds[1-3]", "mds[1-2]", "3 managers, not 2"),
+        ("mds[1-4]", "mds[1-4", "not a host list"),
+        ("/var/lib/shoal/meta", "/var/lib/shoal/manager", "meta-mds1 needs an absolute path"),
+        ("domain = \"rack1\"", "rack = 1", "unknown field `rack`"),
+    ] {
+        let error =
+            init_with(&TempDir::new().unwrap(), &EXAMPLE.replace(right, wrong)).unwrap_err();
+        assert!(error.to_string().contains(complaint), "{error}");
+    }
+}
