@@ -200,7 +200,7 @@ impl FileData {
         // Whoever scatters a segment waits while it is compacted. That is what bounds it: writers
         // that keep spoiling each other's attempts all end up here, and then one succeeds.
         if !scattered.is_empty() {
-            let first = self.data.0.objects.random() as usize % scattered.len();
+            let first = self.data.0.objects.env().random() as usize % scattered.len();
             scattered.rotate_left(first);
         }
         for segment in scattered {

@@ -8,6 +8,7 @@
 //! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
 
 mod batch;
+mod cluster;
 mod compact;
 mod dirty;
 mod file;
@@ -17,7 +18,6 @@ mod objects;
 mod place;
 mod reader;
 mod segments;
-mod servers;
 mod streams;
 
 use std::sync::Arc;
@@ -26,7 +26,7 @@ use shoal_proto::data::INLINE_BYTES;
 
 pub use file::{FileData, Link};
 pub use segments::SegmentPage;
-pub use servers::{Servers, Unreachable};
+pub use cluster::Cluster;
 
 use memory::Memory;
 use objects::Objects;
@@ -68,9 +68,9 @@ struct Shared {
 
 impl Data {
     /// There must be only one for a session, since it numbers the session's objects.
-    pub fn new(servers: impl Servers, mut settings: Settings) -> Self {
+    pub fn new(cluster: impl Cluster, mut settings: Settings) -> Self {
         settings.inline_bytes = settings.inline_bytes.min(INLINE_BYTES as usize);
-        let objects = Arc::new(Objects::new(Box::new(servers)));
+        let objects = Arc::new(Objects::new(Box::new(cluster)));
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes);
         let memory = Memory::new(settings.write_memory_bytes);
         Self(Arc::new(Shared { settings, memory, objects, reader }))

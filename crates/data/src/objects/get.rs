@@ -8,13 +8,14 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use shoal_proto::data::{BLOCK_BYTES, Fragment, Object};
+use shoal_fragment::Failure;
+use shoal_proto::data::{BLOCK_BYTES, Object};
 use shoal_proto::map::ClusterMap;
-use shoal_proto::object::{Answer, Part, Refusal, Request};
+use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{Failure, GLANCE, Objects, PATIENCE};
+use super::{BACKOFF, GLANCE, Objects, PATIENCE};
 use crate::health::Condition;
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
@@ -69,9 +70,9 @@ impl Objects {
         capability: Capability,
         row: &Row,
     ) -> Result<Vec<Bytes>, Errno> {
-        let began = Instant::now();
+        let (began, mut backoff) = (Instant::now(), BACKOFF);
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
-        for tries in 0.. {
+        loop {
             let map = self.map();
             self.ask_around(&map, capability, row, &mut progress).await?;
             let pieces = row.solve(&progress);
@@ -82,12 +83,11 @@ impl Objects {
                     tracing::warn!(object = ?row.object, "too few good fragments can be read");
                 });
             }
-            self.await_change(&map, tries).await;
+            self.await_change(&map, &mut backoff).await;
             for unknown in progress.iter_mut().filter(|progress| **progress == Progress::Unknown) {
                 *unknown = Progress::Unasked;
             }
         }
-        Err(Errno::Io)
     }
 
     /// Asks for fragments until the row can be solved, or all have answered.
@@ -158,17 +158,11 @@ impl Objects {
         index: usize,
     ) -> Result<Progress, Errno> {
         let (part, len) = (row.part(index), row.object.block_bytes(&row.blocks).len() as u64);
-        let get = Request::Get { capability: Some(capability), part, blocks: row.blocks.clone() };
         let mut verdict = None;
         for server in holders(map, part) {
-            let progress = match self.call(server, get.clone(), Bytes::new(), len).await {
-                Ok((Answer::Blocks { sums }, bytes)) => {
-                    let fragment = Fragment { bytes, sums };
-                    match shoal_fragment::verify(&row.object, part.index, &row.blocks, &fragment) {
-                        Ok(()) => return Ok(Progress::Got(fragment.bytes)),
-                        Err(shoal_fragment::Corrupt) => Progress::Bad,
-                    }
-                }
+            let get = || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
+            let progress = match self.call(server, len, get).await {
+                Ok(fragment) => return Ok(Progress::Got(fragment.bytes)),
                 Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt | Refusal::Io)) => {
                     Progress::Bad
                 }
@@ -184,16 +178,16 @@ impl Objects {
     /// Has the owners of bad fragments mend them. A report that is lost is made up for by scrub.
     fn report_bad(
         self: &Arc<Self>,
-        map: &ClusterMap,
+        map: &Arc<ClusterMap>,
         capability: Capability,
         row: &Row,
         progress: &[Progress],
     ) {
         for index in (0..progress.len()).filter(|&index| progress[index] == Progress::Bad) {
-            let (objects, part) = (self.clone(), row.part(index));
-            let Some(owner) = holders(map, part).next() else { continue };
+            let (objects, map, part) = (self.clone(), map.clone(), row.part(index));
+            let Some(owner) = holders(&map, part).next() else { continue };
             let mend = Request::Mend { capability: Some(capability), parts: vec![part] };
-            tokio::spawn(async move { objects.servers.call(owner, mend, Bytes::new()).await });
+            tokio::spawn(async move { objects.servers.at(&map, owner).tell(&mend).await });
         }
     }
 }

@@ -7,17 +7,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use shoal_fragment::Failure;
 use shoal_proto::data::{Layout, Object, ObjectId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{Failure, GLANCE, Objects, PATIENCE};
+use super::{BACKOFF, GLANCE, Objects, PATIENCE};
 use crate::place::{self, Plan, Unplaceable, Wish};
 
 /// Why an attempt was given up.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Trouble {
     Failed(NodeId, Failure),
     Slow,
@@ -32,7 +33,7 @@ impl Objects {
         bytes: Bytes,
     ) -> Result<Object, Errno> {
         let (file, len) = (capability.file, bytes.len());
-        let (mut tries, mut troubled_since) = (0, None);
+        let (mut backoff, mut troubled_since) = (BACKOFF, None);
         loop {
             let map = self.map();
             let wish = Wish { file, layout, len, turn: self.turn.fetch_add(1, Relaxed) };
@@ -45,7 +46,7 @@ impl Objects {
                     }
                     // Only a newer map can help, and sending the bytes again meanwhile is costly.
                     Err(Trouble::Failed(_, Failure::Refused(Refusal::Stale { epoch }))) => {
-                        let _ = timeout(PATIENCE / 32, self.servers.await_map(epoch)).await;
+                        let _ = timeout(PATIENCE / 32, self.cluster.await_map(epoch)).await;
                     }
                     Err(trouble) => tracing::debug!(%file, ?trouble, "writing an object again"),
                 },
@@ -56,8 +57,7 @@ impl Objects {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(Errno::Io);
             }
-            self.await_change(&map, tries).await;
-            tries += 1;
+            self.await_change(&map, &mut backoff).await;
         }
     }
 
@@ -76,7 +76,7 @@ impl Objects {
         bytes: &Bytes,
     ) -> Result<Object, Trouble> {
         let serial = self.next_serial.fetch_add(1, Relaxed);
-        let id = ObjectId { file: wish.file, session: self.servers.session(), serial };
+        let id = ObjectId { file: wish.file, session: self.cluster.session(), serial };
         let object = Object { id, len: bytes.len() as u32, placement: plan.placement };
         let capability = Some(capability);
         let is_skipped = |part: &Part| plan.skipped >> part.position() & 1 == 1;
@@ -85,10 +85,8 @@ impl Objects {
         for (part, fragment) in Part::all(object).zip(shoal_fragment::encode(&object, bytes)) {
             if !is_skipped(&part) {
                 let (server, len) = (owner(map, part), fragment.bytes.len() as u64);
-                let put = Request::Put { capability, epoch: map.epoch, part, sums: fragment.sums };
-                puts.push(
-                    async move { (server, self.call(server, put, fragment.bytes, len).await) },
-                );
+                let put = move || self.servers.at(map, server).put(capability, part, fragment.clone());
+                puts.push(async move { (server, self.call(server, len, put).await) });
                 silent.push(server);
             }
         }
@@ -109,8 +107,9 @@ impl Objects {
 
         let parts: Vec<_> = Part::all(object).filter(is_skipped).collect();
         if !parts.is_empty() {
-            let mend = self.call(witness, Request::Mend { capability, parts }, Bytes::new(), 0);
-            mend.await.map_err(|failure| Trouble::Failed(witness, failure))?;
+            let mend = Request::Mend { capability, parts };
+            let told = self.servers.at(map, witness).tell(&mend).await;
+            told.map_err(|failure| Trouble::Failed(witness, failure))?;
         }
         self.health.lock().stored_an_object();
         Ok(object)
