@@ -24,9 +24,9 @@ use std::sync::Arc;
 
 use shoal_proto::data::INLINE_BYTES;
 
+pub use cluster::Cluster;
 pub use file::{FileData, Link};
 pub use segments::SegmentPage;
-pub use cluster::Cluster;
 
 use memory::Memory;
 use objects::Objects;

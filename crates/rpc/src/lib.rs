@@ -16,6 +16,7 @@ mod handshake;
 mod link;
 mod listener;
 mod liveness;
+mod memory;
 mod outbox;
 mod seats;
 mod system;

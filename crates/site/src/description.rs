@@ -58,7 +58,9 @@ impl Description {
                 (Role::Manager, 3) | (Role::Meta | Role::Object, 3..) => servers.extend(of_role),
                 (Role::Manager, count) => return Err(format!("it takes 3 managers, not {count}")),
                 _ => {
-                    return Err(format!("it takes at least 3 {role} servers to survive losing one"));
+                    return Err(format!(
+                        "it takes at least 3 {role} servers to survive losing one"
+                    ));
                 }
             }
         }

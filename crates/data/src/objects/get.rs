@@ -160,7 +160,8 @@ impl Objects {
         let (part, len) = (row.part(index), row.object.block_bytes(&row.blocks).len() as u64);
         let mut verdict = None;
         for server in holders(map, part) {
-            let get = || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
+            let get =
+                || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
             let progress = match self.call(server, len, get).await {
                 Ok(fragment) => return Ok(Progress::Got(fragment.bytes)),
                 Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt | Refusal::Io)) => {

@@ -85,7 +85,8 @@ impl Objects {
         for (part, fragment) in Part::all(object).zip(shoal_fragment::encode(&object, bytes)) {
             if !is_skipped(&part) {
                 let (server, len) = (owner(map, part), fragment.bytes.len() as u64);
-                let put = move || self.servers.at(map, server).put(capability, part, fragment.clone());
+                let put =
+                    move || self.servers.at(map, server).put(capability, part, fragment.clone());
                 puts.push(async move { (server, self.call(server, len, put).await) });
                 silent.push(server);
             }

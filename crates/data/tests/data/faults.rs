@@ -1,0 +1,127 @@
+//! Writing while servers are dead, slow, busy or full.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_proto::object::Part;
+use tokio::time::{Instant, sleep};
+
+use crate::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_or_stalled_server_is_written_around_within_a_second() {
+    for fault in [Servers::kill, Servers::stall] {
+        for count in [3, 6, 12] {
+            let (servers, shard, bytes) =
+                (Servers::start(count), Shard::new(1), noise(1, 32 * MIB));
+            fault(&servers, 1);
+            let began = Instant::now();
+            Handle::open(&servers, &shard).save(0, &bytes).await;
+            assert!(began.elapsed() < Duration::from_secs(1));
+
+            // What was written still survives as many losses as ever.
+            servers.kill(0);
+            (count >= 6).then(|| servers.kill(2));
+            Handle::open(&servers, &shard).assert_holds(&bytes).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_commit_gives_up_the_attempts_that_failed() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    servers.kill(1);
+    Handle::open(&servers, &shard).save(0, &noise(1, 8 * MIB)).await;
+
+    let (live, abandon_below) = (shard.objects(), shard.file().commits[0].abandon_below);
+    let stored: Vec<Part> = servers.disk(0).fragments.keys().copied().collect();
+    assert!(stored.iter().any(|part| !live.contains(&part.object)));
+    assert!(stored.iter().all(|part| part.object.id.serial < abandon_below));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saturated_cluster_is_not_taken_for_a_slow_server() {
+    let (servers, bytes) = (Servers::start(12), noise(1, 32 * MIB));
+    servers.set_speed(2);
+    let shards: Vec<_> = (0..12).map(Shard::new).collect();
+    let began = Instant::now();
+    join_all(shards.iter().map(async |shard| Handle::open(&servers, shard).save(0, &bytes).await))
+        .await;
+
+    assert!(began.elapsed() > Duration::from_secs(20), "the queues were meant to be long");
+    assert!(servers.bytes_written() <= 12 * bytes.len() * 13 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_one_of_two_servers_down_repair_is_told_of_the_missing_copy() {
+    let (servers, shard) = (Servers::start(2), Shard::new(1));
+    servers.kill(0);
+    Handle::open(&servers, &shard).save(0, &noise(1, MIB)).await;
+
+    let to_mend = servers.disk(1).to_mend.clone();
+    assert_eq!(to_mend.iter().map(|part| part.object).collect::<Vec<_>>(), shard.objects());
+    assert_eq!(servers.owner(to_mend[0].object, to_mend[0].index), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_survivor_of_six_is_not_trusted_with_the_only_copy() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    (1..6).for_each(|server| servers.kill(server));
+    let handle = Handle::open(&servers, &shard);
+    handle.write(0, &noise(1, MIB)).await.unwrap();
+
+    assert_eq!(handle.commit().await, Err(Errno::Io));
+    assert_eq!(shard.attr().size, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_with_an_old_map_waits_for_the_new_one() {
+    let (servers, shard, bytes) = (Servers::start(3), Shard::new(1), noise(1, MIB));
+    servers.disk(0).epoch = 2;
+    let handle = Handle::open(&servers, &shard);
+    tokio::join!(handle.save(0, &bytes), async {
+        sleep(Duration::from_secs(1)).await;
+        assert!(shard.file().commits.is_empty());
+        servers.map.send_modify(|map| Arc::make_mut(map).epoch = 2);
+    });
+    handle.assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_lose_the_whole_batch_and_say_so_until_it_is_discarded() {
+    let (servers, shard, old) = (Servers::start(6), Shard::new(1), noise(1, 8 * MIB));
+    let handle = Handle::open(&servers, &shard);
+    servers.disk(0).is_full = true;
+    handle.save(0, &old).await;
+
+    handle.write(0, &noise(2, 4 * MIB)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    servers.disks().for_each(|mut disk| disk.is_full = true);
+    handle.write(4 * MIB, &noise(3, 4 * MIB)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    servers.disks().for_each(|mut disk| disk.is_full = false);
+
+    assert_eq!(handle.write(0, b"x").await, Err(Errno::NoSpace));
+    assert_eq!(handle.commit().await, Err(Errno::NoSpace));
+    assert_eq!(handle.commit().await, Err(Errno::NoSpace));
+    let last = shard.file().commits.pop().unwrap();
+    assert!(last.extents.is_empty() && last.abandon_below > 0);
+    handle.assert_holds(&old).await;
+
+    handle.file.discard();
+    handle.save(0, &noise(4, MIB)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_commit_fails_every_later_write() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    handle.write(0, b"lost").await.unwrap();
+    shard.file().refusal = Some(Errno::Io);
+
+    assert_eq!(handle.commit().await, Err(Errno::Io));
+    assert_eq!(handle.write(4, b"after a gap").await, Err(Errno::Io));
+    assert_eq!(handle.commit().await, Err(Errno::Io));
+    assert_eq!(shard.attr().size, 0);
+}

@@ -1,0 +1,152 @@
+use futures_util::future::join_all;
+use shoal_proto::data::{Layout, Object};
+use shoal_proto::meta::CommitMode;
+
+use crate::*;
+
+/// Data fragments, and all fragments.
+fn code(object: &Object) -> (u8, u8) {
+    (object.placement.needed, object.placement.fragments())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_file_is_one_commit_and_touches_no_object_server() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    (0..3).for_each(|server| servers.kill(server));
+    let (handle, bytes) = (Handle::open(&servers, &shard), noise(1, 4 * KIB));
+    handle.write(KIB, &bytes[KIB..]).await.unwrap();
+    handle.save(0, &bytes[..KIB]).await;
+
+    assert_eq!(shard.file().commits.len(), 1);
+    assert_eq!(shard.file().commits[0].extents.len(), 1);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_code_widens_with_the_file_and_the_cluster() {
+    let cases = [
+        (12, 100 * KIB, (1, 3)),
+        (12, 512 * KIB, (4, 6)),
+        (12, 8 * MIB, (8, 10)),
+        (6, 2 * MIB, (3, 5)),
+        (3, 100 * KIB, (1, 2)),
+        (3, 2 * MIB, (2, 3)),
+        (1, MIB, (1, 1)),
+    ];
+    for (count, len, expected) in cases {
+        let (servers, shard) = (Servers::start(count), Shard::new(1));
+        Handle::open(&servers, &shard).save(0, &noise(1, len)).await;
+        assert_eq!(shard.objects().iter().map(code).collect::<Vec<_>>(), [expected]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stripe_count_keeps_a_file_to_that_many_servers_and_parity() {
+    let (servers, shard) = (Servers::start(24), Shard::new(1));
+    shard.file().layout = Layout { stripe_count: 4, stripe_bytes: 64 << 10 };
+    Handle::open(&servers, &shard).save(0, &noise(1, 8 * MIB)).await;
+
+    assert!(shard.objects().iter().all(|object| object.fragment_bytes() == 64 << 10));
+    assert_eq!(servers.disks().filter(|disk| disk.bytes_written > 0).count(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_from_many_clients_fill_300_servers_evenly() {
+    let servers = Servers::start(300);
+    let bytes = noise(1, 8 * MIB);
+    for id in 0..40 {
+        let shard = Shard::new(id);
+        shard.file().layout.stripe_bytes = 16 << 10;
+        Handle::open(&servers, &shard).save(0, &bytes).await;
+    }
+    let most = servers.disks().map(|disk| disk.bytes_written).max().unwrap();
+    let ratio = most as f64 / (servers.bytes_written() as f64 / 300.0);
+    assert!(ratio < 1.25, "the fullest has {ratio} times the mean");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_short_of_memory_waits_and_commits_nothing_early() {
+    let (servers, shard) = (Servers::start(12), Shard::new(1));
+    servers.set_speed(20);
+    let client = servers.client(Settings { write_memory_bytes: 32 * MIB, ..Settings::default() });
+    let (handle, bytes) = (Handle::of(&client, &shard), noise(1, 128 * MIB));
+    for offset in (0..bytes.len()).step_by(MIB) {
+        handle.write(offset, &bytes[offset..offset + MIB]).await.unwrap();
+        let sent = servers.bytes_written() * 8 / 10;
+        assert!(offset < sent + 32 * MIB, "{offset} bytes are written and {sent} sent");
+    }
+    assert!(shard.file().commits.is_empty());
+
+    handle.commit().await.unwrap();
+    assert_eq!(shard.file().commits.len(), 1);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn interleaved_writers_of_one_file_each_make_full_objects_and_one_commit() {
+    let (servers, shard, bytes) = (Servers::start(12), Shard::new(1), noise(1, 47_008 * 1400));
+    let write = async |client| {
+        let handle = Handle::open(&servers, &shard);
+        for (index, record) in bytes.chunks(47_008).enumerate().skip(client).step_by(4) {
+            handle.write(index * 47_008, record).await.unwrap();
+        }
+        handle.commit().await.unwrap();
+    };
+    join_all((0..4).map(write)).await;
+
+    assert_eq!((shard.file().commits.len(), servers.bytes_read()), (4, 0));
+    assert_eq!(shard.objects().len(), 8);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_appenders_lose_no_record_and_leave_few_extents() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    let append = async |client: u8| {
+        let handle = Handle::open(&servers, &shard);
+        for _ in 0..1500 {
+            handle.file.append(&shard, &[client; 300]).await.unwrap();
+            handle.commit().await.unwrap();
+            assert!(shard.file().extents.len() < 1100);
+        }
+    };
+    join_all((0..4).map(append)).await;
+
+    let log = Handle::open(&servers, &shard).read(0, 4 * MIB).await.unwrap();
+    for client in 0..4 {
+        assert_eq!(log.chunks(300).filter(|record| *record == [client; 300]).count(), 1500);
+    }
+    assert_eq!(log.len(), 4 * 1500 * 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_much_overwritten_file_keeps_few_extents_and_its_holes() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    let (handle, mut bytes) = (Handle::open(&servers, &shard), noise(1, 8 * MIB));
+    bytes[..MIB].fill(0);
+    handle.save(MIB, &bytes[MIB..]).await;
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..200 {
+        for _ in 0..50 {
+            let offset = random.usize(MIB..8 * MIB - 500);
+            random.fill(&mut bytes[offset..offset + 500]);
+            handle.write(offset, &bytes[offset..offset + 500]).await.unwrap();
+        }
+        handle.commit().await.unwrap();
+        assert!(shard.file().extents.len() <= 1024);
+    }
+    assert_eq!(shard.file().extents.keys().next(), Some(&(MIB as u64)));
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_mostly_holes_is_not_compacted_in_vain() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    for index in 0..2000 {
+        handle.write(index * 8 * KIB, &[1; KIB]).await.unwrap();
+    }
+    handle.commit().await.unwrap();
+    let modes: Vec<_> = shard.file().commits.iter().map(|commit| commit.mode).collect();
+    assert_eq!(modes, [CommitMode::Write]);
+}
