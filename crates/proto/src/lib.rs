@@ -15,6 +15,7 @@ pub mod map;
 pub mod meta;
 mod name;
 pub mod object;
+pub mod relay;
 pub mod time;
 
 pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};

@@ -20,7 +20,7 @@ pub enum Identity {
 
 /// What a connection is for. Each lane has connections and queues of its own, so that nothing
 /// waits behind another lane's traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Raft's votes and heartbeats, and whatever else must be prompt.
     Consensus,

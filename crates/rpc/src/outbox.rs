@@ -138,6 +138,11 @@ impl Outbox {
         }
     }
 
+    /// Whether both are handles on one queue.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Ends the connection, and refuses all further frames.
     pub fn close(&self) {
         self.tell_connection(|queue| queue.is_closed = true);

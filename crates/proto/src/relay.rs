@@ -1,0 +1,34 @@
+//! The envelopes in which a session and its relay pass the messages of [`meta`](crate::meta).
+//!
+//! Each is the head of a frame. What it carries is the payload, which a relay does not look into.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RequestSeq, ShardId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToRelay {
+    /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
+    /// again to each new leader of the shard, until one answers.
+    Request { shard: ShardId, seq: RequestSeq },
+    /// Carries a list of [`Release`](crate::lock::Release)s.
+    Release { shard: ShardId },
+    /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
+    Heartbeat { epoch: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromRelay {
+    /// Carries a final [`Reply`](crate::meta::Reply).
+    Reply { leader: NodeId },
+    /// The request was turned away for now: back off, then send it again.
+    Overloaded { seq: RequestSeq },
+    /// Carries a list of [`Release`](crate::lock::Release)s that the shard wants.
+    Recall { shard: ShardId },
+    /// Carries the [`ClusterMap`](crate::map::ClusterMap).
+    Map,
+    /// A relay that is not in touch with the managers cannot keep the session alive.
+    Heartbeat { is_in_touch: bool },
+    /// The session is over.
+    Ended,
+}

@@ -1,0 +1,199 @@
+//! Runs a [`Router`] on real connections and real time.
+//!
+//! There is no task in the middle: whichever thread has a message locks the router for a turn, and
+//! does the waking, decoding and delivering after it has let go.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use shoal_proto::codec::{self, Malformed};
+use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::meta::{Refusal, Reply, ToShard};
+use shoal_proto::{Errno, NodeId, ShardId, Time};
+use shoal_rpc::{
+    Closed, Connection, Endpoint, Frame, Frames, Identity, Lane, Link, LinkEvent, Listener, Outbox,
+    Target,
+};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::pacer::Linger;
+use crate::router::{Emitted, Router, Sender, TICK, Wire};
+use crate::wiring::{Port, Wiring};
+use crate::{Inbound, Shards};
+
+/// What may wait on one link. Large requests are shared with the copy that the relay holds anyway.
+const LINK_BYTES: usize = 256 << 20;
+
+pub struct Driver {
+    me: NodeId,
+    endpoint: Endpoint,
+    runtime: Handle,
+    shards: Arc<dyn Shards>,
+    router: Mutex<Router<Wiring>>,
+    linger_begun: [Notify; Linger::ALL.len()],
+}
+
+impl Driver {
+    pub fn new(endpoint: &Endpoint, shards: Arc<dyn Shards>) -> Arc<Self> {
+        let Identity::Server(me) = endpoint.identity() else { panic!("only a server can relay") };
+        Arc::new(Self {
+            me,
+            endpoint: endpoint.clone(),
+            runtime: Handle::current(),
+            shards,
+            router: Mutex::new(Router::new(me, Wiring::default())),
+            linger_begun: Default::default(),
+        })
+    }
+
+    pub fn run(self: Arc<Self>, listener: &Listener) -> impl Future<Output = ()> + use<> {
+        let mut tasks = JoinSet::new();
+        for lane in [Lane::Session, Lane::Control, Lane::Forward, Lane::Bulk] {
+            let driver = self.clone();
+            tasks.spawn(listener.open(lane).each(move |peer| driver.clone().attend(peer, lane)));
+        }
+        for linger in Linger::ALL {
+            tasks.spawn(self.clone().pace(linger));
+        }
+        async move {
+            let _tasks = tasks;
+            loop {
+                sleep(TICK).await;
+                self.turn(|router, now| router.tick(now));
+            }
+        }
+    }
+
+    pub fn turn<T>(&self, act: impl FnOnce(&mut Router<Wiring>, Time) -> T) -> T {
+        let now = self.endpoint.env().now();
+        let mut router = self.router.lock();
+        let result = act(&mut router, now);
+        let leftovers = router.wires.end_turn();
+        drop(router);
+
+        leftovers.flushes.iter().for_each(Outbox::flush);
+        for linger in leftovers.begun {
+            self.linger_begun[linger as usize].notify_one();
+        }
+        let mut refusals = Vec::new();
+        for (shard, sender, payload) in leftovers.deliveries {
+            if let Err(refusal) = self.deliver(shard, sender, payload)
+                && let Sender::Requester(session, seq) = sender
+            {
+                let reply = Reply { seq, result: Err(refusal), grant: None };
+                refusals.push((shard, Emitted::reply(session, &reply)));
+            }
+        }
+        if !refusals.is_empty() {
+            self.refuse(refusals);
+        }
+        result
+    }
+
+    pub fn set_map(self: &Arc<Self>, map: &ClusterMap) {
+        let others =
+            map.nodes.iter().filter(|(id, node)| node.role == Role::Meta && **id != self.me);
+        let others = others.map(|(id, node)| (*id, node.address.as_str())).collect();
+        let _runtime = self.runtime.enter();
+        self.turn(|router, _| {
+            if router.set_map(map) {
+                router
+                    .wires
+                    .set_peers(&others, |server, address, lane| self.link(server, address, lane));
+            }
+        });
+    }
+
+    fn refuse(&self, refusals: Vec<(ShardId, Emitted)>) {
+        self.turn(|router, now| {
+            refusals.into_iter().for_each(|(shard, refusal)| router.emit(now, shard, refusal));
+        });
+    }
+
+    fn deliver(&self, shard: ShardId, sender: Sender, payload: Bytes) -> Result<(), Refusal> {
+        let input = match sender {
+            Sender::Requester(session, _) => codec::decode(&payload)
+                .map(|request| Inbound::Client(session, ToShard::Request(request))),
+            Sender::Releaser(session) => codec::decode(&payload)
+                .map(|locks| Inbound::Client(session, ToShard::Release(locks))),
+            Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
+        };
+        self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)
+    }
+
+    fn link(self: &Arc<Self>, server: NodeId, address: &str, lane: Lane) -> Link {
+        // The router owns the link, which must not own the router.
+        let driver = Arc::downgrade(self);
+        Link::two_way(
+            &self.endpoint,
+            Target::node(server, address),
+            lane,
+            LINK_BYTES,
+            move |event| {
+                let Some(driver) = driver.upgrade() else { return Ok(()) };
+                match event {
+                    LinkEvent::Connected => {
+                        driver.turn(|router, now| router.reconnected(now, server, lane))
+                    }
+                    LinkEvent::Received(frames) => {
+                        driver.take(Port::Server(Wire::Dialled(server, lane)), frames)?
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    async fn attend(self: Arc<Self>, mut connection: Connection, lane: Lane) -> Result<(), Closed> {
+        let port = match connection.peer() {
+            Identity::Session(session) => Port::Client(session),
+            Identity::Server(server) => Port::Server(Wire::Accepted(server, lane)),
+            Identity::Guest => unreachable!("none of a relay's lanes admits a guest"),
+        };
+        self.router.lock().wires.attach(port, connection.outbox().clone());
+        let closed = loop {
+            let frames = connection.receive().await;
+            if let Err(closed) = frames.and_then(|frames| Ok(self.take(port, frames)?)) {
+                break closed;
+            }
+        };
+        self.router.lock().wires.detach(port, connection.outbox());
+        Err(closed)
+    }
+
+    fn take(&self, port: Port, frames: Frames) -> Result<(), Malformed> {
+        match port {
+            Port::Client(session) => {
+                let messages = open_all(frames)?;
+                self.turn(|router, now| router.handle_client(now, session, messages));
+            }
+            Port::Server(Wire::Dialled(server, lane) | Wire::Accepted(server, lane)) => {
+                let hops = open_all(frames)?;
+                self.turn(|router, now| {
+                    for (hop, payload) in hops {
+                        router.handle_server(now, server, lane, hop, payload);
+                    }
+                });
+            }
+        }
+        Ok(())
+    }
+
+    async fn pace(self: Arc<Self>, linger: Linger) {
+        loop {
+            self.linger_begun[linger as usize].notified().await;
+            let load = self.router.lock().load();
+            sleep(linger.span(load)).await;
+            self.turn(|router, _| router.wires.end_linger(linger));
+        }
+    }
+}
+
+fn open_all<Head: DeserializeOwned>(frames: Frames) -> Result<Vec<(Head, Bytes)>, Malformed> {
+    frames.map(Frame::open).collect()
+}

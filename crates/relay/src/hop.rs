@@ -1,0 +1,45 @@
+//! What one metadata server's relay says to another's.
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
+
+/// The head of a frame. The payload is as the client or the shard encoded it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    /// `is_lone` says that its client has no other request under way, and so does nothing but wait.
+    Request {
+        session: SessionId,
+        shard: ShardId,
+        seq: RequestSeq,
+        is_lone: bool,
+    },
+    /// Goes back over the connection that the request came by, so that the relay knows when a
+    /// reply may have been lost.
+    Reply {
+        session: SessionId,
+        seq: RequestSeq,
+        fate: Fate,
+    },
+    Release {
+        session: SessionId,
+        shard: ShardId,
+    },
+    Recall {
+        session: SessionId,
+        shard: ShardId,
+    },
+    Peer {
+        from: ShardId,
+        to: ShardId,
+    },
+    /// The sender leads these.
+    Leading(Vec<(ShardId, Term)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// The payload is the final reply.
+    Answered,
+    NotLeader,
+    Overloaded,
+}

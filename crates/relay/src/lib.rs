@@ -1,0 +1,100 @@
+//! The routing inside a metadata server.
+//!
+//! Every metadata server plays two parts. As the **relay** of the sessions connected to it, it
+//! holds their requests, passes them to the shards' leaders in batches, and passes them again when
+//! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
+//! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
+//!
+//! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
+
+mod back;
+mod driver;
+mod front;
+mod hop;
+mod leaders;
+mod pacer;
+mod router;
+mod wiring;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_proto::map::{ClusterMap, Fences};
+use shoal_proto::meta::{FromShard, Refusal, ToShard};
+use shoal_proto::{SessionId, ShardId, Term};
+use shoal_rpc::{Endpoint, Listener};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::driver::Driver;
+use crate::router::Emitted;
+
+/// The replicas on this server.
+pub trait Shards: Send + Sync + 'static {
+    /// Must not wait. Refuses with `NotLeader` if the shard is not here, and with `Overloaded` if
+    /// its queue is full.
+    fn deliver(&self, shard: ShardId, input: Inbound) -> Result<(), Refusal>;
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
+pub enum Inbound {
+    Client(SessionId, ToShard),
+    /// From this other shard.
+    Peer(ShardId, Bytes),
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
+pub enum Outbound {
+    Client(SessionId, FromShard),
+    /// To the leader of this other shard.
+    Peer(ShardId, Bytes),
+    /// This server's replica is ready for requests.
+    Leading(Term),
+    /// It no longer is.
+    Following,
+}
+
+/// Runs until the last clone is dropped. Its methods may be called from any thread.
+#[derive(Clone)]
+pub struct Relay {
+    driver: Arc<Driver>,
+    _task: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Relay {
+    /// # Panics
+    ///
+    /// If `endpoint` is not a server's.
+    pub fn start(endpoint: &Endpoint, listener: &Listener, shards: Arc<dyn Shards>) -> Self {
+        let driver = Driver::new(endpoint, shards);
+        let task = AbortOnDropHandle::new(tokio::spawn(driver.clone().run(listener)));
+        Self { driver, _task: Arc::new(task) }
+    }
+
+    /// Sends on what `shard` has put out in one turn.
+    pub fn dispatch(&self, shard: ShardId, outputs: impl IntoIterator<Item = Outbound>) {
+        // Encoded here, so that the router is not locked meanwhile.
+        let outputs: Vec<_> = outputs.into_iter().map(Emitted::from).collect();
+        if !outputs.is_empty() {
+            self.driver.turn(|router, now| {
+                outputs.into_iter().for_each(|output| router.emit(now, shard, output))
+            });
+        }
+    }
+
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        self.driver.set_map(&map);
+    }
+
+    /// The sessions that have sent anything since this was last called.
+    pub fn take_heartbeats(&self) -> Vec<SessionId> {
+        self.driver.turn(|router, _| router.take_heard())
+    }
+
+    /// To be called after every heartbeat that the managers answer. Without, sessions soon send
+    /// their heartbeats to the managers themselves.
+    pub fn manager_answered(&self, fences: Arc<Fences>) {
+        self.driver.turn(|router, now| router.manager_answered(now, fences));
+    }
+}

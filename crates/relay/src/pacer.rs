@@ -1,0 +1,52 @@
+//! How long a message may wait for others to share its packet.
+//!
+//! A server runs out of packets long before it runs out of bytes. An idle one sends everything at
+//! once. A busy one lingers, in proportion to how many requests it has under way, so the linger is
+//! always small beside the time that those take to serve.
+
+use std::time::Duration;
+
+/// With fewer requests under way than this, nothing lingers.
+const BUSY: usize = 128;
+const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
+const SHORTEST: Duration = Duration::from_millis(1);
+const LONGEST: Duration = Duration::from_millis(10);
+/// How much longer a part of a client's replies waits for the rest.
+const GATHER_FACTOR: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Now,
+    After(Linger),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Linger {
+    /// Somebody waits for this alone.
+    Brief,
+    /// Part of a burst, between servers.
+    Batch,
+    /// To a client that has more replies to come. The last of them takes it along.
+    Gather,
+}
+
+impl Linger {
+    pub const ALL: [Self; 3] = [Self::Brief, Self::Batch, Self::Gather];
+
+    pub fn between_servers(is_lone: bool) -> Self {
+        if is_lone { Self::Brief } else { Self::Batch }
+    }
+
+    pub fn urgency(self, load: usize) -> Urgency {
+        if load < BUSY { Urgency::Now } else { Urgency::After(self) }
+    }
+
+    pub fn span(self, load: usize) -> Duration {
+        let batch = (LINGER_PER_REQUEST * load as u32).clamp(SHORTEST, LONGEST);
+        match self {
+            Self::Brief => SHORTEST,
+            Self::Batch => batch,
+            Self::Gather => batch * GATHER_FACTOR,
+        }
+    }
+}

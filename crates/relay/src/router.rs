@@ -1,0 +1,375 @@
+//! Decides where each message goes next. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_proto::map::{ClusterMap, Fences};
+use shoal_proto::meta::{FromShard, Refusal, Reply};
+use shoal_proto::relay::{FromRelay, ToRelay};
+use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
+use shoal_rpc::Lane;
+
+use crate::Outbound;
+use crate::back::{Back, Origin};
+use crate::front::{Front, Held};
+use crate::hop::{Fate, Hop};
+use crate::leaders::{Leaders, News};
+use crate::pacer::{Linger, Urgency};
+
+/// How often [`Router::tick`] is due.
+pub const TICK: Duration = Duration::from_millis(500);
+/// For this long after the managers last answered, they are taken to hear us.
+const IN_TOUCH: Duration = Duration::from_secs(4);
+
+/// A connection to another metadata server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wire {
+    Dialled(NodeId, Lane),
+    Accepted(NodeId, Lane),
+}
+
+/// Where a router's messages go. None of these may wait, and any may drop the message.
+pub trait Wires {
+    fn is_connected(&self, session: SessionId) -> bool;
+
+    fn send_client(
+        &mut self,
+        session: SessionId,
+        head: FromRelay,
+        payload: &Bytes,
+        urgency: Urgency,
+    );
+
+    /// To all connected sessions that are `chosen`.
+    fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay);
+
+    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency);
+
+    /// To all other metadata servers, at once.
+    fn tell_servers(&mut self, head: &Hop);
+
+    fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
+}
+
+/// Who sent a shard a payload, which also says what the payload is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    Requester(SessionId, RequestSeq),
+    Releaser(SessionId),
+    Shard(ShardId),
+}
+
+/// An [`Outbound`], encoded.
+pub enum Emitted {
+    Reply(SessionId, RequestSeq, Fate, Bytes),
+    Recall(SessionId, Bytes),
+    Peer(ShardId, Bytes),
+    Leading(Term),
+    Following,
+}
+
+impl Emitted {
+    pub fn reply(session: SessionId, reply: &Reply) -> Self {
+        let (fate, payload) = match reply.result {
+            Err(Refusal::NotLeader) => (Fate::NotLeader, Bytes::new()),
+            Err(Refusal::Overloaded) => (Fate::Overloaded, Bytes::new()),
+            _ => (Fate::Answered, codec::encode(reply).into()),
+        };
+        Self::Reply(session, reply.seq, fate, payload)
+    }
+}
+
+impl From<Outbound> for Emitted {
+    fn from(output: Outbound) -> Self {
+        match output {
+            Outbound::Client(session, FromShard::Reply(reply)) => Self::reply(session, &reply),
+            Outbound::Client(session, FromShard::Recall(locks)) => {
+                Self::Recall(session, codec::encode(&locks).into())
+            }
+            Outbound::Peer(to, payload) => Self::Peer(to, payload),
+            Outbound::Leading(term) => Self::Leading(term),
+            Outbound::Following => Self::Following,
+        }
+    }
+}
+
+pub struct Router<W> {
+    pub wires: W,
+    me: NodeId,
+    front: Front,
+    back: Back,
+    leaders: Leaders,
+    leading: BTreeMap<ShardId, Term>,
+    /// Shards for which some request may be waiting for a leader.
+    awaited: HashSet<ShardId>,
+    heard: HashSet<SessionId>,
+    /// Releases have no reply, so they count as load until the next tick.
+    releases: usize,
+    map: Option<(u64, Bytes)>,
+    fences: Arc<Fences>,
+    in_touch_until: Time,
+}
+
+impl<W: Wires> Router<W> {
+    pub fn new(me: NodeId, wires: W) -> Self {
+        Self {
+            wires,
+            me,
+            front: Front::default(),
+            back: Back::default(),
+            leaders: Leaders::default(),
+            leading: BTreeMap::new(),
+            awaited: HashSet::default(),
+            heard: HashSet::default(),
+            releases: 0,
+            map: None,
+            fences: Arc::default(),
+            in_touch_until: Time::default(),
+        }
+    }
+
+    /// How many requests this server has under way.
+    pub fn load(&self) -> usize {
+        self.front.len().max(self.back.len())
+    }
+
+    /// Takes all that one read brought, so that a burst is known for one from its first request.
+    pub fn handle_client(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        messages: Vec<(ToRelay, Bytes)>,
+    ) {
+        if self.fences.has_ended(session) {
+            return self.tell(session, FromRelay::Ended);
+        }
+        self.heard.insert(session);
+        let is_lone = messages.len() == 1 && self.front.count(session) == 0;
+        for (head, payload) in messages {
+            match head {
+                ToRelay::Request { shard, seq } => {
+                    if self.front.hold(now, session, seq, shard, payload) {
+                        self.forward(now, session, seq, is_lone);
+                    } else {
+                        self.tell(session, FromRelay::Overloaded { seq });
+                    }
+                }
+                ToRelay::Release { shard } => {
+                    self.releases += 1;
+                    let urgency = Linger::Brief.urgency(self.releases);
+                    self.pass_to_leader(
+                        now,
+                        shard,
+                        Hop::Release { session, shard },
+                        payload,
+                        urgency,
+                    );
+                }
+                ToRelay::Heartbeat { epoch } => {
+                    if let Some((_, map)) = self.map.as_ref().filter(|(ours, _)| *ours > epoch) {
+                        self.wires.send_client(session, FromRelay::Map, map, Urgency::Now);
+                    }
+                    let is_in_touch = now < self.in_touch_until;
+                    self.tell(session, FromRelay::Heartbeat { is_in_touch });
+                }
+            }
+        }
+    }
+
+    /// `lane` is the one it came by.
+    pub fn handle_server(
+        &mut self,
+        now: Time,
+        server: NodeId,
+        lane: Lane,
+        hop: Hop,
+        payload: Bytes,
+    ) {
+        match hop {
+            Hop::Request { session, shard, seq, is_lone } => {
+                self.back.note(now, session, seq, shard, Origin { relay: server, lane, is_lone });
+                self.wires.deliver(shard, Sender::Requester(session, seq), payload);
+            }
+            Hop::Reply { session, seq, fate } => self.settle(server, session, seq, fate, &payload),
+            Hop::Release { session, shard } => {
+                self.wires.deliver(shard, Sender::Releaser(session), payload);
+            }
+            Hop::Recall { session, shard } => {
+                self.wires.send_client(
+                    session,
+                    FromRelay::Recall { shard },
+                    &payload,
+                    Urgency::Now,
+                );
+            }
+            Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
+            Hop::Leading(shards) => {
+                shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
+            }
+        }
+    }
+
+    /// Takes what a shard on this server has put out.
+    pub fn emit(&mut self, now: Time, shard: ShardId, output: Emitted) {
+        match output {
+            Emitted::Reply(session, seq, fate, payload) => {
+                if let Some(Origin { relay, lane, is_lone }) = self.back.take(session, seq) {
+                    let urgency = Linger::between_servers(is_lone).urgency(self.load());
+                    let hop = Hop::Reply { session, seq, fate };
+                    self.pass(now, Wire::Accepted(relay, lane), hop, payload, urgency);
+                }
+            }
+            Emitted::Recall(session, payload) => {
+                if let Some(relay) = self.back.relay_of(session) {
+                    let (wire, hop) =
+                        (Wire::Dialled(relay, Lane::Control), Hop::Recall { session, shard });
+                    self.pass(now, wire, hop, payload, Urgency::Now);
+                }
+            }
+            Emitted::Peer(to, payload) => {
+                self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, Urgency::Now);
+            }
+            Emitted::Leading(term) => {
+                self.leading.insert(shard, term);
+                self.announce(now);
+            }
+            Emitted::Following => {
+                if self.leading.remove(&shard).is_some() {
+                    self.back.abandon(shard);
+                }
+            }
+        }
+    }
+
+    /// Whatever went to `server` on this lane before, or was to come back, may have been lost.
+    pub fn reconnected(&mut self, now: Time, server: NodeId, lane: Lane) {
+        if lane == Lane::Control {
+            let wire = Wire::Dialled(server, lane);
+            self.wires.send_server(wire, &self.announcement(), &Bytes::new(), Urgency::Now);
+        } else {
+            self.forward_all(now, |held| held.with == Some(server) && held.lane() == lane);
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.releases = 0;
+        self.front.expire(now, |session| self.wires.is_connected(session));
+        self.back.expire(now);
+        self.announce(now);
+    }
+
+    /// Returns whether it was news.
+    pub fn set_map(&mut self, map: &ClusterMap) -> bool {
+        let is_news = self.map.as_ref().is_none_or(|(epoch, _)| map.epoch > *epoch);
+        if is_news {
+            self.map = Some((map.epoch, codec::encode(map).into()));
+        }
+        is_news
+    }
+
+    pub fn take_heard(&mut self) -> Vec<SessionId> {
+        self.heard.drain().collect()
+    }
+
+    pub fn manager_answered(&mut self, now: Time, fences: Arc<Fences>) {
+        self.in_touch_until = now + IN_TOUCH;
+        if fences.version > self.fences.version {
+            self.wires.tell_clients(|session| fences.has_ended(session), FromRelay::Ended);
+            self.fences = fences;
+        }
+    }
+
+    fn announcement(&self) -> Hop {
+        Hop::Leading(self.leading.iter().map(|(shard, term)| (*shard, *term)).collect())
+    }
+
+    fn announce(&mut self, now: Time) {
+        let announcement = self.announcement();
+        self.wires.tell_servers(&announcement);
+        self.handle_server(now, self.me, Lane::Control, announcement, Bytes::new());
+    }
+
+    fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {
+        let news = self.leaders.claim(now, shard, leader, term);
+        if news != News::Outdated && (self.awaited.remove(&shard) || news == News::NewLeader) {
+            let is_due = |held: &Held| held.with.is_none() || news == News::NewLeader;
+            self.forward_all(now, |held| held.shard == shard && is_due(held));
+        }
+    }
+
+    fn forward_all(&mut self, now: Time, wanted: impl Fn(&Held) -> bool) {
+        for (session, seq) in self.front.select(|_, held| wanted(held)) {
+            self.forward(now, session, seq, false);
+        }
+    }
+
+    fn forward(&mut self, now: Time, session: SessionId, seq: RequestSeq, is_lone: bool) {
+        let urgency = Linger::between_servers(is_lone).urgency(self.load());
+        let held = self.front.get_mut(session, seq).expect("only held requests are forwarded");
+        let shard = held.shard;
+        held.with = self.leaders.of(shard);
+        let Some(leader) = held.with else {
+            self.awaited.insert(shard);
+            return;
+        };
+        let (wire, request) = (Wire::Dialled(leader, held.lane()), held.request.clone());
+        self.pass(now, wire, Hop::Request { session, shard, seq, is_lone }, request, urgency);
+    }
+
+    /// Acts on what `server` made of a request.
+    fn settle(
+        &mut self,
+        server: NodeId,
+        session: SessionId,
+        seq: RequestSeq,
+        fate: Fate,
+        payload: &Bytes,
+    ) {
+        let held = self.front.get_mut(session, seq).filter(|held| held.with == Some(server));
+        let head = match (fate, held) {
+            (Fate::Answered, _) => FromRelay::Reply { leader: server },
+            (Fate::Overloaded, Some(_)) => FromRelay::Overloaded { seq },
+            (Fate::NotLeader, Some(held)) => {
+                held.with = None;
+                self.awaited.insert(held.shard);
+                return;
+            }
+            // It has since been answered, or sent elsewhere.
+            (Fate::Overloaded | Fate::NotLeader, None) => return,
+        };
+        self.front.remove(session, seq);
+        let urgency = match self.front.count(session) {
+            0 => Urgency::Now,
+            _ => Linger::Gather.urgency(self.load()),
+        };
+        self.wires.send_client(session, head, payload, urgency);
+    }
+
+    fn pass_to_leader(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        hop: Hop,
+        payload: Bytes,
+        urgency: Urgency,
+    ) {
+        if let Some(leader) = self.leaders.of(shard) {
+            self.pass(now, Wire::Dialled(leader, Lane::Control), hop, payload, urgency);
+        }
+    }
+
+    fn pass(&mut self, now: Time, wire: Wire, hop: Hop, payload: Bytes, urgency: Urgency) {
+        let (Wire::Dialled(server, lane) | Wire::Accepted(server, lane)) = wire;
+        if server == self.me {
+            self.handle_server(now, server, lane, hop, payload);
+        } else {
+            self.wires.send_server(wire, &hop, &payload, urgency);
+        }
+    }
+
+    fn tell(&mut self, session: SessionId, head: FromRelay) {
+        self.wires.send_client(session, head, &Bytes::new(), Urgency::Now);
+    }
+}

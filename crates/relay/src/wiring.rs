@@ -1,0 +1,143 @@
+//! A router's real connections: the queues that it fills, and which of them are due to be sent.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use bytes::Bytes;
+use serde::Serialize;
+use shoal_proto::relay::FromRelay;
+use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId};
+use shoal_rpc::{Lane, Link, Outbox};
+
+use crate::hop::Hop;
+use crate::pacer::{Linger, Urgency};
+use crate::router::{Sender, Wire, Wires};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Port {
+    Client(SessionId),
+    Server(Wire),
+}
+
+#[derive(Default)]
+pub struct Wiring {
+    outboxes: HashMap<Port, Outbox>,
+    /// The address of each other metadata server, and the links to it.
+    peers: BTreeMap<NodeId, (String, [Link; 3])>,
+    /// To be sent when the turn ends.
+    due: HashSet<Port>,
+    lingering: [HashSet<Port>; Linger::ALL.len()],
+    leftovers: Leftovers,
+}
+
+/// What a turn leaves to be done once the router is unlocked.
+#[derive(Default)]
+pub struct Leftovers {
+    pub flushes: Vec<Outbox>,
+    pub deliveries: Vec<(ShardId, Sender, Bytes)>,
+    /// The kinds of linger whose first message has been queued.
+    pub begun: Vec<Linger>,
+}
+
+impl Wiring {
+    /// A peer that dials again has given up its earlier connection.
+    pub fn attach(&mut self, port: Port, outbox: Outbox) {
+        if let Some(earlier) = self.outboxes.insert(port, outbox) {
+            earlier.close();
+        }
+    }
+
+    pub fn detach(&mut self, port: Port, outbox: &Outbox) {
+        if self.outboxes.get(&port).is_some_and(|current| current.is(outbox)) {
+            self.outboxes.remove(&port);
+        }
+    }
+
+    /// Keeps links to just these servers, at these addresses.
+    pub fn set_peers(
+        &mut self,
+        wanted: &BTreeMap<NodeId, &str>,
+        mut dial: impl FnMut(NodeId, &str, Lane) -> Link,
+    ) {
+        self.peers.retain(|server, (address, _)| wanted.get(server) == Some(&address.as_str()));
+        self.outboxes.retain(|port, _| match port {
+            Port::Server(Wire::Dialled(server, _)) => self.peers.contains_key(server),
+            _ => true,
+        });
+        for (&server, &address) in wanted {
+            self.peers.entry(server).or_insert_with(|| {
+                let links = [Lane::Control, Lane::Forward, Lane::Bulk].map(|lane| {
+                    let (link, port) = (dial(server, address, lane), Wire::Dialled(server, lane));
+                    self.outboxes.insert(Port::Server(port), link.outbox().clone());
+                    link
+                });
+                (address.to_owned(), links)
+            });
+        }
+    }
+
+    pub fn end_linger(&mut self, linger: Linger) {
+        self.due.extend(self.lingering[linger as usize].drain());
+    }
+
+    pub fn end_turn(&mut self) -> Leftovers {
+        let due = mem::take(&mut self.due).into_iter();
+        self.leftovers.flushes.extend(due.filter_map(|port| self.outboxes.get(&port).cloned()));
+        mem::take(&mut self.leftovers)
+    }
+
+    fn queue(&mut self, port: Port, head: &impl Serialize, payload: &Bytes, urgency: Urgency) {
+        let Some(outbox) = self.outboxes.get(&port) else { return };
+        // A peer so far behind is as good as gone. Whoever waits for the message will ask again.
+        if outbox.hold(head, payload).is_err() {
+            return;
+        }
+        let ports = match urgency {
+            Urgency::Now => &mut self.due,
+            Urgency::After(linger) => {
+                if self.lingering[linger as usize].is_empty() {
+                    self.leftovers.begun.push(linger);
+                }
+                &mut self.lingering[linger as usize]
+            }
+        };
+        ports.insert(port);
+    }
+
+    fn queue_all(&mut self, chosen: impl Fn(Port) -> bool, head: &impl Serialize) {
+        let ports: Vec<_> = self.outboxes.keys().copied().filter(|port| chosen(*port)).collect();
+        ports.into_iter().for_each(|port| self.queue(port, head, &Bytes::new(), Urgency::Now));
+    }
+}
+
+impl Wires for Wiring {
+    fn is_connected(&self, session: SessionId) -> bool {
+        self.outboxes.contains_key(&Port::Client(session))
+    }
+
+    fn send_client(
+        &mut self,
+        session: SessionId,
+        head: FromRelay,
+        payload: &Bytes,
+        urgency: Urgency,
+    ) {
+        self.queue(Port::Client(session), &head, payload, urgency);
+    }
+
+    fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {
+        self.queue_all(|port| matches!(port, Port::Client(session) if chosen(session)), &head);
+    }
+
+    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency) {
+        self.queue(Port::Server(wire), head, payload, urgency);
+    }
+
+    fn tell_servers(&mut self, head: &Hop) {
+        self.queue_all(|port| matches!(port, Port::Server(Wire::Dialled(_, Lane::Control))), head);
+    }
+
+    fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes) {
+        self.leftovers.deliveries.push((shard, sender, payload));
+    }
+}

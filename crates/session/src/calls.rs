@@ -1,0 +1,144 @@
+//! The calls that a session has under way: their numbers, their slots, and when to repeat them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_proto::lock::Release;
+use shoal_proto::meta::{Body, Change, Query, Request};
+use shoal_proto::{Caller, HashMap, NodeId, RequestSeq, ShardId, Slot, Time, codec};
+use tokio::sync::oneshot;
+
+use crate::Outcome;
+
+/// Twice what a failover may take.
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+pub type Waiter = oneshot::Sender<Outcome>;
+
+/// What a caller wants of a shard.
+pub struct Errand {
+    pub shard: ShardId,
+    pub caller: Caller,
+    pub released: Vec<Release>,
+    pub ask: Ask,
+}
+
+pub enum Ask {
+    Query(Query),
+    Change(Change),
+}
+
+pub struct Call {
+    pub shard: ShardId,
+    /// Encoded once, so that every copy is the same request.
+    pub request: Bytes,
+    pub first_sent: Time,
+    /// The server that the latest copy went to, unless that was turned away.
+    pub via: Option<NodeId>,
+    /// When to send it again.
+    pub due: Time,
+    /// How often it was turned away, and how often it went unanswered.
+    pub refusals: u32,
+    pub silences: u32,
+    pub waiter: Waiter,
+    slot: Option<Slot>,
+}
+
+impl Call {
+    pub fn is_hopeless(&self, now: Time) -> bool {
+        now - self.first_sent >= GIVE_UP
+    }
+}
+
+/// Invariant: a slot is its change's from [`Self::begin`] to [`Self::finish`], whether or not the
+/// caller still waits, and numbers rise within a slot. Were it lent on sooner, the next change
+/// would overwrite the stored result that the first is still being repeated for.
+#[derive(Default)]
+pub struct Calls {
+    last_seq: RequestSeq,
+    open: BTreeMap<RequestSeq, Call>,
+    /// Only of shards with a change under way.
+    slots: HashMap<ShardId, Slots>,
+}
+
+#[derive(Default)]
+struct Slots {
+    /// A bit for each.
+    taken: [u64; Slot::COUNT as usize / 64],
+    /// Changes that found none free, and have not been sent.
+    parked: VecDeque<(Errand, Waiter)>,
+}
+
+impl Slots {
+    /// The lowest, since a shard stores a result for every slot that was ever used.
+    fn take(&mut self) -> Option<Slot> {
+        let word = self.taken.iter().position(|word| *word != u64::MAX)?;
+        let bit = self.taken[word].trailing_ones();
+        self.taken[word] |= 1 << bit;
+        Some(Slot(word as u16 * 64 + bit as u16))
+    }
+
+    fn free(&mut self, Slot(slot): Slot) {
+        self.taken[usize::from(slot / 64)] &= !(1 << (slot % 64));
+    }
+}
+
+impl Calls {
+    /// Returns the call to send now, unless it must wait for a slot.
+    pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
+        let (slot, body) = match errand.ask {
+            Ask::Query(query) => (None, Body::Query(query)),
+            Ask::Change(change) => {
+                let slots = self.slots.entry(errand.shard).or_default();
+                let Some(slot) = slots.take() else {
+                    slots.parked.push_back((Errand { ask: Ask::Change(change), ..errand }, waiter));
+                    return None;
+                };
+                (Some(slot), Body::Change(slot, change))
+            }
+        };
+        self.last_seq.0 += 1;
+        let Errand { shard, caller, released, .. } = errand;
+        let seq = self.last_seq;
+        let call = Call {
+            shard,
+            request: codec::encode(&Request { seq, caller, released, body }).into(),
+            first_sent: now,
+            via: None,
+            due: now,
+            refusals: 0,
+            silences: 0,
+            waiter,
+            slot,
+        };
+        self.open.insert(seq, call);
+        Some(seq)
+    }
+
+    /// Returns the call, if it was still open, and another to send if its slot was waited for.
+    pub fn finish(&mut self, now: Time, seq: RequestSeq) -> Option<(Call, Option<RequestSeq>)> {
+        let call = self.open.remove(&seq)?;
+        let Some(slot) = call.slot else { return Some((call, None)) };
+        let slots = self.slots.get_mut(&call.shard).expect("a change holds a slot");
+        slots.free(slot);
+        let parked = slots.parked.pop_front();
+        if parked.is_none() && slots.taken.iter().all(|word| *word == 0) {
+            self.slots.remove(&call.shard);
+        }
+        let next = parked.and_then(|(errand, waiter)| self.begin(now, errand, waiter));
+        Some((call, next))
+    }
+
+    pub fn get_mut(&mut self, seq: RequestSeq) -> Option<&mut Call> {
+        self.open.get_mut(&seq)
+    }
+
+    pub fn select(&self, wanted: impl Fn(&Call) -> bool) -> Vec<RequestSeq> {
+        self.open.iter().filter(|(_, call)| wanted(call)).map(|(seq, _)| *seq).collect()
+    }
+
+    pub fn next_due(&self) -> Option<Time> {
+        self.open.values().map(|call| call.due).min()
+    }
+}

@@ -1,0 +1,279 @@
+//! Sees each call through to a final answer, whatever happens to connections and relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_config::RoutePolicy;
+use shoal_proto::lock::Release;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Refusal, Reply};
+use shoal_proto::relay::ToRelay;
+use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
+use shoal_rpc::{MAX_FRAME_BYTES, Target};
+
+use crate::Outcome;
+use crate::calls::{Calls, Errand, Waiter};
+use crate::links::Links;
+use crate::routes::{self, Routes};
+
+/// The wait for an answer before a first repeat; later ones wait twice that. It is long because
+/// relays repeat on evidence. This only catches what was lost unnoticed, and must not add to an
+/// overload.
+const SILENCE: Duration = Duration::from_secs(5);
+/// The pause after a first refusal, and how often it doubles.
+const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
+/// Leaves room in a frame for any envelope on the way.
+const MAX_REQUEST_BYTES: usize = MAX_FRAME_BYTES - 64;
+
+/// The connections that a courier works with. None of these may wait.
+pub trait Wires {
+    /// What is sent meanwhile is queued. The outcome is told to [`Courier::connected`] or
+    /// [`Courier::lost`].
+    fn dial(&mut self, server: NodeId, target: Target, after: Duration, patience: Duration);
+
+    /// Nothing more is told of this connection.
+    fn hang_up(&mut self, server: NodeId);
+
+    /// Returns whether there was room.
+    fn send(&mut self, server: NodeId, head: ToRelay, payload: &Bytes) -> bool;
+
+    fn set_expecting(&mut self, server: NodeId, is_expecting: bool);
+
+    /// A call has become due sooner than [`Courier::repeat_due_calls`] said.
+    fn reschedule(&mut self);
+}
+
+pub struct Courier<W> {
+    pub wires: W,
+    session: SessionId,
+    map: Arc<ClusterMap>,
+    calls: Calls,
+    links: Links,
+    routes: Routes,
+    chance: fastrand::Rng,
+}
+
+impl<W: Wires> Courier<W> {
+    /// `None` if the map has no metadata server.
+    pub fn new(
+        now: Time,
+        session: SessionId,
+        map: Arc<ClusterMap>,
+        policy: RoutePolicy,
+        seed: u64,
+        wires: W,
+    ) -> Option<Self> {
+        let mut chance = fastrand::Rng::with_seed(seed);
+        let relay = routes::rightful_relay(session, &map);
+        let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
+        let (calls, links, routes) =
+            (Calls::default(), Links::new(now, relay), Routes::new(policy));
+        let mut courier = Self { wires, session, map, calls, links, routes, chance };
+        courier.dial(relay, Duration::ZERO);
+        courier.tidy_links(now);
+        Some(courier)
+    }
+
+    pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) {
+        if let Some(seq) = self.calls.begin(now, errand, waiter) {
+            self.send_first(now, seq);
+        }
+    }
+
+    pub fn release(&mut self, shard: ShardId, releases: &[Release]) {
+        let payload = codec::encode(releases).into();
+        self.wires.send(self.route(shard), ToRelay::Release { shard }, &payload);
+    }
+
+    pub fn send_heartbeat(&mut self) {
+        let head = ToRelay::Heartbeat { epoch: self.map.epoch };
+        self.wires.send(self.links.relay, head, &Bytes::new());
+    }
+
+    /// `may_dial` says whether the process can spare a connection for a shortcut.
+    pub fn answered(&mut self, now: Time, leader: NodeId, reply: Reply, may_dial: bool) {
+        let Some(call) = self.calls.get_mut(reply.seq) else { return };
+        if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
+            return self.refused(now, reply.seq);
+        }
+        let is_steady = self.routes.answered(now, call.shard, leader, call.first_sent);
+        if is_steady && may_dial {
+            self.connect(now, leader, Duration::ZERO);
+        }
+        self.finish(now, reply);
+    }
+
+    pub fn refused(&mut self, now: Time, seq: RequestSeq) {
+        self.carry(now, seq, None);
+        if let Some(call) = self.calls.get_mut(seq) {
+            let pause = REFUSAL_PAUSE.0 * (1 << call.refusals.min(REFUSAL_PAUSE.1));
+            (call.due, call.refusals) = (now + jitter(&mut self.chance, pause), call.refusals + 1);
+            self.wires.reschedule();
+        }
+    }
+
+    pub fn connected(&mut self, server: NodeId) {
+        if let Some(link) = self.links.get_mut(server) {
+            link.is_up = true;
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.links.iter().all(|link| link.is_up)
+    }
+
+    pub fn lost(&mut self, now: Time, server: NodeId, fell_silent: bool) {
+        let stranded = self.calls.select(|call| call.via == Some(server));
+        stranded.iter().for_each(|seq| self.carry(now, *seq, None));
+        self.hang_up(server);
+        if server == self.links.relay {
+            let pause = self.links.note_relay_lost(now, fell_silent);
+            let pause = jitter(&mut self.chance, pause);
+            let next = routes::other_relay(&self.map, Some(server), self.chance.u64(..));
+            self.adopt_relay(now, next.unwrap_or(server), pause);
+        }
+        stranded.into_iter().for_each(|seq| self.send(now, seq, self.links.relay));
+    }
+
+    /// Gives up a relay that answers us, but that the managers do not hear.
+    pub fn leave_relay_if_down(&mut self, now: Time) {
+        if !self.map.nodes.get(&self.links.relay).is_some_and(|relay| relay.up) {
+            self.leave_relay(now);
+        }
+    }
+
+    fn leave_relay(&mut self, now: Time) {
+        if self.links.has_settled(now) {
+            self.lost(now, self.links.relay, false);
+        }
+    }
+
+    /// Returns when the next is due.
+    pub fn repeat_due_calls(&mut self, now: Time) -> Option<Time> {
+        let mut suspects_relay = false;
+        for seq in self.calls.select(|call| call.due <= now) {
+            let call = self.calls.get_mut(seq).expect("a selected call is open");
+            if call.is_hopeless(now) {
+                self.fail(now, seq, Errno::TimedOut);
+                continue;
+            }
+            call.silences += u32::from(call.via.is_some());
+            // The relay may be cut off from that one leader.
+            suspects_relay |= call.via.is_some() && call.silences > 1;
+            self.send(now, seq, self.links.relay);
+        }
+        if suspects_relay {
+            self.leave_relay(now);
+        }
+        self.calls.next_due()
+    }
+
+    /// Returns whether it was news.
+    pub fn learn_map(&mut self, map: &Arc<ClusterMap>) -> bool {
+        let is_news = map.epoch > self.map.epoch && routes::other_relay(map, None, 0).is_some();
+        if is_news {
+            self.map = map.clone();
+        }
+        is_news
+    }
+
+    /// Goes back to the rightful relay when that disturbs nothing, and closes unused shortcuts.
+    pub fn tidy_links(&mut self, now: Time) {
+        let (old, map) = (self.links.relay, self.map.clone());
+        if let Some(rightful) = routes::rightful_relay(self.session, &map)
+            && rightful != old
+            && self.links.has_settled(now)
+            && self.links.iter().any(|link| link.node == old && link.is_idle(now))
+        {
+            self.adopt_relay(now, rightful, Duration::ZERO);
+        }
+        if self.routes.is_always_direct() {
+            for (server, _) in routes::relays(&map).filter(|(_, is_up)| *is_up) {
+                self.connect(now, server, Duration::ZERO);
+            }
+            return;
+        }
+        let unused =
+            self.links.iter().filter(|link| link.node != self.links.relay && link.is_idle(now));
+        for server in unused.map(|link| link.node).collect::<Vec<_>>() {
+            self.hang_up(server);
+        }
+    }
+
+    fn route(&self, shard: ShardId) -> NodeId {
+        let shortcut = self.routes.shortcut(shard, &self.map);
+        shortcut.filter(|server| self.links.is_up(*server)).unwrap_or(self.links.relay)
+    }
+
+    fn send_first(&mut self, now: Time, seq: RequestSeq) {
+        let call = self.calls.get_mut(seq).expect("the call has just begun");
+        if call.request.len() > MAX_REQUEST_BYTES {
+            return self.fail(now, seq, Errno::TooLarge);
+        }
+        let shard = call.shard;
+        self.send(now, seq, self.route(shard));
+    }
+
+    fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {
+        self.carry(now, seq, Some(server));
+        let call = self.calls.get_mut(seq).expect("only open calls are sent");
+        call.due = now + jitter(&mut self.chance, SILENCE * (1 + call.silences.min(1)));
+        if !self.wires.send(server, ToRelay::Request { shard: call.shard, seq }, &call.request) {
+            self.refused(now, seq);
+        }
+    }
+
+    /// Notes which connection, if any, now owes the call an answer.
+    fn carry(&mut self, now: Time, seq: RequestSeq, via: Option<NodeId>) {
+        let Some(call) = self.calls.get_mut(seq) else { return };
+        for (server, step) in [(std::mem::replace(&mut call.via, via), -1), (via, 1)] {
+            let Some(link) = server.and_then(|server| self.links.get_mut(server)) else { continue };
+            let was_expecting = link.waiting > 0;
+            (link.waiting, link.last_used) = (link.waiting.strict_add_signed(step), now);
+            if was_expecting != (link.waiting > 0) {
+                self.wires.set_expecting(link.node, !was_expecting);
+            }
+        }
+    }
+
+    fn fail(&mut self, now: Time, seq: RequestSeq, errno: Errno) {
+        self.finish(now, Reply { seq, result: Err(errno.into()), grant: None });
+    }
+
+    fn finish(&mut self, now: Time, Reply { seq, result, grant }: Reply) {
+        self.carry(now, seq, None);
+        let (call, next) = self.calls.finish(now, seq).expect("only open calls are finished");
+        // The caller may have lost interest.
+        let _ = call.waiter.send(Outcome { result, grant, sent: call.first_sent });
+        if let Some(next) = next {
+            self.send_first(now, next);
+        }
+    }
+
+    fn adopt_relay(&mut self, now: Time, relay: NodeId, pause: Duration) {
+        (self.links.relay, self.links.relay_since) = (relay, now);
+        self.connect(now, relay, pause);
+        self.send_heartbeat();
+    }
+
+    fn connect(&mut self, now: Time, server: NodeId, pause: Duration) {
+        if self.map.nodes.contains_key(&server) && self.links.add(now, server) {
+            self.dial(server, pause);
+        }
+    }
+
+    fn dial(&mut self, server: NodeId, pause: Duration) {
+        let target = Target::node(server, &self.map.nodes[&server].address);
+        self.wires.dial(server, target, pause, self.links.patience());
+    }
+
+    fn hang_up(&mut self, server: NodeId) {
+        self.links.remove(server);
+        self.wires.hang_up(server);
+    }
+}
+
+fn jitter(chance: &mut fastrand::Rng, span: Duration) -> Duration {
+    span.mul_f64(0.5 + chance.f64())
+}

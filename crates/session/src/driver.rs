@@ -1,0 +1,228 @@
+//! Gives a [`Courier`] real connections, and tells it what they bring.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_config::RoutePolicy;
+use shoal_proto::codec::{self, Malformed};
+use shoal_proto::lock::Release;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Refusal, Reply};
+use shoal_proto::relay::{FromRelay, ToRelay};
+use shoal_proto::{NodeId, SessionId, ShardId, Time};
+use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
+use smallvec::SmallVec;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Managers;
+use crate::courier::{Courier, Wires};
+
+/// Recalls beyond this are dropped. Shards repeat them.
+const QUEUED_RECALLS: usize = 1024;
+/// Requests beyond this wait and are offered again.
+const OUTBOX_BYTES: usize = 32 << 20;
+
+pub type Recall = (ShardId, Vec<Release>);
+
+/// What a session's callers, connections and keeper share.
+pub struct Shared {
+    pub id: SessionId,
+    pub endpoint: Endpoint,
+    pub managers: Managers,
+    pub map: watch::Sender<Arc<ClusterMap>>,
+    pub ended: CancellationToken,
+    /// Told when a call becomes due sooner than the keeper thinks.
+    pub rescheduled: Notify,
+    /// Set when a relay that is in touch with the managers answers a heartbeat.
+    pub is_vouched_for: AtomicBool,
+    pub sent: AtomicU64,
+    relinked: Notify,
+    /// Dropped when the session ends, and with it every connection, waiter and recall to come.
+    courier: Mutex<Option<Courier<Connections>>>,
+}
+
+pub struct Connections {
+    shared: Weak<Shared>,
+    recalls: mpsc::Sender<Recall>,
+    lines: SmallVec<[Line; 1]>,
+    unreported: u64,
+}
+
+struct Line {
+    server: NodeId,
+    outbox: Outbox,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Shared {
+    /// `None` if the map has no metadata server.
+    pub fn start(
+        id: SessionId,
+        endpoint: Endpoint,
+        managers: Managers,
+        policy: RoutePolicy,
+        map: Arc<ClusterMap>,
+    ) -> Option<(Arc<Self>, mpsc::Receiver<Recall>)> {
+        let (now, seed) = (endpoint.env().now(), endpoint.env().random());
+        let shared = Arc::new(Self {
+            id,
+            endpoint,
+            managers,
+            map: watch::Sender::new(map.clone()),
+            ended: CancellationToken::new(),
+            rescheduled: Notify::new(),
+            is_vouched_for: false.into(),
+            sent: 0.into(),
+            relinked: Notify::new(),
+            courier: Mutex::new(None),
+        });
+        let (recalls, recalled) = mpsc::channel(QUEUED_RECALLS);
+        let wires = Connections {
+            shared: Arc::downgrade(&shared),
+            recalls,
+            lines: SmallVec::new(),
+            unreported: 0,
+        };
+        // Locked first, since the courier's connections start to report at once.
+        let mut courier = shared.courier.lock();
+        *courier = Some(Courier::new(now, id, map, policy, seed, wires)?);
+        drop(courier);
+        Some((shared, recalled))
+    }
+
+    /// Does nothing once the session has ended. The time is read before anything is sent.
+    pub fn with<T>(&self, act: impl FnOnce(&mut Courier<Connections>, Time) -> T) -> Option<T> {
+        let mut courier = self.courier.lock();
+        let courier = courier.as_mut()?;
+        let result = act(courier, self.endpoint.env().now());
+        self.sent.fetch_add(std::mem::take(&mut courier.wires.unreported), Relaxed);
+        Some(result)
+    }
+
+    pub fn end(&self) {
+        self.ended.cancel();
+        self.courier.lock().take();
+    }
+
+    pub async fn connected(&self) {
+        loop {
+            let relinked = self.relinked.notified();
+            if self.with(|courier, _| courier.is_connected()) != Some(false) {
+                return;
+            }
+            relinked.await;
+        }
+    }
+
+    pub fn learn_map(&self, map: Arc<ClusterMap>) {
+        self.with(|courier, _| courier.learn_map(&map).then(|| self.map.send_replace(map)));
+    }
+
+    /// Tells the courier of a connection, unless it has hung up on it and perhaps dialled again.
+    fn report(&self, outbox: &Outbox, tell: impl FnOnce(&mut Courier<Connections>, Time)) {
+        self.with(|courier, now| {
+            if courier.wires.lines.iter().any(|line| line.outbox.is(outbox)) {
+                tell(courier, now);
+            }
+        });
+        self.relinked.notify_waiters();
+    }
+
+    async fn attend(&self, mut connection: Connection) -> Result<Infallible, Closed> {
+        loop {
+            connection.receive().await?.try_for_each(|frame| self.take(frame))?;
+        }
+    }
+
+    fn take(&self, frame: Frame) -> Result<(), Malformed> {
+        let (head, payload) = frame.open()?;
+        match head {
+            FromRelay::Reply { leader } => match codec::decode(&payload)? {
+                Reply { result: Err(Refusal::Evicted), .. } => self.end(),
+                reply => {
+                    let may_dial = self.endpoint.env().has_spare_connections();
+                    self.with(|courier, now| courier.answered(now, leader, reply, may_dial));
+                }
+            },
+            FromRelay::Overloaded { seq } => {
+                self.with(|courier, now| courier.refused(now, seq));
+            }
+            FromRelay::Recall { shard } => {
+                let locks = codec::decode(&payload)?;
+                self.with(|courier, _| courier.wires.recalls.try_send((shard, locks)));
+            }
+            FromRelay::Map => self.learn_map(codec::decode(&payload)?),
+            FromRelay::Heartbeat { is_in_touch } => self.is_vouched_for.store(is_in_touch, Relaxed),
+            FromRelay::Ended => self.end(),
+        }
+        Ok(())
+    }
+}
+
+impl Connections {
+    fn outbox(&self, server: NodeId) -> Option<&Outbox> {
+        self.lines.iter().find(|line| line.server == server).map(|line| &line.outbox)
+    }
+}
+
+impl Wires for Connections {
+    fn dial(&mut self, server: NodeId, target: Target, after: Duration, patience: Duration) {
+        let Some(shared) = self.shared.upgrade() else { return };
+        let outbox = Outbox::new(OUTBOX_BYTES);
+        let queued = outbox.clone();
+        let task = tokio::spawn(async move {
+            if !after.is_zero() {
+                tokio::time::sleep(after).await;
+            }
+            let fell_silent = match shared
+                .endpoint
+                .dial(&target, Lane::Session, &queued, patience)
+                .await
+            {
+                Ok(connection) => {
+                    shared.report(&queued, |courier, _| courier.connected(server));
+                    let Err(error) = shared.attend(connection).await;
+                    tracing::debug!(session = %shared.id, %target, %error, "lost a metadata server");
+                    matches!(error, Closed::Silent)
+                }
+                Err(error) => {
+                    if error.is_misconfiguration() {
+                        tracing::error!(%target, %error, "cannot connect to a metadata server");
+                    }
+                    matches!(error, DialError::Silent)
+                }
+            };
+            shared.report(&queued, |courier, now| courier.lost(now, server, fell_silent));
+        });
+        self.lines.push(Line { server, outbox, _task: AbortOnDropHandle::new(task) });
+    }
+
+    fn hang_up(&mut self, server: NodeId) {
+        self.lines.retain(|line| line.server != server);
+    }
+
+    fn send(&mut self, server: NodeId, head: ToRelay, payload: &Bytes) -> bool {
+        let is_sent = self.outbox(server).is_some_and(|outbox| outbox.send(&head, payload).is_ok());
+        self.unreported += u64::from(is_sent);
+        is_sent
+    }
+
+    fn set_expecting(&mut self, server: NodeId, is_expecting: bool) {
+        if let Some(outbox) = self.outbox(server) {
+            outbox.set_expecting(is_expecting);
+        }
+    }
+
+    fn reschedule(&mut self) {
+        if let Some(shared) = self.shared.upgrade() {
+            shared.rescheduled.notify_one();
+        }
+    }
+}

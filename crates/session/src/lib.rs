@@ -1,0 +1,235 @@
+//! A client's end of its session: calls to shards that take effect once, heartbeats, recalls and
+//! the cluster map.
+//!
+//! The `courier` decides, with the help of `calls`, `links` and `routes`. The `driver` and the
+//! `keeper` give it connections and time.
+
+mod calls;
+mod courier;
+mod driver;
+mod keeper;
+mod links;
+mod managers;
+mod routes;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+pub use managers::{ManagerError, Managers};
+use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
+use shoal_proto::lock::{Grant, Release};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Answer, Change, Query, Refusal};
+use shoal_proto::{Caller, SessionId, ShardId, Time, manager};
+use shoal_rpc::{Backoff, Endpoint, Env};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::calls::{Ask, Errand};
+use crate::driver::{Recall, Shared};
+
+/// How long a new session waits for its connections. It works without: calls then wait instead.
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// How long a close tries. If it fails, the session is evicted in due course.
+const CLOSE_LIMIT: Duration = Duration::from_secs(10);
+/// Four pauses add up to several times what a relay's map may lag the managers'.
+const MAP_POLLS: (usize, Backoff) =
+    (4, Backoff::new(Duration::from_millis(150), Duration::from_millis(400)));
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub managers: Vec<String>,
+    pub route: RoutePolicy,
+    /// What operators see this session as.
+    pub name: String,
+}
+
+impl From<&ClientConfig> for Options {
+    fn from(config: &ClientConfig) -> Self {
+        let name = gethostname::gethostname().to_string_lossy().into_owned();
+        Self { managers: config.managers.clone(), route: config.route, name }
+    }
+}
+
+impl From<&NodeConfig> for Options {
+    fn from(config: &NodeConfig) -> Self {
+        let (managers, name) = (config.managers.clone(), config.name.clone());
+        Self { managers, route: RoutePolicy::Relay, name }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Keys(#[from] shoal_config::Error),
+    #[error(transparent)]
+    Managers(#[from] ManagerError),
+}
+
+/// The end of a call.
+#[derive(Debug)]
+pub struct Outcome {
+    /// A refusal here is final. After `ETIMEDOUT` or an eviction, a change may have been applied.
+    pub result: Result<Answer, Refusal>,
+    pub grant: Option<Grant>,
+    /// When the request was *first* sent: the reply may be to that copy, so a lease runs from then.
+    pub sent: Time,
+}
+
+/// The locks that shards want back.
+pub struct Recalls(mpsc::Receiver<Recall>);
+
+impl Recalls {
+    /// `None` once the session is over.
+    pub async fn next(&mut self) -> Option<(ShardId, Vec<Release>)> {
+        self.0.recv().await
+    }
+}
+
+/// Dropping the last clone without [`Self::close`] looks to the cluster like a crash.
+#[derive(Clone)]
+pub struct Session(Arc<Owner>);
+
+struct Owner {
+    shared: Arc<Shared>,
+    /// Held by the one task that is asking for a newer map.
+    refreshing: Mutex<()>,
+    _keeper: AbortOnDropHandle<()>,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.end();
+    }
+}
+
+impl Session {
+    /// Opens a process's only session. One with many should share an [`Endpoint`] among them.
+    pub async fn connect(config: &ClientConfig) -> Result<(Self, Recalls), OpenError> {
+        Self::open(&Endpoint::for_client(config)?, config.into()).await
+    }
+
+    pub async fn open(endpoint: &Endpoint, options: Options) -> Result<(Self, Recalls), OpenError> {
+        let request = manager::Request::OpenSession { host: options.name };
+        let answer = Managers::new(endpoint, options.managers.clone()).call(&request).await?;
+        let manager::Answer::Session { id, secret, map } = answer else {
+            return Err(ManagerError::Unexpected.into());
+        };
+        let endpoint = endpoint.with_session(id, secret);
+        let managers = Managers::new(&endpoint, options.managers);
+        let (shared, recalls) = Shared::start(id, endpoint, managers, options.route, map)
+            .ok_or(ManagerError::Unexpected)?;
+        let keeper = AbortOnDropHandle::new(tokio::spawn(keeper::run(shared.clone())));
+        let session = Self(Arc::new(Owner { shared, refreshing: Mutex::new(()), _keeper: keeper }));
+        let _ = timeout(CONNECT_LIMIT, session.0.shared.connected()).await;
+        Ok((session, Recalls(recalls)))
+    }
+
+    /// The request is sent at once, and seen through, whatever becomes of the future.
+    pub fn query(
+        &self,
+        shard: ShardId,
+        caller: Caller,
+        released: Vec<Release>,
+        query: Query,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        self.call(Errand { shard, caller, released, ask: Ask::Query(query) })
+    }
+
+    /// As [`Self::query`]. The change is applied at most once.
+    pub fn change(
+        &self,
+        shard: ShardId,
+        caller: Caller,
+        released: Vec<Release>,
+        change: Change,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        self.call(Errand { shard, caller, released, ask: Ask::Change(change) })
+    }
+
+    fn call(&self, errand: Errand) -> impl Future<Output = Outcome> + Send + use<> {
+        let (waiter, outcome) = oneshot::channel();
+        self.0.shared.with(|courier, now| courier.begin(now, errand, waiter));
+        // The end of a session drops its waiters.
+        let ended =
+            |_| Outcome { result: Err(Refusal::Evicted), grant: None, sent: Time::default() };
+        async move { outcome.await.unwrap_or_else(ended) }
+    }
+
+    /// Gives locks back. If this is lost, the shard calls for them again.
+    pub fn release(&self, shard: ShardId, releases: Vec<Release>) {
+        self.0.shared.with(|courier, _| courier.release(shard, &releases));
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.0.shared.id
+    }
+
+    /// Its connections are this session's.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.shared.endpoint
+    }
+
+    pub fn env(&self) -> &Env {
+        self.endpoint().env()
+    }
+
+    pub fn managers(&self) -> &Managers {
+        &self.0.shared.managers
+    }
+
+    /// It may be a heartbeat period old.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.0.shared.map.borrow().clone()
+    }
+
+    pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.shared.map.subscribe()
+    }
+
+    /// A map of at least this epoch or, after about a second, the latest that could be had.
+    pub async fn refresh_map(&self, epoch: u64) -> Arc<ClusterMap> {
+        let ((polls, mut pauses), mut maps) = (MAP_POLLS, self.watch_map());
+        for _ in 0..polls {
+            let asking = self.0.refreshing.try_lock();
+            if asking.is_ok() && maps.borrow().epoch < epoch {
+                self.0.shared.with(|courier, _| courier.send_heartbeat());
+            }
+            if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
+                .await
+                .is_ok()
+            {
+                break;
+            }
+        }
+        self.map()
+    }
+
+    /// Whether it is closed or evicted. True before any outcome says so.
+    pub fn is_ended(&self) -> bool {
+        self.0.shared.ended.is_cancelled()
+    }
+
+    pub async fn ended(&self) {
+        self.0.shared.ended.cancelled().await;
+    }
+
+    /// How many messages have gone to metadata servers: requests, repeats, releases, heartbeats.
+    pub fn sent(&self) -> u64 {
+        self.0.shared.sent.load(Relaxed)
+    }
+
+    /// Ends the session, and with it every call that is still unanswered.
+    pub async fn close(&self) {
+        if self.is_ended() {
+            return;
+        }
+        self.0.shared.end();
+        let request = manager::Request::EndSession(self.id());
+        if let Err(error) = self.managers().call_within(CLOSE_LIMIT, &request).await {
+            tracing::debug!(session = %self.id(), %error, "left the session to be evicted");
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The connections that a session has to metadata servers, and which of them is its relay.
+
+use std::time::Duration;
+
+use shoal_proto::{NodeId, Time};
+use shoal_rpc::PATIENCE;
+use smallvec::SmallVec;
+
+/// The pause before dialling after a loss, and how often it doubles while losses go on.
+const REDIAL: (Duration, u32) = (Duration::from_millis(10), 7);
+/// A relay that has served for this long wipes out the memory of earlier losses.
+const SETTLED: Duration = Duration::from_secs(10);
+/// Longer than any lease, so that no recall is still to come over a connection this idle.
+const IDLE: Duration = Duration::from_secs(10);
+
+pub struct Link {
+    pub node: NodeId,
+    pub is_up: bool,
+    /// How many calls wait for an answer over it.
+    pub waiting: u32,
+    pub last_used: Time,
+}
+
+impl Link {
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.waiting == 0 && now - self.last_used >= IDLE
+    }
+}
+
+/// Invariant: the relay is among the links.
+pub struct Links {
+    pub relay: NodeId,
+    pub relay_since: Time,
+    /// Relays lost in quick succession, and those of them that fell silent.
+    losses: u32,
+    silences: u32,
+    all: SmallVec<[Link; 1]>,
+}
+
+impl Links {
+    pub fn new(now: Time, relay: NodeId) -> Self {
+        let mut links =
+            Self { relay, relay_since: now, losses: 0, silences: 0, all: SmallVec::new() };
+        links.add(now, relay);
+        links
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.all.iter()
+    }
+
+    pub fn get_mut(&mut self, node: NodeId) -> Option<&mut Link> {
+        self.all.iter_mut().find(|link| link.node == node)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.iter().any(|link| link.node == node && link.is_up)
+    }
+
+    /// Returns whether it is new.
+    pub fn add(&mut self, now: Time, node: NodeId) -> bool {
+        let is_new = self.get_mut(node).is_none();
+        if is_new {
+            self.all.push(Link { node, is_up: false, waiting: 0, last_used: now });
+        }
+        is_new
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.all.retain(|link| link.node != node);
+    }
+
+    pub fn has_settled(&self, now: Time) -> bool {
+        now - self.relay_since >= SETTLED
+    }
+
+    /// Returns how long to wait before dialling the next.
+    pub fn note_relay_lost(&mut self, now: Time, fell_silent: bool) -> Duration {
+        if self.has_settled(now) {
+            (self.losses, self.silences) = (0, 0);
+        }
+        self.silences += u32::from(fell_silent);
+        self.losses += 1;
+        REDIAL.0 * (1 << (self.losses - 1).min(REDIAL.1))
+    }
+
+    /// When one relay after another falls silent they are more likely swamped than dead, and every
+    /// move would swamp them further.
+    pub fn patience(&self) -> Duration {
+        PATIENCE * self.silences.clamp(1, 4)
+    }
+}

@@ -1,0 +1,106 @@
+//! Calling whichever manager leads.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_proto::manager::{Answer, Refusal, Reply, Request};
+use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
+use tokio::time::{sleep, timeout};
+
+/// As long as a failover may take.
+const CALL_LIMIT: Duration = Duration::from_secs(60);
+const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ManagerError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("cannot reach the manager at {address}: {cause}")]
+    Unreachable { address: String, cause: CallError },
+    #[error("no manager leads; a majority of them must be up")]
+    NoLeader,
+    #[error("the managers did not answer in time")]
+    TimedOut,
+    #[error("a manager's answer does not fit the question")]
+    Unexpected,
+}
+
+#[derive(Clone)]
+pub struct Managers {
+    env: Env,
+    remotes: Arc<[Remote<Request, Reply>]>,
+    /// The one to try first.
+    likely_leader: Arc<AtomicUsize>,
+}
+
+impl Managers {
+    pub fn new(
+        endpoint: &Endpoint,
+        addresses: impl IntoIterator<Item = impl Into<String>>,
+    ) -> Self {
+        let remote = |address| Remote::new(endpoint, Target::any(address), Lane::Manager);
+        let remotes = addresses.into_iter().map(remote).collect();
+        Self { env: endpoint.env().clone(), remotes, likely_leader: Arc::default() }
+    }
+
+    /// Keeps trying for a minute, unless the answer is final or the configuration is at fault.
+    pub async fn call(&self, request: &Request) -> Result<Answer, ManagerError> {
+        self.call_within(CALL_LIMIT, request).await
+    }
+
+    pub async fn call_within(
+        &self,
+        limit: Duration,
+        request: &Request,
+    ) -> Result<Answer, ManagerError> {
+        let (mut obstacle, mut pauses) = (ManagerError::TimedOut, BETWEEN_ROUNDS);
+        let rounds = async {
+            loop {
+                match self.round(request).await {
+                    Err(error) if error.may_pass() => obstacle = error,
+                    settled => return settled,
+                }
+                sleep(pauses.next(&self.env)).await;
+            }
+        };
+        timeout(limit, rounds).await.unwrap_or(Err(obstacle))
+    }
+
+    /// Asks each in turn until one leads. Failing that, gives the most telling of their failures.
+    pub(crate) async fn round(&self, request: &Request) -> Result<Answer, ManagerError> {
+        let (first, mut obstacle) = (self.likely_leader.load(Relaxed), ManagerError::TimedOut);
+        for index in (first..self.remotes.len()).chain(0..first) {
+            let remote = &self.remotes[index];
+            // Moved on beforehand, so that a caller who gives up on a silent manager starts
+            // elsewhere next time.
+            self.likely_leader.store((index + 1) % self.remotes.len(), Relaxed);
+            match remote.call(request, Bytes::new()).await {
+                Ok((Err(Refusal::NotLeader), _)) => obstacle = ManagerError::NoLeader,
+                Ok((reply, _)) => {
+                    self.likely_leader.store(index, Relaxed);
+                    return Ok(reply?);
+                }
+                Err(_) if matches!(obstacle, ManagerError::NoLeader) || !obstacle.may_pass() => {}
+                Err(cause) => {
+                    obstacle =
+                        ManagerError::Unreachable { address: remote.target().to_string(), cause };
+                }
+            }
+        }
+        Err(obstacle)
+    }
+}
+
+impl ManagerError {
+    fn may_pass(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => *refusal == Refusal::NotReady,
+            Self::Unreachable { cause, .. } => !cause.is_misconfiguration(),
+            Self::NoLeader | Self::TimedOut => true,
+            Self::Unexpected => false,
+        }
+    }
+}
