@@ -5,6 +5,7 @@ use std::sync::Arc;
 use shoal_proto::SessionId;
 use shoal_proto::map::ClusterMap;
 use shoal_rpc::{BoxFuture, Endpoint};
+use shoal_session::Session;
 
 pub trait Cluster: Send + Sync + 'static {
     fn session(&self) -> SessionId;
@@ -14,6 +15,24 @@ pub trait Cluster: Send + Sync + 'static {
 
     fn map(&self) -> Arc<ClusterMap>;
 
-    /// Resolves once [`map`](Self::map) is of this epoch or later, which may be never.
+    /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
+}
+
+impl Cluster for Session {
+    fn session(&self) -> SessionId {
+        self.id()
+    }
+
+    fn endpoint(&self) -> &Endpoint {
+        self.endpoint()
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.map()
+    }
+
+    fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async move { drop(self.refresh_map(epoch).await) })
+    }
 }

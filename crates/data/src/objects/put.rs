@@ -46,7 +46,7 @@ impl Objects {
                     }
                     // Only a newer map can help, and sending the bytes again meanwhile is costly.
                     Err(Trouble::Failed(_, Failure::Refused(Refusal::Stale { epoch }))) => {
-                        let _ = timeout(PATIENCE / 32, self.cluster.await_map(epoch)).await;
+                        self.cluster.await_map(epoch).await;
                     }
                     Err(trouble) => tracing::debug!(%file, ?trouble, "writing an object again"),
                 },

@@ -16,6 +16,7 @@ use shoal_proto::{HashMap, NameKey, NodeId, SessionId};
 use shoal_rpc::{BoxFuture, Endpoint, Env, Lane};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 pub struct Servers {
     guest: Endpoint,
@@ -139,7 +140,7 @@ impl Server {
         };
         let mib = (payload.len() + bytes.len()) as f64 / crate::MIB as f64;
         let time = self.disk.lock().time_per_mib.mul_f64(mib);
-        tokio::time::sleep(time).await;
+        sleep(time).await;
         (Ok(answer), bytes)
     }
 }
@@ -184,6 +185,8 @@ impl Cluster for Session {
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         let mut map = self.map.clone();
-        Box::pin(async move { drop(map.wait_for(|map| map.epoch >= epoch).await) })
+        Box::pin(async move {
+            drop(timeout(Duration::from_secs(1), map.wait_for(|map| map.epoch >= epoch)).await)
+        })
     }
 }
