@@ -52,21 +52,35 @@ impl Slot {
     pub const COUNT: u16 = 256;
 }
 
+impl ShardId {
+    /// The most shards that a file system can have: what a [`FileId`] has room for.
+    pub const LIMIT: u16 = 1 << FileId::SHARD_BITS;
+}
+
 impl FileId {
     pub const ROOT: Self = Self(1);
-    const SERIAL_BITS: u32 = 44;
+    const SHARD_BITS: u32 = 10;
 
+    /// The id of an inode on the shard that names it.
     pub fn new(shard: ShardId, serial: u64) -> Self {
-        assert!(serial < 1 << Self::SERIAL_BITS, "shard {shard} has run out of file ids");
-        Self(u64::from(shard.0) << Self::SERIAL_BITS | serial)
+        Self::minted(shard, shard, serial)
+    }
+
+    /// The id of an inode on `home`, drawn from the serials of `minter`. So a shard can name a
+    /// directory that is to live elsewhere, without asking first.
+    pub fn minted(home: ShardId, minter: ShardId, serial: u64) -> Self {
+        assert!(home.0 < ShardId::LIMIT && minter.0 < ShardId::LIMIT, "too many shards");
+        assert!(serial.leading_zeros() > 2 * Self::SHARD_BITS, "shard {minter} has no ids left");
+        let upper = serial << Self::SHARD_BITS | u64::from(minter.0);
+        Self((upper << Self::SHARD_BITS | u64::from(home.0)) + Self::ROOT.0)
     }
 
     /// The shard that holds the inode. For a directory this is its *home*.
     pub fn shard(self) -> ShardId {
-        ShardId((self.0 >> Self::SERIAL_BITS) as u16)
+        ShardId(self.0.wrapping_sub(Self::ROOT.0) as u16 % ShardId::LIMIT)
     }
 
     pub fn serial(self) -> u64 {
-        self.0 & ((1 << Self::SERIAL_BITS) - 1)
+        self.0.wrapping_sub(Self::ROOT.0) >> (2 * Self::SHARD_BITS)
     }
 }

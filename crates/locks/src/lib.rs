@@ -1,0 +1,300 @@
+//! A shard leader's table of cache locks and leases.
+//!
+//! The table lives and dies with one leader's term, and nothing in it is logged. Its one promise:
+//! once [`LockTable::is_clear`] says so, no client still trusts a lock that was recalled.
+//! `docs/protocol.md` has the rules that clients keep for their part.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
+use shoal_proto::time::LEASE_WITH_DRIFT;
+use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
+
+#[cfg(test)]
+mod tests;
+
+/// Beyond this many locks, replies come without any but `Write` locks.
+const MAX_LOCKS: usize = 1 << 20;
+/// How long a recall goes unanswered before it is sent again.
+const RECALL_PATIENCE: Duration = Duration::from_millis(250);
+/// How long after its lease has lapsed a client can still revalidate its locks.
+const IDLE_LEASE: Duration = Duration::from_secs(60);
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+/// How many locks one sweep looks at.
+const SWEEP_LOCKS: usize = 4096;
+
+/// Some locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Scope {
+    One(LockKey),
+    /// Every name in a directory, present or absent.
+    NamesIn(FileId),
+}
+
+impl Scope {
+    fn keys(self) -> RangeInclusive<LockKey> {
+        match self {
+            Self::One(key) => key..=key,
+            Self::NamesIn(dir) => {
+                LockKey::Name(dir, NameHash(0))..=LockKey::Name(dir, NameHash(u64::MAX))
+            }
+        }
+    }
+
+    /// The scopes that a lock is in.
+    fn around(key: LockKey) -> impl Iterator<Item = Self> {
+        let dir = if let LockKey::Name(dir, _) = key { Some(Self::NamesIn(dir)) } else { None };
+        [Self::One(key)].into_iter().chain(dir)
+    }
+}
+
+/// Numbers the calls of [`LockTable::recall`], so that a waiter need not wait for later ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Round(u64);
+
+/// What the table wants done.
+#[derive(Debug, Default, PartialEq)]
+pub struct Effects {
+    pub recalls: Vec<(SessionId, Vec<Release>)>,
+    /// Whoever waits for one of these to be clear should look again.
+    pub cleared: Vec<Scope>,
+}
+
+struct Lease {
+    /// The session's locks from before this stamp are void, on both sides.
+    epoch: Stamp,
+    /// The client stops trusting its locks no later than this. It does not move while a recall
+    /// is unanswered.
+    ends: Time,
+    /// Unanswered recalls, with the stamp of the grant that each is to end.
+    recalls: BTreeMap<LockKey, (Stamp, Round)>,
+    recall_at: Time,
+}
+
+pub struct LockTable {
+    last_stamp: Stamp,
+    last_round: Round,
+    leases: HashMap<SessionId, Lease>,
+    /// Locks that are not yet recalled, by the serial of their stamp. Void ones stay until they
+    /// are met or swept, so that voiding a lease costs nothing.
+    held: BTreeMap<(LockKey, SessionId), u64>,
+    /// Locks that are recalled, and neither given back nor waited out.
+    recalled: BTreeSet<(LockKey, Round, SessionId)>,
+    /// The sessions with a lock in `recalled`.
+    owing: BTreeSet<SessionId>,
+    /// How many changes are under way in each scope.
+    withheld: HashMap<Scope, u32>,
+    cleared: Vec<Scope>,
+    /// No recall is due, and no lease that matters ends, before this.
+    poll_at: Option<Time>,
+    sweep_at: Time,
+    sweep_from: Option<(LockKey, SessionId)>,
+}
+
+impl LockTable {
+    pub fn new(term: Term) -> Self {
+        Self {
+            last_stamp: Stamp { term, serial: 0 },
+            last_round: Round::default(),
+            leases: HashMap::default(),
+            held: BTreeMap::new(),
+            recalled: BTreeSet::new(),
+            owing: BTreeSet::new(),
+            withheld: HashMap::default(),
+            cleared: Vec::new(),
+            poll_at: None,
+            sweep_at: Time::default(),
+            sweep_from: None,
+        }
+    }
+
+    /// Renews a lease and grants those of `wanted` that nothing stands against.
+    ///
+    /// A session that owes an answer gets nothing. Otherwise it could miss the recall, and have
+    /// an unrelated reply keep the dead lock alive.
+    pub fn grant(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        wanted: impl IntoIterator<Item = LockKey>,
+    ) -> Option<Grant> {
+        if self.owing.contains(&session) {
+            return None;
+        }
+        self.last_stamp.serial += 1;
+        let stamp = self.last_stamp;
+        let locks: smallvec::SmallVec<_> =
+            wanted.into_iter().filter(|key| self.may_grant(session, *key)).collect();
+        self.held.extend(locks.iter().map(|key| ((*key, session), stamp.serial)));
+        let lease = self.leases.entry(session).or_insert_with(|| Lease {
+            epoch: stamp,
+            ends: now,
+            recalls: BTreeMap::new(),
+            recall_at: now,
+        });
+        lease.ends = now + LEASE_WITH_DRIFT;
+        Some(Grant { epoch: lease.epoch, stamp, locks })
+    }
+
+    fn may_grant(&self, session: SessionId, key: LockKey) -> bool {
+        let is_free = || {
+            self.held.len() < MAX_LOCKS
+                && Scope::around(key).all(|scope| !self.withheld.contains_key(&scope))
+        };
+        match key {
+            LockKey::Write(_) => true,
+            // Whoever cached the inode would not come and ask, and so not see another's writes.
+            LockKey::Inode(file) => {
+                let mut writers = self.holders(Scope::One(LockKey::Write(file)));
+                is_free() && writers.all(|(_, writer, serial)| {
+                    writer == session || !self.is_valid(writer, serial)
+                })
+            }
+            LockKey::Name(..) | LockKey::Access(_) => is_free(),
+        }
+    }
+
+    /// Stops grants in `scope` until as many calls of [`Self::allow`].
+    pub fn withhold(&mut self, scope: Scope) {
+        *self.withheld.entry(scope).or_default() += 1;
+    }
+
+    pub fn allow(&mut self, scope: Scope) {
+        let count = self.withheld.get_mut(&scope).expect("only what is withheld is allowed");
+        *count -= 1;
+        if *count == 0 {
+            self.withheld.remove(&scope);
+        }
+    }
+
+    /// Asks for every lock in `scope` back, but those of `spared`. A holder whose lease has
+    /// lapsed is not asked: it loses all its locks instead.
+    pub fn recall(&mut self, now: Time, scope: Scope, spared: Option<SessionId>) -> Round {
+        self.last_round.0 += 1;
+        let holders: Vec<_> = self.holders(scope).filter(|held| Some(held.1) != spared).collect();
+        for (key, session, serial) in holders {
+            self.held.remove(&(key, session));
+            let stamp = Stamp { serial, ..self.last_stamp };
+            match self.leases.get_mut(&session).filter(|lease| lease.epoch <= stamp) {
+                Some(lease) if lease.ends <= now => self.void(session),
+                Some(lease) => {
+                    lease.recalls.insert(key, (stamp, self.last_round));
+                    (lease.recall_at, self.poll_at) = (now, Some(now));
+                    self.recalled.insert((key, self.last_round, session));
+                    self.owing.insert(session);
+                }
+                None => {}
+            }
+        }
+        self.last_round
+    }
+
+    /// Whether every lock in `scope` that was recalled in `round` or earlier has ended.
+    pub fn is_clear(&self, scope: Scope, round: Round) -> bool {
+        let (first, last) = scope.keys().into_inner();
+        let range = (first, Round(0), SessionId(0))..=(last, round, SessionId(u64::MAX));
+        self.recalled.range(range).next().is_none()
+    }
+
+    pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
+        // A release that is older than the grant is of an earlier lock on the same thing.
+        let term = self.last_stamp.term;
+        if self.held.get(&(key, session)).is_some_and(|&serial| Stamp { term, serial } <= stamp) {
+            self.held.remove(&(key, session));
+        } else if let Some(lease) = self.leases.get_mut(&session)
+            && let Some(&(granted, round)) = lease.recalls.get(&key)
+            && granted <= stamp
+        {
+            lease.recalls.remove(&key);
+            if lease.recalls.is_empty() {
+                self.owing.remove(&session);
+            }
+            self.end_recall(key, round, session);
+        }
+    }
+
+    /// Lets time pass.
+    pub fn poll(&mut self, now: Time) -> Effects {
+        let mut recalls = Vec::new();
+        if self.poll_at.take_if(|due| *due <= now).is_some() {
+            for session in self.owing.clone() {
+                let lease = self.leases.get_mut(&session).expect("who owes has a lease");
+                if lease.ends <= now {
+                    self.void(session);
+                    continue;
+                }
+                if lease.recall_at <= now {
+                    lease.recall_at = now + RECALL_PATIENCE;
+                    let owed = lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
+                    recalls.push((session, owed.collect()));
+                }
+                let due = lease.recall_at.min(lease.ends);
+                self.poll_at = Some(self.poll_at.map_or(due, |other| other.min(due)));
+            }
+        }
+        if self.sweep_at <= now {
+            self.sweep_at = now + SWEEP_PERIOD;
+            self.sweep(now);
+        }
+        Effects { recalls, cleared: std::mem::take(&mut self.cleared) }
+    }
+
+    /// How many locks are recorded, void ones included.
+    pub fn count(&self) -> usize {
+        self.held.len() + self.recalled.len()
+    }
+
+    /// The locks that are recalled and not yet back, and who has them.
+    pub fn owed(&self) -> impl Iterator<Item = (LockKey, SessionId)> {
+        self.recalled.iter().map(|&(key, _, session)| (key, session))
+    }
+
+    fn holders(&self, scope: Scope) -> impl Iterator<Item = (LockKey, SessionId, u64)> {
+        let (first, last) = scope.keys().into_inner();
+        let held = self.held.range((first, SessionId(0))..=(last, SessionId(u64::MAX)));
+        held.map(|(&(key, session), &serial)| (key, session, serial))
+    }
+
+    fn is_valid(&self, session: SessionId, serial: u64) -> bool {
+        self.leases.get(&session).is_some_and(|lease| lease.epoch.serial <= serial)
+    }
+
+    /// Ends a lapsed lease and all its locks. The session's next lease has a later epoch.
+    fn void(&mut self, session: SessionId) {
+        self.owing.remove(&session);
+        for (key, (_, round)) in self.leases.remove(&session).into_iter().flat_map(|old| old.recalls) {
+            self.end_recall(key, round, session);
+        }
+    }
+
+    fn end_recall(&mut self, key: LockKey, round: Round, session: SessionId) {
+        self.recalled.remove(&(key, round, session));
+        for scope in Scope::around(key) {
+            if self.is_clear(scope, round) {
+                self.cleared.push(scope);
+            }
+        }
+    }
+
+    /// Forgets some void locks, and after each pass over them all, the leases of idle clients.
+    fn sweep(&mut self, now: Time) {
+        let mut locks = match self.sweep_from {
+            Some(from) => self.held.range(from..),
+            None => self.held.range(..),
+        };
+        let is_void = |(lock, serial): &(&(LockKey, SessionId), &u64)| !self.is_valid(lock.1, **serial);
+        let void: Vec<_> =
+            locks.by_ref().take(SWEEP_LOCKS).filter(is_void).map(|(lock, _)| *lock).collect();
+        self.sweep_from = locks.next().map(|(lock, _)| *lock);
+        for lock in void {
+            self.held.remove(&lock);
+        }
+        if self.sweep_from.is_none() {
+            let is_crowded = self.held.len() > MAX_LOCKS / 2;
+            let patience = if is_crowded { Duration::ZERO } else { IDLE_LEASE };
+            self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
+        }
+    }
+}

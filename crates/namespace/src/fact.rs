@@ -1,0 +1,71 @@
+//! The questions that a plan asks of a shard. Each is as narrow as it can be, so that unrelated
+//! changes do not outdate the answer: a create leaves its directory's [`Summary`] as it was.
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::Layout;
+use shoal_proto::meta::DirView;
+use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, Stripes};
+
+use crate::View;
+
+/// As on ext4.
+const MAX_LINKS: u32 = 65_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Probe {
+    Node(FileId),
+    Name(FileId, Name),
+    /// Whether this shard's stripe of a directory has no names.
+    Empty(FileId),
+    Parent(FileId),
+}
+
+/// The answer to the [`Probe`] of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Node(Option<Summary>),
+    Name(Option<Entry>),
+    Empty(bool),
+    Parent(Option<FileId>),
+}
+
+/// All that the rules need to know of an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub kind: Kind,
+    pub access: Access,
+    pub stripes: Stripes,
+    pub layout: Layout,
+    pub is_unlinked: bool,
+    pub has_most_links: bool,
+}
+
+impl From<&Attr> for Summary {
+    fn from(attr: &Attr) -> Self {
+        Self {
+            kind: attr.kind,
+            access: attr.access,
+            stripes: attr.stripes,
+            layout: attr.layout,
+            is_unlinked: attr.links == 0,
+            has_most_links: attr.kind != Kind::Directory && attr.links >= MAX_LINKS,
+        }
+    }
+}
+
+impl From<Summary> for DirView {
+    fn from(dir: Summary) -> Self {
+        Self { access: dir.access, stripes: dir.stripes }
+    }
+}
+
+impl Probe {
+    pub fn read(&self, view: View<'_>) -> Fact {
+        match self {
+            Self::Node(file) => Fact::Node(view.attr(*file).as_ref().map(Summary::from)),
+            Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
+            Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
+            Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! One shard's part of the tree.
+//!
+//! A change takes two moves. The leader [`plan`]s it: it looks at facts, applies POSIX's rules and
+//! comes out with [`Step`]s. Then every replica applies the [`Record`] that holds those steps,
+//! which checks that the facts still hold, and writes. So the rules are written once, and do not
+//! care whether the facts came from one shard or five.
+
+mod apply;
+mod content;
+mod fact;
+mod file_locks;
+pub mod plan;
+mod record;
+mod step;
+mod tables;
+mod view;
+
+pub use apply::Namespace;
+pub use fact::{Fact, Probe, Summary};
+pub use record::{
+    Applied, Batch, Change, Decision, Discards, Outcome, Prepared, Record, RequestId, Ticket, TxnId,
+};
+pub use step::{Inode, Step, Update};
+pub use view::View;

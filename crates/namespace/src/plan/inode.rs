@@ -1,0 +1,122 @@
+//! The rules for changing an inode.
+
+use bytes::Bytes;
+use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::lock::{FileLock, HeldLock};
+use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
+use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
+
+use super::{Planned, Planner, require};
+use crate::step::without_privileges;
+use crate::{Outcome, Step, Summary, Update};
+
+impl Planner<'_> {
+    pub(super) fn set_attr(
+        &mut self,
+        session: SessionId,
+        file: FileId,
+        set: &SetAttr,
+        capability: Option<&Capability>,
+    ) -> Planned {
+        let node = self.own_node(file)?;
+        let is_owner = self.caller.owns(node.access);
+        if let Some(size) = set.size {
+            require(node.kind != Kind::Directory, Errno::IsDirectory)?;
+            require(node.kind == Kind::File, Errno::Invalid)?;
+            match capability.filter(|shown| shown.file == file) {
+                Some(shown) => self.setting.capability_key.check(session, shown, Rights::WRITE)?,
+                None => self.may(node, Rights::WRITE)?,
+            }
+            require(size <= MAX_FILE_BYTES, Errno::TooLarge)?;
+        }
+        match (set.accessed, set.modified) {
+            (None, None) => {}
+            // A truncation brings this along, and has been judged.
+            (None, Some(SetTime::Now)) if set.size.is_some() => {}
+            (Some(SetTime::Now), Some(SetTime::Now)) if !is_owner => self.may(node, Rights::WRITE)?,
+            _ => require(is_owner, Errno::NotPermitted)?,
+        }
+        require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
+
+        let update = Update {
+            access: self.changed_access(node, set)?,
+            layout: set.layout.unwrap_or(node.layout),
+            size: set.size,
+            accessed: set.accessed,
+            modified: set.modified.or(set.size.map(|_| SetTime::Now)),
+        };
+        // Every stripe checks permissions and keeps times.
+        let stripes = node.stripes.shards(file);
+        self.steps.extend(stripes.map(|shard| (shard, Step::Update(file, update.clone()))));
+        Ok(Outcome::Done)
+    }
+
+    fn changed_access(&self, node: Summary, set: &SetAttr) -> Planned<Access> {
+        let (caller, old) = (self.caller, node.access);
+        let (uid, gid) = (set.uid.unwrap_or(old.uid), set.gid.unwrap_or(old.gid));
+        let is_chown = set.uid.is_some() || set.gid.is_some();
+        require(caller.owns(old) || !is_chown && set.mode.is_none(), Errno::NotPermitted)?;
+        require(caller.is_root() || uid == old.uid, Errno::NotPermitted)?;
+        require(gid == old.gid || self.may_lend(gid), Errno::NotPermitted)?;
+
+        let is_tampered = is_chown || set.size.is_some() && !caller.is_root();
+        let mode = match set.mode {
+            Some(_) if node.kind == Kind::Symlink => return Err(Errno::Unsupported.into()),
+            Some(mode) if self.may_lend(gid) => mode & 0o7777,
+            Some(mode) => mode & 0o7777 & !Access::SETGID,
+            None if is_tampered && node.kind != Kind::Directory => without_privileges(old.mode),
+            None => old.mode,
+        };
+        Ok(Access { uid, gid, mode })
+    }
+
+    /// Whether the caller may give a file this group, or have it run with this group's rights.
+    pub(super) fn may_lend(&self, gid: u32) -> bool {
+        self.caller.is_root() || self.caller.is_in(gid)
+    }
+
+    pub(super) fn set_xattr(
+        &mut self,
+        file: FileId,
+        name: &Bytes,
+        value: Option<&Bytes>,
+        mode: XattrMode,
+    ) -> Planned {
+        require(name.len() <= Name::MAX_LEN, Errno::Range)?;
+        let node = self.own_node(file)?;
+        if name.starts_with(b"user.") {
+            let is_guarded = match node.kind {
+                Kind::File => false,
+                Kind::Directory => {
+                    node.access.mode & Access::STICKY != 0 && !self.caller.owns(node.access)
+                }
+                _ => true,
+            };
+            require(!is_guarded, Errno::NotPermitted)?;
+            self.may(node, Rights::WRITE)?;
+        } else {
+            // Access control lists are refused, since nothing here would enforce them.
+            let is_known = name.starts_with(b"trusted.") || name.starts_with(b"security.");
+            require(is_known, Errno::Unsupported)?;
+            require(self.caller.is_root(), Errno::NotPermitted)?;
+        }
+        if value.is_some() {
+            self.needs_space()?;
+        }
+        self.here(Step::SetXattr { file, name: name.clone(), value: value.cloned(), mode })
+    }
+
+    pub(super) fn commit(&mut self, session: SessionId, shown: &Capability, commit: &Commit) -> Planned {
+        self.setting.capability_key.check(session, shown, Rights::WRITE)?;
+        if !commit.extents.is_empty() {
+            self.needs_space()?;
+        }
+        let keeps_privileges = self.caller.is_root();
+        self.here(Step::Commit { file: shown.file, session, commit: commit.clone(), keeps_privileges })
+    }
+
+    pub(super) fn lock(&mut self, session: SessionId, file: FileId, lock: FileLock) -> Planned {
+        require(file.shard() == self.setting.shard && lock.first <= lock.last, Errno::Invalid)?;
+        self.here(Step::Lock(file, HeldLock { session, lock }))
+    }
+}

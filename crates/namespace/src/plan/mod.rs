@@ -1,0 +1,240 @@
+//! POSIX's rules, as functions from facts to steps.
+//!
+//! Planning never waits. When it needs a fact from another shard it halts and says which; the
+//! leader fetches it and plans again from the start. Every fact that a plan looked at becomes a
+//! [`Step::Expect`], so facts may be gathered at different times, even from deposed leaders: if
+//! the steps are taken at all, there was one instant at which all of them held. That goes for a
+//! refusal too, which is a plan with nothing but expectations.
+
+mod inode;
+mod names;
+mod stripes;
+
+use shoal_proto::meta::Change;
+use shoal_proto::{
+    Caller, CapabilityKey, Entry, Errno, FileId, HashMap, Kind, Name, NameKey, Rights, SessionId,
+    ShardId, Stripes, Timestamp,
+};
+pub use stripes::MAX_NAMES_TO_SPLIT;
+
+use crate::{Fact, Outcome, Probe, Step, Summary, View};
+
+/// What other shards have said.
+pub type Heard = HashMap<(ShardId, Probe), Fact>;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub steps: Vec<(ShardId, Step)>,
+    pub outcome: Outcome,
+}
+
+/// Why there is no plan yet, or will be none here.
+#[derive(Debug, PartialEq)]
+pub enum Halt {
+    Needs(Vec<(ShardId, Probe)>),
+    /// The request's name is on another stripe.
+    Moved(Stripes),
+}
+
+/// All that a plan may depend on.
+pub struct Setting<'a> {
+    pub shard: ShardId,
+    /// How many shards there are.
+    pub shards: u16,
+    pub name_key: NameKey,
+    pub capability_key: &'a CapabilityKey,
+    pub view: View<'a>,
+    pub heard: &'a Heard,
+    pub now: Timestamp,
+    /// For the id of a new inode: above that of every other change, logged or under way.
+    pub serial: u64,
+    pub is_short_of_space: bool,
+}
+
+impl Setting<'_> {
+    pub fn change(&self, session: SessionId, caller: &Caller, change: &Change) -> Result<Plan, Halt> {
+        self.plan(caller, |planner| match change {
+            Change::Create { dir, name, node, .. } => planner.create(*dir, name, node),
+            Change::Link { dir, name, file } => planner.link(*dir, name, *file),
+            Change::Unlink { dir, name } => planner.remove(*dir, name, false),
+            Change::RemoveDir { dir, name } => planner.remove(*dir, name, true),
+            Change::Rename { dir, name, to_dir, to_name, to_stripes, mode } => {
+                let from = planner.own_place(*dir, name)?;
+                let hint = if to_dir == dir { from.summary.stripes } else { *to_stripes };
+                let to = planner.any_place(*to_dir, to_name, hint)?;
+                planner.rename(from, to, *mode)
+            }
+            Change::SetAttr { file, set, capability } => {
+                planner.set_attr(session, *file, set, capability.as_ref())
+            }
+            Change::SetXattr { file, name, value, mode } => {
+                planner.set_xattr(*file, name, value.as_ref(), *mode)
+            }
+            Change::Commit { capability, commit } => planner.commit(session, capability, commit),
+            Change::Lock { file, lock } => planner.lock(session, *file, *lock),
+            Change::Split { dir, stripes } => planner.split(*dir, *stripes),
+            Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
+        })
+    }
+
+    /// Spreads a directory over all shards.
+    pub fn split(&self, dir: FileId) -> Result<Plan, Halt> {
+        self.plan(&Caller::root(), |planner| planner.split(dir, 0))
+    }
+
+    /// Pins all stripes of a directory at one instant.
+    pub fn cut(&self, dir: FileId) -> Result<Plan, Halt> {
+        self.plan(&Caller::root(), |planner| planner.cut(dir))
+    }
+
+    fn plan(
+        &self,
+        caller: &Caller,
+        rule: impl FnOnce(&mut Planner<'_>) -> Planned,
+    ) -> Result<Plan, Halt> {
+        let mut planner = Planner { setting: self, caller, steps: Vec::with_capacity(4) };
+        let outcome = match rule(&mut planner) {
+            Ok(outcome) => outcome,
+            Err(Stop::Halt(halt)) => return Err(halt),
+            Err(Stop::Refused(errno)) => {
+                let only_expects = planner.steps.iter().all(|(_, step)| matches!(step, Step::Expect(..)));
+                assert!(only_expects, "a rule refused after it had begun to act");
+                Outcome::Refused(errno)
+            }
+        };
+        Ok(Plan { steps: planner.steps, outcome })
+    }
+}
+
+type Planned<T = Outcome> = Result<T, Stop>;
+
+enum Stop {
+    Refused(Errno),
+    Halt(Halt),
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno)
+    }
+}
+
+fn require(is_true: bool, otherwise: Errno) -> Planned<()> {
+    is_true.then_some(()).ok_or(otherwise.into())
+}
+
+/// A name in a directory that the caller may search, and what it stands for.
+struct Place<'a> {
+    shard: ShardId,
+    dir: FileId,
+    summary: Summary,
+    name: &'a Name,
+    entry: Option<Entry>,
+}
+
+struct Planner<'a> {
+    setting: &'a Setting<'a>,
+    caller: &'a Caller,
+    steps: Vec<(ShardId, Step)>,
+}
+
+/// Asks a probe, and unwraps the fact of the same name.
+macro_rules! ask {
+    ($planner:expr, $shard:expr, $variant:ident($($argument:expr),*)) => {
+        match $planner.ask($shard, Probe::$variant($($argument),*))? {
+            Fact::$variant(answer) => answer,
+            other => unreachable!("{other:?} answers another probe"),
+        }
+    };
+}
+use ask;
+
+impl Planner<'_> {
+    fn ask(&mut self, shard: ShardId, probe: Probe) -> Planned<Fact> {
+        let fact = if shard == self.setting.shard {
+            probe.read(self.setting.view)
+        } else {
+            self.gather([(shard, probe.clone())])?;
+            self.setting.heard[&(shard, probe.clone())]
+        };
+        self.steps.push((shard, Step::Expect(probe, fact)));
+        Ok(fact)
+    }
+
+    /// Halts for all of these that are unknown at once, instead of for one after another.
+    fn gather(&self, probes: impl IntoIterator<Item = (ShardId, Probe)>) -> Planned<()> {
+        let Setting { shard, shards, heard, .. } = self.setting;
+        let unknown = |asked: &(ShardId, Probe)| asked.0 != *shard && !heard.contains_key(asked);
+        let needs: Vec<_> = probes.into_iter().filter(unknown).collect();
+        // An id that a client made up must not set us asking a shard that will never answer.
+        // Shards are only added, so should we merely be behind, the next attempt will do.
+        require(needs.iter().all(|(asked, _)| asked.0 < *shards), Errno::Stale)?;
+        if needs.is_empty() { Ok(()) } else { Err(Stop::Halt(Halt::Needs(needs))) }
+    }
+
+    /// The inode, from the shard where it was born.
+    fn node(&mut self, file: FileId) -> Planned<Summary> {
+        Ok(ask!(self, file.shard(), Node(file)).ok_or(Errno::Stale)?)
+    }
+
+    /// An inode that the request should have been sent to this shard for.
+    fn own_node(&mut self, file: FileId) -> Planned<Summary> {
+        require(file.shard() == self.setting.shard, Errno::Invalid)?;
+        self.node(file)
+    }
+
+    /// A name that the request should have been sent to this shard for.
+    fn own_place<'n>(&mut self, dir: FileId, name: &'n Name) -> Planned<Place<'n>> {
+        self.place(self.setting.shard, dir, name)
+    }
+
+    /// A name on whichever shard, looked for first where `hint` has it.
+    fn any_place<'n>(&mut self, dir: FileId, name: &'n Name, hint: Stripes) -> Planned<Place<'n>> {
+        let hash = self.setting.name_key.hash(name);
+        match self.place(hint.locate(dir, hash), dir, name) {
+            Err(Stop::Halt(Halt::Moved(stripes))) => {
+                // A wide map never changes, so the plan need not rest on this shard's word for it.
+                self.steps.pop();
+                self.place(stripes.locate(dir, hash), dir, name)
+            }
+            found => found,
+        }
+    }
+
+    fn place<'n>(&mut self, shard: ShardId, dir: FileId, name: &'n Name) -> Planned<Place<'n>> {
+        if shard != self.setting.shard {
+            self.gather([(shard, Probe::Node(dir)), (shard, Probe::Name(dir, name.clone()))])?;
+        }
+        let summary = ask!(self, shard, Node(dir)).ok_or(Errno::NotFound)?;
+        require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
+        if summary.stripes.locate(dir, self.setting.name_key.hash(name)) != shard {
+            return Err(Stop::Halt(Halt::Moved(summary.stripes)));
+        }
+        self.may(summary, Rights::EXECUTE)?;
+        let entry = ask!(self, shard, Name(dir, name.clone()));
+        Ok(Place { shard, dir, summary, name, entry })
+    }
+
+    fn may(&self, node: Summary, rights: Rights) -> Planned<()> {
+        Ok(node.access.check(node.kind, self.caller, rights)?)
+    }
+
+    fn needs_space(&self) -> Planned<()> {
+        require(!self.setting.is_short_of_space, Errno::NoSpace)
+    }
+
+    fn bind(&mut self, place: &Place<'_>, to: Option<Entry>) {
+        let &Place { shard, dir, name, entry: from, .. } = place;
+        // The step checks `from` itself.
+        self.steps.retain(|(_, step)| {
+            !matches!(step, Step::Expect(Probe::Name(at, asked), _) if *at == dir && asked == name)
+        });
+        self.steps.push((shard, Step::Bind { dir, name: name.clone(), from, to }));
+    }
+
+    /// Ends a plan with a step on this shard.
+    fn here(&mut self, step: Step) -> Planned {
+        self.steps.push((self.setting.shard, step));
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,128 @@
+//! What a shard's log holds, and what comes of applying it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::Object;
+use shoal_proto::lock::Stamp;
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{Committed, CutId, DirView};
+use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Timestamp};
+
+use crate::Step;
+
+/// One entry of the log: all that the leader proposed in one turn.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The leader's clock, so that every replica stamps files alike.
+    pub wall: Timestamp,
+    pub records: Vec<Record>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// A shard's first record. On the root's shard it makes the root.
+    Format,
+    Change(Change),
+    /// A promise to take these steps if the coordinator commits.
+    Prepare { txn: TxnId, steps: Vec<Step> },
+    /// Takes the prepared steps if `committed` is their ticket, and drops them otherwise.
+    Resolve { txn: TxnId, committed: Option<Ticket> },
+    /// Every other shard in these transactions has resolved them.
+    Forget(Vec<TxnId>),
+    Fence(Arc<Fences>),
+    /// Nobody can have these unlinked inodes open any more.
+    Reap(Vec<FileId>),
+    /// These files were opened for reading.
+    Accessed(Vec<FileId>),
+}
+
+/// All that a change does on the shard that took the request. It happens wholly or not at all.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// `None` for what the shard does of its own accord, such as a split.
+    pub request: Option<RequestId>,
+    pub steps: Vec<Step>,
+    /// The outcome, unless a step has more to say.
+    pub outcome: Outcome,
+    /// Present if other shards have prepared steps, which this record then commits.
+    pub decision: Option<Decision>,
+}
+
+/// Unchanged by retries and failover, which is how a shard knows a repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    pub session: SessionId,
+    pub slot: Slot,
+    pub seq: RequestSeq,
+}
+
+/// What a change came to, for good.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Refused(Errno),
+    Created { dir: DirView, attr: Attr },
+    Updated(Attr),
+    Committed(Committed),
+}
+
+/// One attempt at a change, by one leader of its coordinator. No other leader can commit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    pub coordinator: ShardId,
+    pub stamp: Stamp,
+}
+
+impl From<TxnId> for CutId {
+    fn from(txn: TxnId) -> Self {
+        Self { home: txn.coordinator, stamp: txn.stamp }
+    }
+}
+
+/// Numbers a shard's votes.
+///
+/// A delayed request to prepare can come after its transaction is over, and be prepared a second
+/// time. The decision names the ticket that it counted, so the copy is never committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepared {
+    pub txn: TxnId,
+    pub ticket: Ticket,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    pub txn: TxnId,
+    pub votes: Vec<(ShardId, Ticket)>,
+}
+
+/// What applying a record did.
+#[derive(Debug, PartialEq)]
+pub enum Applied {
+    /// The change was judged now. Its steps were taken, unless it is refused.
+    Fresh(Outcome),
+    /// The change had been judged before.
+    Repeat(Outcome),
+    /// The client has since used the slot again, so it no longer waits for this change.
+    Superseded,
+    /// The change's session has ended.
+    Fenced,
+    /// A fact that the steps rest on no longer holds. Nothing was written.
+    Outdated,
+    Prepared(Ticket),
+    /// Bookkeeping, which cannot fail.
+    Noted,
+}
+
+/// What records have left for the leader to clear away, once its readers have had their time.
+#[derive(Debug, Default)]
+pub struct Discards {
+    pub unlinked: Vec<FileId>,
+    pub overwritten: Vec<Object>,
+    /// The objects of reaped files, whose readers have had their time already.
+    pub reaped: Vec<Object>,
+}

@@ -1,0 +1,167 @@
+//! The few things that can be done to a shard. Every change is a list of them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::{Layout, ObjectId};
+use shoal_proto::lock::{HeldLock, LockMode};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{Commit, SetTime, XattrMode};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
+
+use crate::file_locks::MAX_LOCKS;
+use crate::{Fact, Probe, View, content};
+
+/// The most that one inode's extended attributes may hold, names and values together.
+const XATTR_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inode {
+    pub attr: Attr,
+    /// What a symlink points to.
+    pub target: Bytes,
+    /// It may have rows beyond one segment: objects, extended attributes or file locks. Most
+    /// inodes never do, and are deleted without searching for any.
+    pub(crate) has_extras: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Writes nothing: the plan rests on this.
+    Expect(Probe, Fact),
+    /// Makes a name that stands for `from` stand for `to`.
+    Bind { dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry> },
+    Make(Inode),
+    Link(FileId),
+    Unlink(FileId),
+    /// An inode was renamed; if it is a directory, perhaps to a new parent.
+    Renamed { file: FileId, parent: Option<FileId> },
+    Update(FileId, Update),
+    SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
+    Commit { file: FileId, session: SessionId, commit: Commit, keeps_privileges: bool },
+    Lock(FileId, HeldLock),
+    /// On a directory's home: drops the names that now belong to other stripes.
+    Split { dir: FileId, version: u64, stripes: Stripes },
+    /// On each other shard of a split: a copy of the inode, and its share of the names.
+    AddStripe { attr: Attr, names: Vec<(Name, Entry)> },
+    RemoveStripe(FileId),
+    /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
+    Pin(FileId),
+    Swept(Vec<ObjectId>),
+}
+
+/// Attributes to set, already judged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    pub access: Access,
+    pub layout: Layout,
+    pub size: Option<u64>,
+    pub accessed: Option<SetTime>,
+    pub modified: Option<SetTime>,
+}
+
+/// Why steps cannot be taken.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Obstacle {
+    /// They were planned from facts that no longer hold; a new plan may do.
+    Outdated,
+    Refused(Errno),
+}
+
+impl From<Errno> for Obstacle {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno)
+    }
+}
+
+impl Inode {
+    pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
+        Self { attr, target, has_extras: false }
+    }
+}
+
+/// The attributes of an inode that is made at `now`.
+pub(crate) fn newborn(entry: Entry, access: Access, parent: FileId, now: Timestamp) -> Attr {
+    let is_directory = entry.kind == shoal_proto::Kind::Directory;
+    Attr {
+        file: entry.file,
+        kind: entry.kind,
+        access,
+        links: if is_directory { 2 } else { 1 },
+        size: 0,
+        stored: 0,
+        device: 0,
+        accessed: now,
+        modified: now,
+        changed: now,
+        version: 0,
+        layout: Layout::default(),
+        stripes: Stripes::ONE,
+        parent: is_directory.then_some(parent),
+    }
+}
+
+/// A mode without the bits that would lend its owner's rights to a program that another changed.
+/// Set-group-id without group-execute lends none, and stays.
+pub(crate) fn without_privileges(mode: u16) -> u16 {
+    mode & !if mode & 0o010 == 0 { Access::SETUID } else { Access::SETUID | Access::SETGID }
+}
+
+impl Step {
+    /// All of a record's steps are checked before any is taken. Taking one cannot fail.
+    pub(crate) fn check(&self, view: View<'_>, fences: &Fences) -> Result<(), Obstacle> {
+        let holds = |is_true: bool| is_true.then_some(()).ok_or(Obstacle::Outdated);
+        let existing = |file: &FileId| view.attr(*file).ok_or(Errno::Stale);
+        match self {
+            Self::Expect(probe, fact) => holds(probe.read(view) == *fact),
+            Self::Bind { dir, name, from, .. } => holds(view.entry(*dir, name) == *from),
+            Self::Split { dir, version, .. } => {
+                holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
+            }
+            Self::Commit { file, session, commit, .. } => {
+                Ok(content::check(view, &existing(file)?, *session, commit)?)
+            }
+            Self::SetXattr { file, name, value, mode } => {
+                Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
+            }
+            Self::Lock(_, wanted) if wanted.lock.mode == LockMode::Unlocked => Ok(()),
+            Self::Lock(file, wanted) => {
+                existing(file)?;
+                if view.lock_conflict(fences, *file, wanted.session, wanted.lock).is_some() {
+                    Err(Errno::WouldBlock.into())
+                } else if view.file_locks(fences, *file).len() >= MAX_LOCKS {
+                    Err(Errno::NoLocks.into())
+                } else {
+                    Ok(())
+                }
+            }
+            // These rest on what other steps of the same plan expect.
+            Self::Make(_)
+            | Self::Link(_)
+            | Self::Unlink(_)
+            | Self::Renamed { .. }
+            | Self::Update(..)
+            | Self::AddStripe { .. }
+            | Self::RemoveStripe(_)
+            | Self::Pin(_)
+            | Self::Swept(_) => Ok(()),
+        }
+    }
+}
+
+fn check_xattr(
+    view: View<'_>,
+    file: FileId,
+    name: &Bytes,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Result<(), Errno> {
+    let mut others = view.xattrs(file);
+    let exists = others.remove(name).is_some();
+    let held: usize = others.iter().map(|(name, value)| name.len() + value.len()).sum();
+    match (value, mode) {
+        (None, _) | (_, XattrMode::Replace) if !exists => Err(Errno::NoAttribute),
+        (Some(_), XattrMode::Create) if exists => Err(Errno::Exists),
+        (Some(value), _) if held + name.len() + value.len() > XATTR_BYTES => Err(Errno::NoSpace),
+        _ => Ok(()),
+    }
+}
