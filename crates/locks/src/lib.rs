@@ -148,9 +148,10 @@ impl LockTable {
             // Whoever cached the inode would not come and ask, and so not see another's writes.
             LockKey::Inode(file) => {
                 let mut writers = self.holders(Scope::One(LockKey::Write(file)));
-                is_free() && writers.all(|(_, writer, serial)| {
-                    writer == session || !self.is_valid(writer, serial)
-                })
+                is_free()
+                    && writers.all(|(_, writer, serial)| {
+                        writer == session || !self.is_valid(writer, serial)
+                    })
             }
             LockKey::Name(..) | LockKey::Access(_) => is_free(),
         }
@@ -227,7 +228,8 @@ impl LockTable {
                 }
                 if lease.recall_at <= now {
                     lease.recall_at = now + RECALL_PATIENCE;
-                    let owed = lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
+                    let owed =
+                        lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
                     recalls.push((session, owed.collect()));
                 }
                 let due = lease.recall_at.min(lease.ends);
@@ -264,7 +266,9 @@ impl LockTable {
     /// Ends a lapsed lease and all its locks. The session's next lease has a later epoch.
     fn void(&mut self, session: SessionId) {
         self.owing.remove(&session);
-        for (key, (_, round)) in self.leases.remove(&session).into_iter().flat_map(|old| old.recalls) {
+        for (key, (_, round)) in
+            self.leases.remove(&session).into_iter().flat_map(|old| old.recalls)
+        {
             self.end_recall(key, round, session);
         }
     }
@@ -284,7 +288,8 @@ impl LockTable {
             Some(from) => self.held.range(from..),
             None => self.held.range(..),
         };
-        let is_void = |(lock, serial): &(&(LockKey, SessionId), &u64)| !self.is_valid(lock.1, **serial);
+        let is_void =
+            |(lock, serial): &(&(LockKey, SessionId), &u64)| !self.is_valid(lock.1, **serial);
         let void: Vec<_> =
             locks.by_ref().take(SWEEP_LOCKS).filter(is_void).map(|(lock, _)| *lock).collect();
         self.sweep_from = locks.next().map(|(lock, _)| *lock);

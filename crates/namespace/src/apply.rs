@@ -217,10 +217,13 @@ impl Writer<'_> {
                     None => xattrs.remove(&name),
                 };
                 XATTRS.put(self.store, &file, &xattrs);
-                self.edit(file, |_, inode| inode.has_extras = true);
+                self.edit(file, |_, inode| {
+                    (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
+                });
             }
             Step::Lock(file, wanted) => {
-                let locks = file_locks::set(self.view().file_locks(&self.shard.fences, file), wanted);
+                let locks =
+                    file_locks::set(self.view().file_locks(&self.shard.fences, file), wanted);
                 if locks.is_empty() {
                     FILE_LOCKS.delete(self.store, &file);
                 } else if let Some(inode) = self.view().inode(file) {
@@ -313,7 +316,8 @@ impl Writer<'_> {
         let Inode { attr, has_extras, .. } = &mut inode;
         let (old_size, base) = (attr.size, content::base(attr, &commit));
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
-        let alters = !commit.extents.is_empty() || !commit.holes.is_empty() || base + end > old_size;
+        let alters =
+            !commit.extents.is_empty() || !commit.holes.is_empty() || base + end > old_size;
         if alters && !matches!(commit.mode, CommitMode::Compact { .. }) {
             attr.size = old_size.max(base + end);
             (attr.modified, attr.changed) = (self.now, self.now);
@@ -337,7 +341,8 @@ impl Writer<'_> {
         let scattered = editor.finish(&mut self.discards.overwritten);
 
         let key = (file, session);
-        if commit.abandon_below > 0 && ABANDONED.get(self.store, &key) < Some(commit.abandon_below) {
+        if commit.abandon_below > 0 && ABANDONED.get(self.store, &key) < Some(commit.abandon_below)
+        {
             ABANDONED.put(self.store, &key, &commit.abandon_below);
         }
         INODES.put(self.store, &file, &inode);

@@ -15,9 +15,11 @@ use crate::tables::{GARBAGE, OBJECTS, SEGMENTS};
 
 /// About what an extent takes to store or send, apart from inline bytes.
 const EXTENT_WEIGHT: u64 = 48;
-/// A segment that weighs more is due for compaction: some 2,700 extents, or two full inline
-/// commits. Records of 47,008 bytes from many writers stay below it, at 714 extents.
-const SCATTERED_WEIGHT: u64 = 2 * INLINE_BYTES;
+/// A segment with more extents is due for compaction. Records of 47,008 bytes from many writers
+/// stay below this, at 714.
+const SCATTERED_EXTENTS: usize = 1024;
+/// So is one that weighs more, since each commit rewrites the segment whole.
+const SCATTERED_WEIGHT: u64 = 4 * INLINE_BYTES;
 
 /// About how many bytes a segment takes to store or send.
 pub fn weight(segment: &Segment) -> u64 {
@@ -34,7 +36,12 @@ pub fn base(attr: &Attr, commit: &Commit) -> u64 {
 }
 
 /// Whether `session` may make this commit. It came from a client, so nothing in it is trusted.
-pub fn check(view: View<'_>, attr: &Attr, session: SessionId, commit: &Commit) -> Result<(), Errno> {
+pub fn check(
+    view: View<'_>,
+    attr: &Attr,
+    session: SessionId,
+    commit: &Commit,
+) -> Result<(), Errno> {
     let room = MAX_FILE_BYTES - base(attr, commit);
     let fits = |extent: &Extent| extent.offset <= room && extent.end() <= room;
     if commit.min_size > room || !commit.extents.iter().all(fits) {
@@ -51,7 +58,9 @@ pub fn check(view: View<'_>, attr: &Attr, session: SessionId, commit: &Commit) -
     let mut objects = BTreeSet::new();
     for extent in &commit.extents {
         if let Source::Object { object, skip, len } = extent.source {
-            if object.id.file != attr.file || skip.checked_add(len).is_none_or(|end| end > object.len) {
+            if object.id.file != attr.file
+                || skip.checked_add(len).is_none_or(|end| end > object.len)
+            {
                 return Err(Errno::Invalid);
             }
             objects.insert(object.id);
@@ -96,7 +105,8 @@ impl<'a> Editor<'a> {
                 ControlFlow::Continue(())
             });
         }
-        let touched: Vec<u64> = self.segments.range(first..=last).map(|(index, _)| *index).collect();
+        let touched: Vec<u64> =
+            self.segments.range(first..=last).map(|(index, _)| *index).collect();
         for index in touched {
             self.replace(index, hole.clone(), None);
         }
@@ -121,7 +131,10 @@ impl<'a> Editor<'a> {
             if segment.extents.is_empty() {
                 SEGMENTS.delete(self.store, &key);
             } else {
-                scattered.extend((weight(&segment) > SCATTERED_WEIGHT).then_some(index));
+                if segment.extents.len() > SCATTERED_EXTENTS || weight(&segment) > SCATTERED_WEIGHT
+                {
+                    scattered.push(index);
+                }
                 SEGMENTS.put(self.store, &key, &segment);
             }
         }
@@ -143,7 +156,8 @@ impl<'a> Editor<'a> {
     fn replace(&mut self, index: u64, range: Range<u64>, new: Option<Extent>) {
         new.iter().for_each(|extent| self.count(extent, 1));
         let extents = self.segments.entry(index).or_insert_with(|| {
-            let stored = (!self.was_empty).then(|| SEGMENTS.get(self.store, &(self.attr.file, index)));
+            let stored =
+                (!self.was_empty).then(|| SEGMENTS.get(self.store, &(self.attr.file, index)));
             stored.flatten().unwrap_or_default().extents
         });
         let first = extents.partition_point(|extent| extent.end() <= range.start);

@@ -25,9 +25,15 @@ pub enum Record {
     Format,
     Change(Change),
     /// A promise to take these steps if the coordinator commits.
-    Prepare { txn: TxnId, steps: Vec<Step> },
+    Prepare {
+        txn: TxnId,
+        steps: Vec<Step>,
+    },
     /// Takes the prepared steps if `committed` is their ticket, and drops them otherwise.
-    Resolve { txn: TxnId, committed: Option<Ticket> },
+    Resolve {
+        txn: TxnId,
+        committed: Option<Ticket>,
+    },
     /// Every other shard in these transactions has resolved them.
     Forget(Vec<TxnId>),
     Fence(Arc<Fences>),

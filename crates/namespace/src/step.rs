@@ -29,20 +29,45 @@ pub enum Step {
     /// Writes nothing: the plan rests on this.
     Expect(Probe, Fact),
     /// Makes a name that stands for `from` stand for `to`.
-    Bind { dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry> },
+    Bind {
+        dir: FileId,
+        name: Name,
+        from: Option<Entry>,
+        to: Option<Entry>,
+    },
     Make(Inode),
     Link(FileId),
     Unlink(FileId),
     /// An inode was renamed; if it is a directory, perhaps to a new parent.
-    Renamed { file: FileId, parent: Option<FileId> },
+    Renamed {
+        file: FileId,
+        parent: Option<FileId>,
+    },
     Update(FileId, Update),
-    SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
-    Commit { file: FileId, session: SessionId, commit: Commit, keeps_privileges: bool },
+    SetXattr {
+        file: FileId,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    },
+    Commit {
+        file: FileId,
+        session: SessionId,
+        commit: Commit,
+        keeps_privileges: bool,
+    },
     Lock(FileId, HeldLock),
     /// On a directory's home: drops the names that now belong to other stripes.
-    Split { dir: FileId, version: u64, stripes: Stripes },
+    Split {
+        dir: FileId,
+        version: u64,
+        stripes: Stripes,
+    },
     /// On each other shard of a split: a copy of the inode, and its share of the names.
-    AddStripe { attr: Attr, names: Vec<(Name, Entry)> },
+    AddStripe {
+        attr: Attr,
+        names: Vec<(Name, Entry)>,
+    },
     RemoveStripe(FileId),
     /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
     Pin(FileId),
@@ -90,6 +115,7 @@ pub(crate) fn newborn(entry: Entry, access: Access, parent: FileId, now: Timesta
         size: 0,
         stored: 0,
         device: 0,
+        xattrs: 0,
         accessed: now,
         modified: now,
         changed: now,

@@ -140,7 +140,12 @@ impl View<'_> {
     }
 
     /// Up to `limit` rows of a table, and the key to go on after if there may be more.
-    pub fn rows(self, table: Table, after: Option<&[u8]>, limit: usize) -> (Vec<Row>, Option<Bytes>) {
+    pub fn rows(
+        self,
+        table: Table,
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> (Vec<Row>, Option<Bytes>) {
         let (mut rows, mut next) = (Vec::new(), None);
         let mut push = |key: &[u8], row| {
             rows.push(row);

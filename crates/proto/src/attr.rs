@@ -42,6 +42,8 @@ pub struct Attr {
     /// Bytes that are not holes.
     pub stored: u64,
     pub device: u32,
+    /// How many extended attributes it has, which spares `ls -l` a request for each name.
+    pub xattrs: u16,
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,

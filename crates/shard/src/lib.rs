@@ -1,1 +1,145 @@
+//! A metadata shard: the [`Machine`] that a metadata server hosts.
+//!
+//! Every replica applies the log to its [`Namespace`]. The leader also has a [`Leader`]: requests
+//! under way, cache locks and transactions. None of that is logged, and a new leader rebuilds
+//! what it needs from the store.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `leader` | takes inputs, and runs each operation until it must wait |
+//! | `query`, `listing` | answer from the store, with locks |
+//! | `change` | plans a change, clears its way, and logs or coordinates it |
+//! | `participant` | plays a part in another shard's transaction |
+//! | `footprint`, `claims` | what steps touch, and who may touch it next |
+//! | `collector`, `heat` | the leader's own errands: reclaiming space, and splitting |
 
+mod change;
+mod claims;
+mod collector;
+mod footprint;
+mod heat;
+mod leader;
+mod listing;
+mod log;
+mod participant;
+mod peer;
+mod query;
+mod tally;
+mod waits;
+
+use std::sync::Arc;
+
+pub use peer::PeerMessage;
+use shoal_machine::{Context, Machine, MemoryStore, Read};
+use shoal_namespace::{Batch, Namespace};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
+use shoal_proto::{CapabilityKey, NameKey, SessionId, ShardId, Term, codec};
+
+use crate::leader::{Leader, Turn};
+
+#[derive(Clone)]
+pub struct Config {
+    pub id: ShardId,
+    pub name_key: NameKey,
+    /// How many shards there are, as far as is known.
+    pub shards: u16,
+    pub capability_key: CapabilityKey,
+    /// Whether a client's root counts as nobody.
+    pub squash_root: bool,
+    /// For the jitter of retries.
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Client(SessionId, ToShard),
+    /// From another shard.
+    Peer(ShardId, PeerMessage),
+    Fences(Arc<Fences>),
+    /// There are now at least this many shards.
+    Shards(u16),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Client(SessionId, FromShard),
+    /// For the leader of another shard. It may be lost.
+    Peer(ShardId, PeerMessage),
+    Leading(Term),
+    /// The fences of this version are in the log.
+    Fenced(u64),
+}
+
+pub struct Shard {
+    config: Config,
+    namespace: Namespace,
+    leader: Option<Leader>,
+}
+
+impl Shard {
+    pub fn new(config: Config) -> Self {
+        let namespace = Namespace::load(config.id, config.name_key, &MemoryStore::default());
+        Self { config, namespace, leader: None }
+    }
+
+    fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
+        let Self { config, namespace, leader } = self;
+        leader.as_mut().map(|leader| Turn { config, namespace, leader, cx })
+    }
+}
+
+impl Machine for Shard {
+    type Input = Input;
+    type Output = Output;
+
+    fn load(&mut self, store: &dyn Read) {
+        self.namespace = Namespace::load(self.config.id, self.config.name_key, store);
+    }
+
+    fn apply(&mut self, cx: &mut Context<'_, Output>, entry: &[u8]) {
+        let Batch { wall, records } = codec::decode(entry).expect("the log holds only batches");
+        let (applied, discards) = self.namespace.apply(cx.store, wall, records);
+        if let Some(mut turn) = self.turn(cx) {
+            turn.on_applied(applied, discards);
+        }
+    }
+
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term) {
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, cx.now));
+        self.turn(cx).expect("just now").take_over();
+        cx.outputs.push(Output::Leading(term));
+    }
+
+    fn follow(&mut self, cx: &mut Context<'_, Output>) {
+        for (session, seq) in self.leader.take().into_iter().flat_map(Leader::into_unanswered) {
+            cx.outputs.push(not_leader(session, seq));
+        }
+    }
+
+    fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
+        match (input, self.turn(cx)) {
+            (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
+            (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
+            (Input::Fences(fences), Some(mut turn)) => turn.on_fences(fences),
+            (Input::Client(session, ToShard::Request(request)), None) => {
+                cx.outputs.push(not_leader(session, request.seq));
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_, Output>) {
+        if let Some(mut turn) = self.turn(cx) {
+            turn.flush();
+        }
+    }
+}
+
+fn not_leader(session: SessionId, seq: shoal_proto::RequestSeq) -> Output {
+    Output::Client(
+        session,
+        FromShard::Reply(Reply { seq, result: Err(Refusal::NotLeader), grant: None }),
+    )
+}

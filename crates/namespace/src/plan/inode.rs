@@ -33,7 +33,9 @@ impl Planner<'_> {
             (None, None) => {}
             // A truncation brings this along, and has been judged.
             (None, Some(SetTime::Now)) if set.size.is_some() => {}
-            (Some(SetTime::Now), Some(SetTime::Now)) if !is_owner => self.may(node, Rights::WRITE)?,
+            (Some(SetTime::Now), Some(SetTime::Now)) if !is_owner => {
+                self.may(node, Rights::WRITE)?
+            }
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
@@ -106,13 +108,23 @@ impl Planner<'_> {
         self.here(Step::SetXattr { file, name: name.clone(), value: value.cloned(), mode })
     }
 
-    pub(super) fn commit(&mut self, session: SessionId, shown: &Capability, commit: &Commit) -> Planned {
+    pub(super) fn commit(
+        &mut self,
+        session: SessionId,
+        shown: &Capability,
+        commit: &Commit,
+    ) -> Planned {
         self.setting.capability_key.check(session, shown, Rights::WRITE)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
         }
         let keeps_privileges = self.caller.is_root();
-        self.here(Step::Commit { file: shown.file, session, commit: commit.clone(), keeps_privileges })
+        self.here(Step::Commit {
+            file: shown.file,
+            session,
+            commit: commit.clone(),
+            keeps_privileges,
+        })
     }
 
     pub(super) fn lock(&mut self, session: SessionId, file: FileId, lock: FileLock) -> Planned {

@@ -52,7 +52,12 @@ pub struct Setting<'a> {
 }
 
 impl Setting<'_> {
-    pub fn change(&self, session: SessionId, caller: &Caller, change: &Change) -> Result<Plan, Halt> {
+    pub fn change(
+        &self,
+        session: SessionId,
+        caller: &Caller,
+        change: &Change,
+    ) -> Result<Plan, Halt> {
         self.plan(caller, |planner| match change {
             Change::Create { dir, name, node, .. } => planner.create(*dir, name, node),
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
@@ -97,7 +102,8 @@ impl Setting<'_> {
             Ok(outcome) => outcome,
             Err(Stop::Halt(halt)) => return Err(halt),
             Err(Stop::Refused(errno)) => {
-                let only_expects = planner.steps.iter().all(|(_, step)| matches!(step, Step::Expect(..)));
+                let only_expects =
+                    planner.steps.iter().all(|(_, step)| matches!(step, Step::Expect(..)));
                 assert!(only_expects, "a rule refused after it had begun to act");
                 Outcome::Refused(errno)
             }
@@ -163,12 +169,9 @@ impl Planner<'_> {
 
     /// Halts for all of these that are unknown at once, instead of for one after another.
     fn gather(&self, probes: impl IntoIterator<Item = (ShardId, Probe)>) -> Planned<()> {
-        let Setting { shard, shards, heard, .. } = self.setting;
+        let Setting { shard, heard, .. } = self.setting;
         let unknown = |asked: &(ShardId, Probe)| asked.0 != *shard && !heard.contains_key(asked);
         let needs: Vec<_> = probes.into_iter().filter(unknown).collect();
-        // An id that a client made up must not set us asking a shard that will never answer.
-        // Shards are only added, so should we merely be behind, the next attempt will do.
-        require(needs.iter().all(|(asked, _)| asked.0 < *shards), Errno::Stale)?;
         if needs.is_empty() { Ok(()) } else { Err(Stop::Halt(Halt::Needs(needs))) }
     }
 

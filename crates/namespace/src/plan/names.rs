@@ -14,13 +14,16 @@ impl Planner<'_> {
     pub(super) fn create(&mut self, dir: FileId, name: &Name, node: &NewNode) -> Planned {
         let place = self.vacant_place(dir, name)?;
         match node.kind {
-            Kind::CharDevice | Kind::BlockDevice => require(self.caller.is_root(), Errno::NotPermitted)?,
+            Kind::CharDevice | Kind::BlockDevice => {
+                require(self.caller.is_root(), Errno::NotPermitted)?
+            }
             Kind::Symlink => require(!node.target.is_empty(), Errno::NotFound)?,
             _ => {}
         }
         require(node.target.len() <= MAX_TARGET_BYTES, Errno::NameTooLong)?;
 
-        let home = if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
+        let home =
+            if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
         let file = FileId::minted(home, place.shard, self.setting.serial);
         let entry = Entry { file, kind: node.kind };
         let mut attr = newborn(entry, self.new_access(place.summary, node), dir, self.setting.now);

@@ -1,0 +1,167 @@
+//! Two-phase commit, from the side of the shard that took the request.
+//!
+//! The coordinator logs nothing until it commits, and then one record: its own steps, the outcome
+//! and the decision. So a transaction that has no decision, and that the leader is not running,
+//! has aborted: only the leader that began it could have logged one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_namespace::{Decision, Outcome, Record, Step, Ticket, TxnId};
+use shoal_proto::{ShardId, Time};
+
+use super::{ChangeOp, Stage};
+use crate::claims::Age;
+use crate::leader::{Blocked, Op, Turn};
+use crate::peer::{Message, RESEND_AFTER};
+use crate::waits::OpId;
+
+/// How long a first attempt waits for votes, with other shards' names in doubt meanwhile. It
+/// outlasts a silent lock holder. Later attempts wait longer, in case the shards are only slow.
+const VOTING_TIME: Duration = Duration::from_millis(1500);
+/// After a shard has failed to vote, how long the others are left in peace.
+const PAUSE_AFTER_SILENCE: Duration = Duration::from_millis(500);
+/// How often decisions that all have acknowledged are dropped from the store.
+const FORGET_PERIOD: Duration = Duration::from_millis(50);
+
+pub struct Ballot {
+    age: Age,
+    here: Vec<Step>,
+    outcome: Outcome,
+    /// The shards that have yet to vote, and their steps.
+    awaited: BTreeMap<ShardId, Vec<Step>>,
+    votes: Vec<(ShardId, Ticket)>,
+    is_lost: bool,
+    resend_at: Time,
+    closes: Time,
+}
+
+impl Ballot {
+    pub fn new(
+        now: Time,
+        attempts: u32,
+        age: Age,
+        here: Vec<Step>,
+        awaited: BTreeMap<ShardId, Vec<Step>>,
+        outcome: Outcome,
+    ) -> Self {
+        let closes = now + VOTING_TIME * (1 + attempts.min(3));
+        Self {
+            age,
+            here,
+            outcome,
+            awaited,
+            votes: Vec::new(),
+            is_lost: false,
+            resend_at: now,
+            closes,
+        }
+    }
+}
+
+/// Commits that other shards have yet to acknowledge.
+#[derive(Default)]
+pub struct Deliveries {
+    pending: BTreeMap<TxnId, (Time, Vec<(ShardId, Ticket)>)>,
+    acknowledged: Vec<TxnId>,
+    review_at: Time,
+}
+
+impl Deliveries {
+    pub fn acknowledge(&mut self, txn: TxnId, from: ShardId) {
+        let Some((_, votes)) = self.pending.get_mut(&txn) else { return };
+        votes.retain(|(shard, _)| *shard != from);
+        if votes.is_empty() {
+            self.pending.remove(&txn);
+            self.acknowledged.push(txn);
+        }
+    }
+}
+
+impl Turn<'_, '_> {
+    pub(super) fn advance_ballot(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        let Stage::Voting(ballot) = &mut op.stage else { unreachable!("there is no ballot") };
+        let (now, txn) = (self.cx.now, ballot.age.txn);
+        if ballot.awaited.is_empty() && !ballot.is_lost {
+            let (here, votes) =
+                (std::mem::take(&mut ballot.here), std::mem::take(&mut ballot.votes));
+            let outcome = std::mem::replace(&mut ballot.outcome, Outcome::Done);
+            let decision = (!votes.is_empty()).then_some(Decision { txn, votes });
+            return Err(self.log_change(id, op, here, outcome, decision));
+        }
+        if ballot.is_lost || ballot.closes <= now {
+            let voters = ballot.votes.iter().map(|(shard, _)| *shard);
+            self.abort(txn, voters.chain(ballot.awaited.keys().copied()));
+            let pause = if ballot.is_lost { Duration::ZERO } else { PAUSE_AFTER_SILENCE };
+            return Err(self.retry(id, op, pause));
+        }
+        if ballot.resend_at <= now {
+            ballot.resend_at = now + RESEND_AFTER;
+            self.leader.waits.wake_at(id, ballot.resend_at);
+            for (shard, steps) in &ballot.awaited {
+                self.send(*shard, Message::Prepare(ballot.age, steps.clone()));
+            }
+        }
+        Err(Blocked)
+    }
+
+    pub fn on_vote(&mut self, from: ShardId, txn: TxnId, ticket: Option<Ticket>) {
+        let Some(&id) = self.leader.txns.get(&txn) else {
+            // The transaction is over. A voter that was late must not be left in doubt.
+            return ticket.into_iter().for_each(|_| self.on_inquiry(from, txn));
+        };
+        if let Some(Op::Change(op)) = self.leader.ops.get_mut(&id).map(|op| &mut **op)
+            && let Stage::Voting(ballot) = &mut op.stage
+            && ballot.awaited.remove(&from).is_some()
+        {
+            ballot.is_lost |= ticket.is_none();
+            ballot.votes.extend(ticket.map(|ticket| (from, ticket)));
+            if ballot.is_lost || ballot.awaited.is_empty() {
+                self.leader.waits.wake(id);
+            }
+        }
+    }
+
+    pub fn on_inquiry(&mut self, from: ShardId, txn: TxnId) {
+        // A deposed leader knows nothing of its successors' transactions.
+        if txn.stamp.term > self.leader.term() || self.leader.txns.contains_key(&txn) {
+            return;
+        }
+        let votes = self.view().decision(txn).into_iter().flat_map(|decision| decision.votes);
+        let committed =
+            votes.into_iter().find_map(|(shard, ticket)| (shard == from).then_some(ticket));
+        self.send(from, Message::Outcome(txn, committed));
+    }
+
+    pub(super) fn abort(&mut self, txn: TxnId, shards: impl Iterator<Item = ShardId>) {
+        shards.for_each(|shard| self.send(shard, Message::Outcome(txn, None)));
+    }
+
+    /// Tells the other shards of a commit, until each has acknowledged it.
+    pub fn deliver(&mut self, Decision { txn, votes }: Decision) {
+        for &(shard, ticket) in &votes {
+            self.send(shard, Message::Outcome(txn, Some(ticket)));
+        }
+        self.leader.deliveries.pending.insert(txn, (self.cx.now + RESEND_AFTER, votes));
+    }
+
+    pub fn redeliver(&mut self) {
+        let (now, deliveries) = (self.cx.now, &mut self.leader.deliveries);
+        if now < deliveries.review_at {
+            return;
+        }
+        deliveries.review_at = now + FORGET_PERIOD;
+        if !deliveries.acknowledged.is_empty() {
+            self.leader.log.push(
+                Record::Forget(std::mem::take(&mut deliveries.acknowledged)),
+                None,
+                0,
+            );
+        }
+        let overdue: Vec<_> =
+            deliveries.pending.extract_if(.., |_, (due, _)| *due <= now).collect();
+        for (txn, (_, votes)) in overdue {
+            self.deliver(Decision { txn, votes });
+        }
+    }
+}

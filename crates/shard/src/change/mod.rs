@@ -1,0 +1,473 @@
+//! The way of a change on the shard that took it.
+//!
+//! 1. **Plan** it, fetching facts from other shards if need be.
+//! 2. **Revoke** the cache locks that its steps here would spoil.
+//! 3. If the steps are all here and nobody has claimed what they touch, as with any ordinary
+//!    create, go to 5. Otherwise **claim** it.
+//! 4. Have the other shards **prepare** their steps (`coordinator`).
+//! 5. **Log** one record, and answer when it has applied.
+//!
+//! After any wait before 4 it starts from the top, since the world may have moved. Should the
+//! record find its facts outdated, or a shard vote against, it lets go of all and tries again.
+
+mod coordinator;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coordinator::Ballot;
+pub use coordinator::Deliveries;
+use shoal_namespace::plan::{Halt, Heard, MAX_NAMES_TO_SPLIT, Plan, Setting};
+use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step, TxnId};
+use shoal_proto::data::Source;
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::{Answer, Change, Found, Node, Opened, Refusal};
+use shoal_proto::{Caller, Errno, FileId, HashSet, Kind, Rights, ShardId, Slot, Time, Timestamp};
+use smallvec::{SmallVec, smallvec};
+
+use crate::claims::{Age, ClaimSet};
+use crate::footprint::Footprint;
+use crate::heat::SPLIT_NAMES;
+use crate::leader::{Asker, Blocked, Holdings, Op, Turn};
+use crate::peer::{Message, RESEND_AFTER};
+use crate::waits::{Event, OpId};
+
+/// A request that has made no headway for this long is dropped. Its client sends it again if it
+/// still cares.
+const LIFETIME: Duration = Duration::from_secs(90);
+/// While its split is held up, a directory may grow to this many names.
+const NAMES_BEFORE_SPLIT: u64 = 8 * SPLIT_NAMES;
+const _: () = assert!(2 * NAMES_BEFORE_SPLIT <= MAX_NAMES_TO_SPLIT);
+/// The pause after a failed attempt doubles from the first of these to the second.
+const BACK_OFF_MICROS: (u64, u64) = (1_000, 128_000);
+
+pub enum Task {
+    Request {
+        asker: Asker,
+        slot: Slot,
+        caller: Caller,
+        change: Change,
+    },
+    Split(FileId),
+    /// A snapshot for listings.
+    Cut(FileId),
+}
+
+pub struct ChangeOp {
+    task: Task,
+    stage: Stage,
+    holdings: Holdings,
+    /// For the id of the inode that it may make.
+    serial: u64,
+    since: Timestamp,
+    expires: Time,
+    attempts: u32,
+    inquiry: Option<Box<Inquiry>>,
+    /// The end of the log when it took its claims.
+    claimed_at: u64,
+}
+
+enum Stage {
+    /// It must be admitted to the log's window for bulk.
+    Queued,
+    Planning {
+        not_before: Time,
+    },
+    Voting(Box<Ballot>),
+    Logging(Option<Decision>),
+}
+
+/// What this attempt has asked of other shards.
+#[derive(Default)]
+struct Inquiry {
+    heard: Heard,
+    asked: HashSet<(ShardId, Probe)>,
+    resend_at: Time,
+}
+
+impl Task {
+    fn request_id(&self) -> Option<RequestId> {
+        let &Self::Request { asker: Asker { session, seq }, slot, .. } = self else { return None };
+        Some(RequestId { session, slot, seq })
+    }
+
+    /// The bytes of file data that it would put in the log.
+    fn bulk_bytes(&self) -> u64 {
+        let Self::Request { change: Change::Commit { commit, .. }, .. } = self else { return 0 };
+        let inline =
+            commit.extents.iter().filter(|extent| matches!(extent.source, Source::Inline(_)));
+        inline.map(|extent| extent.bytes()).sum()
+    }
+}
+
+impl Turn<'_, '_> {
+    pub fn new_request(
+        &mut self,
+        asker: Asker,
+        slot: Slot,
+        caller: Caller,
+        mut change: Change,
+    ) -> ChangeOp {
+        if let Change::Swept(objects) = &mut change {
+            self.leader.collector.sweep(objects);
+        }
+        self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now)
+    }
+
+    /// Starts a change of the shard's own.
+    pub fn start(&mut self, task: Task, not_before: Time) {
+        let (id, op) = (self.new_op(), self.new_change(task, not_before));
+        self.run(id, Box::new(Op::Change(op)));
+    }
+
+    fn new_change(&mut self, task: Task, not_before: Time) -> ChangeOp {
+        self.leader.last_serial += 1;
+        ChangeOp {
+            // Many wait for a split, so it goes before all.
+            since: if let Task::Split(_) = task { Timestamp::default() } else { self.cx.wall },
+            task,
+            stage: Stage::Planning { not_before: not_before.max(self.leader.changes_from) },
+            holdings: Holdings::default(),
+            serial: self.leader.last_serial,
+            expires: self.cx.now + LIFETIME,
+            attempts: 0,
+            inquiry: None,
+            claimed_at: 0,
+        }
+    }
+
+    pub fn advance_change(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        match op.stage {
+            Stage::Planning { not_before } if self.cx.now < not_before => {
+                Err(self.block_until(id, not_before))
+            }
+            Stage::Planning { .. } if !self.namespace.is_formatted() => {
+                Err(self.block_on(id, Event::Applied))
+            }
+            Stage::Planning { .. } => self.attempt(id, op, false),
+            Stage::Voting(_) => self.advance_ballot(id, op),
+            Stage::Queued | Stage::Logging(_) => Err(Blocked),
+        }
+    }
+
+    /// Lets in the commits that the log now has room for.
+    pub fn admit_bulk(&mut self) {
+        for id in self.leader.log.admit() {
+            let mut op = self.leader.ops.remove(&id).expect("a queued change stays");
+            let Op::Change(change) = &mut *op else { unreachable!("only changes queue") };
+            change.stage = Stage::Planning { not_before: self.cx.now };
+            if self.attempt(id, change, true).is_err() {
+                self.leader.ops.insert(id, op);
+            }
+        }
+    }
+
+    fn attempt(&mut self, id: OpId, op: &mut ChangeOp, is_admitted: bool) -> Result<(), Blocked> {
+        let request = op.task.request_id();
+        if let Some(past) = request.and_then(|id| self.view().recall(self.namespace.fences(), id)) {
+            return self.on_change_applied(id, op, past);
+        }
+        if request.is_some() && self.cx.now >= op.expires {
+            return self.on_change_applied(id, op, Applied::Superseded);
+        }
+        let bulk_bytes = op.task.bulk_bytes();
+        if bulk_bytes > 0 && !is_admitted && !self.leader.log.ask_room(id, bulk_bytes) {
+            self.unclaim(&mut op.holdings);
+            op.stage = Stage::Queued;
+            return Err(Blocked);
+        }
+        self.watch_growth(id, op)?;
+
+        let Plan { steps, outcome } = match self.plan(op) {
+            Ok(plan) => plan,
+            Err(Halt::Needs(probes)) => return Err(self.fetch(id, op, probes)),
+            // This needs no record. Any copy of the request that was logged before the split has
+            // left its outcome, which we looked for above, and none can apply after it.
+            Err(Halt::Moved(stripes)) => {
+                self.finish(op, Err(Refusal::Moved(stripes)), SmallVec::new());
+                return Ok(());
+            }
+        };
+        let (mut here, mut elsewhere) =
+            (Vec::with_capacity(steps.len()), BTreeMap::<_, Vec<_>>::new());
+        for (shard, step) in steps {
+            if shard == self.config.id { &mut here } else { elsewhere.entry(shard).or_default() }
+                .push(step);
+        }
+
+        let footprint = Footprint::of(&here, self.config.name_key);
+        if let (Some(file), Some(request)) = (footprint.follows_writes, request) {
+            self.await_writers(id, &mut op.holdings, file, request.session)
+                .inspect_err(|_| self.unclaim(&mut op.holdings))?;
+        }
+        self.revoke(id, &mut op.holdings, &footprint.spoils, None)
+            .inspect_err(|_| self.unclaim(&mut op.holdings))?;
+
+        // The log orders changes that are one record each, so they need no claims among themselves.
+        let is_alone = op.holdings.claimed.is_none()
+            && self.leader.claims.contested(&footprint.claims).is_none();
+        if elsewhere.is_empty() && is_alone {
+            return Err(self.log_change(id, op, here, outcome, None));
+        }
+        let age = self.claim(id, op, footprint.claims)?;
+        // A split carries the names with it, so creates already in the log must land first.
+        let is_split = here.iter().any(|step| matches!(step, Step::Split { .. }));
+        if is_split && !self.leader.log.has_applied(op.claimed_at) {
+            return Err(self.block_on(id, Event::Applied));
+        }
+        op.stage = Stage::Voting(Box::new(Ballot::new(
+            self.cx.now,
+            op.attempts,
+            age,
+            here,
+            elsewhere,
+            outcome,
+        )));
+        self.advance_ballot(id, op)
+    }
+
+    fn plan(&self, op: &ChangeOp) -> Result<Plan, Halt> {
+        let nothing = Heard::default();
+        let setting = Setting {
+            shard: self.config.id,
+            shards: self.config.shards,
+            name_key: self.config.name_key,
+            capability_key: &self.config.capability_key,
+            view: self.view(),
+            heard: op.inquiry.as_ref().map_or(&nothing, |inquiry| &inquiry.heard),
+            now: self.cx.wall,
+            serial: op.serial,
+            is_short_of_space: self.cx.is_short_of_space,
+        };
+        match &op.task {
+            Task::Request { asker, caller, change, .. } => {
+                setting.change(asker.session, caller, change)
+            }
+            Task::Split(dir) => setting.split(*dir),
+            Task::Cut(dir) => setting.cut(*dir),
+        }
+    }
+
+    /// Splits the directory that this change adds a name to, if it is time.
+    fn watch_growth(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        let Task::Request { asker, change, .. } = &op.task else { return Ok(()) };
+        let (&Change::Create { dir, .. } | &Change::Link { dir, .. }) = change else {
+            return Ok(());
+        };
+        let is_ours = dir.shard() == self.config.id && self.config.id.0 < self.config.shards;
+        let Some(attr) = is_ours.then(|| self.view().attr(dir)).flatten() else { return Ok(()) };
+        let can_split = attr.kind == Kind::Directory && !attr.stripes.is_split();
+        if !can_split || self.config.shards == 1 || attr.size > MAX_NAMES_TO_SPLIT {
+            return Ok(());
+        }
+        if self.leader.heat.note(dir, attr.size, asker.session) && self.leader.splitting.insert(dir)
+        {
+            self.start(Task::Split(dir), self.cx.now);
+        }
+        if attr.size >= NAMES_BEFORE_SPLIT {
+            self.unclaim(&mut op.holdings);
+            return Err(self.block_on(id, Event::Split(dir)));
+        }
+        Ok(())
+    }
+
+    fn fetch(&mut self, id: OpId, op: &mut ChangeOp, probes: Vec<(ShardId, Probe)>) -> Blocked {
+        self.let_go(&mut op.holdings);
+        let inquiry = op.inquiry.get_or_insert_default();
+        if inquiry.resend_at <= self.cx.now {
+            inquiry.resend_at = self.cx.now + RESEND_AFTER;
+            inquiry.asked.clear();
+            self.leader.waits.wake_at(id, inquiry.resend_at);
+        }
+        let mut unasked = BTreeMap::<_, Vec<_>>::new();
+        for (shard, probe) in probes.into_iter().filter(|asked| inquiry.asked.insert(asked.clone()))
+        {
+            unasked.entry(shard).or_default().push(probe);
+        }
+        unasked
+            .into_iter()
+            .for_each(|(shard, probes)| self.send(shard, Message::Probe(id, probes)));
+        Blocked
+    }
+
+    /// The facts may be old, or meant for another leader's operation of the same id. They were
+    /// true once, and a plan checks whatever it uses.
+    pub fn on_facts(&mut self, from: ShardId, id: OpId, facts: Vec<(Probe, Fact)>) {
+        if let Some(Op::Change(op)) = self.leader.ops.get_mut(&id).map(|op| &mut **op)
+            && let Some(inquiry) = &mut op.inquiry
+        {
+            inquiry.heard.extend(facts.into_iter().map(|(probe, fact)| ((from, probe), fact)));
+            self.leader.waits.wake(id);
+        }
+    }
+
+    /// Waits until it holds just these claims, as a transaction of the returned age.
+    fn claim(&mut self, id: OpId, op: &mut ChangeOp, wanted: ClaimSet) -> Result<Age, Blocked> {
+        let age = match &op.holdings.claimed {
+            Some((age, claimed)) if *claimed == wanted => *age,
+            _ => {
+                self.unclaim(&mut op.holdings);
+                let age = Age { since: op.since, txn: self.new_txn() };
+                let queued = self.leader.claims.enqueue(age, &wanted);
+                queued.map_err(|subject| self.block_on(id, Event::Unclaimed(subject)))?;
+                self.leader.txns.insert(age.txn, id);
+                (op.holdings.claimed, op.claimed_at) =
+                    (Some((age, wanted.clone())), self.leader.log.end());
+                age
+            }
+        };
+        match self.leader.claims.awaited(age, &wanted) {
+            Some(subject) => Err(self.block_on(id, Event::Unclaimed(subject))),
+            None => Ok(age),
+        }
+    }
+
+    fn log_change(
+        &mut self,
+        id: OpId,
+        op: &mut ChangeOp,
+        mut steps: Vec<Step>,
+        outcome: Outcome,
+        decision: Option<Decision>,
+    ) -> Blocked {
+        // A refusal from our own store alone was right when we planned it, which is enough. It is
+        // logged so that a delayed copy of the request cannot apply after all.
+        if decision.is_none() && matches!(outcome, Outcome::Refused(_)) {
+            steps.clear();
+        }
+        op.stage = Stage::Logging(decision.clone());
+        let change =
+            shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };
+        self.leader.log.push(Record::Change(change), Some(id), op.task.bulk_bytes());
+        Blocked
+    }
+
+    pub fn on_change_applied(
+        &mut self,
+        id: OpId,
+        op: &mut ChangeOp,
+        applied: Applied,
+    ) -> Result<(), Blocked> {
+        let mut txn = None;
+        if let Stage::Logging(decision) = &mut op.stage
+            && let Some(decision) = decision.take()
+        {
+            txn = Some(decision.txn);
+            match applied {
+                Applied::Fresh(_) => self.deliver(decision),
+                _ => self.abort(decision.txn, decision.votes.into_iter().map(|(shard, _)| shard)),
+            }
+        }
+        match applied {
+            Applied::Outdated => return Err(self.retry(id, op, Duration::ZERO)),
+            Applied::Fresh(outcome) => self.succeed(op, outcome, txn),
+            // The store may have moved on since this outcome, so it comes without locks.
+            Applied::Repeat(outcome) => {
+                let (answer, _) = self.answer(&op.task, outcome);
+                self.finish(op, answer, SmallVec::new());
+            }
+            Applied::Fenced => self.finish(op, Err(Refusal::Evicted), SmallVec::new()),
+            Applied::Superseded => {
+                self.let_go(&mut op.holdings);
+                if let Task::Request { asker, .. } = op.task {
+                    self.forget(asker);
+                }
+            }
+            Applied::Prepared(_) | Applied::Noted => unreachable!("a change came to {applied:?}"),
+        }
+        Ok(())
+    }
+
+    fn retry(&mut self, id: OpId, op: &mut ChangeOp, at_least: Duration) -> Blocked {
+        self.let_go(&mut op.holdings);
+        // Losing one race is no sign of a crowd, so the first retry is at once.
+        let (least, most) = BACK_OFF_MICROS;
+        let limit = if op.attempts == 0 { 0 } else { most.min(least << op.attempts.min(16)) };
+        let not_before =
+            self.cx.now + at_least + Duration::from_micros(self.leader.jitter.u64(0..=limit));
+        (op.stage, op.inquiry) = (Stage::Planning { not_before }, None);
+        op.attempts += 1;
+        self.block_until(id, not_before)
+    }
+
+    fn succeed(&mut self, op: &mut ChangeOp, outcome: Outcome, txn: Option<TxnId>) {
+        let is_done = !matches!(outcome, Outcome::Refused(_));
+        match op.task {
+            Task::Split(dir) => {
+                self.leader.tally.splits += u64::from(is_done);
+                self.leader.splitting.remove(&dir);
+                self.leader.waits.signal(Event::Split(dir));
+            }
+            Task::Cut(dir) => {
+                let txn = txn.unwrap_or_else(|| self.new_txn());
+                self.on_cut(dir, if is_done { Ok(txn.into()) } else { Err(Errno::NotFound) });
+            }
+            Task::Request { change: Change::Lock { file, .. }, .. } if is_done => {
+                self.leader.waits.signal(Event::Relocked(file));
+            }
+            Task::Request { change: Change::Create { ref node, .. }, .. } => {
+                self.leader.tally.creates += u64::from(is_done && node.kind != Kind::Directory);
+            }
+            Task::Request { .. } => {}
+        }
+        let (answer, locks) = self.answer(&op.task, outcome);
+        self.finish(op, answer, locks);
+    }
+
+    /// What to tell the client, and the locks that would let it keep that.
+    fn answer(
+        &self,
+        task: &Task,
+        outcome: Outcome,
+    ) -> (Result<Answer, Refusal>, SmallVec<[LockKey; 4]>) {
+        let node = |attr| Node { attr, target: Bytes::new(), opened: None };
+        match (outcome, task) {
+            (Outcome::Refused(errno), _) => (Err(errno.into()), smallvec![]),
+            (
+                Outcome::Created { dir: view, attr },
+                Task::Request {
+                    asker, change: Change::Create { dir, name, node: new, open }, ..
+                },
+            ) => {
+                let (file, entry) = (attr.file, Some(attr.entry()));
+                let mut locks = smallvec![
+                    LockKey::Access(*dir),
+                    LockKey::Name(*dir, self.config.name_key.hash(name))
+                ];
+                locks.extend((attr.kind != Kind::Directory).then_some(LockKey::Inode(file)));
+                let open = open.filter(|_| attr.kind == Kind::File);
+                locks.extend(
+                    open.filter(|rights| rights.contains(Rights::WRITE))
+                        .map(|_| LockKey::Write(file)),
+                );
+                let opened = open.map(|rights| Opened {
+                    capability: self.config.capability_key.issue(asker.session, file, rights),
+                    head: Some(Default::default()),
+                });
+                let node = Some(Node { attr, target: new.target.clone(), opened });
+                (Ok(Answer::Found(Found { dir: view, entry, node })), locks)
+            }
+            (Outcome::Updated(attr), _) => (Ok(Answer::Node(node(attr))), smallvec![]),
+            (Outcome::Committed(committed), _) => {
+                let lock = LockKey::Inode(committed.attr.file);
+                (Ok(Answer::Committed(committed)), smallvec![lock])
+            }
+            (Outcome::Done | Outcome::Created { .. }, _) => (Ok(Answer::Done), smallvec![]),
+        }
+    }
+
+    fn finish(
+        &mut self,
+        op: &mut ChangeOp,
+        answer: Result<Answer, Refusal>,
+        locks: SmallVec<[LockKey; 4]>,
+    ) {
+        // A later change in the same entry still withholds its own locks, so none of these is
+        // granted on something that the store has already moved past.
+        self.let_go(&mut op.holdings);
+        if let Task::Request { asker, .. } = op.task {
+            self.reply(asker, answer, locks);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Keeps unlinked inodes and overwritten objects for as long as someone may be reading them.
+//!
+//! Opening a file is not logged, so nothing here is either: a new leader starts every grace
+//! period afresh.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+
+use shoal_namespace::Discards;
+use shoal_proto::data::{Object, ObjectId};
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::time::READER_GRACE;
+use shoal_proto::{FileId, HashMap, Time};
+
+#[derive(Default)]
+pub struct Collector {
+    /// When each unlinked inode may go.
+    unlinked: HashMap<FileId, Time>,
+    /// In order of time. An entry is out of date if the inode has since been kept.
+    reaping: VecDeque<(Time, FileId)>,
+    ripening: VecDeque<(Time, Object)>,
+    /// Objects that may be deleted.
+    ripe: BTreeMap<ObjectId, Object>,
+    last_offered: Option<ObjectId>,
+}
+
+impl Collector {
+    pub fn add(&mut self, now: Time, Discards { unlinked, overwritten, reaped }: Discards) {
+        let due = now + READER_GRACE;
+        self.unlinked.extend(unlinked.iter().map(|file| (*file, due)));
+        self.reaping.extend(unlinked.into_iter().map(|file| (due, file)));
+        self.ripening.extend(overwritten.into_iter().map(|object| (due, object)));
+        self.ripe.extend(reaped.into_iter().map(|object| (object.id, object)));
+    }
+
+    /// Someone has this file open.
+    pub fn keep(&mut self, now: Time, file: FileId) {
+        if let Some(due) = self.unlinked.get_mut(&file).filter(|due| **due < now + READER_GRACE) {
+            *due = now + READER_GRACE;
+            self.reaping.push_back((*due, file));
+        }
+    }
+
+    /// Takes some of the unlinked inodes whose time is up.
+    pub fn reap(&mut self, now: Time) -> Vec<FileId> {
+        let mut files = Vec::new();
+        while files.len() < PAGE_ITEMS
+            && let Some((due, file)) = self.reaping.pop_front_if(|(due, _)| *due <= now)
+        {
+            if self.unlinked.get(&file) == Some(&due) {
+                self.unlinked.remove(&file);
+                files.push(file);
+            }
+        }
+        files
+    }
+
+    /// Some objects that may be deleted. Offers go round, so that objects on a dead server do not
+    /// keep the rest waiting.
+    pub fn offer(&mut self, now: Time) -> Vec<Object> {
+        while let Some((_, object)) = self.ripening.pop_front_if(|(due, _)| *due <= now) {
+            self.ripe.insert(object.id, object);
+        }
+        let offered: Vec<Object> = match self.last_offered {
+            Some(last) => self.ripe.range(last..).chain(self.ripe.range(..last)),
+            None => self.ripe.range(..).chain(btree_map::Range::default()),
+        }
+        .map(|(_, object)| *object)
+        .take(PAGE_ITEMS)
+        .collect();
+        self.last_offered = offered.last().map(|object| object.id);
+        offered
+    }
+
+    /// Forgets these deleted objects, and leaves in the list only those that were due.
+    pub fn sweep(&mut self, objects: &mut Vec<ObjectId>) {
+        objects.retain(|id| self.ripe.remove(id).is_some());
+    }
+}

@@ -1,0 +1,91 @@
+//! What a list of steps touches: whose caches it spoils, and what it must have to itself.
+
+use shoal_locks::Scope;
+use shoal_namespace::{Probe, Step};
+use shoal_proto::lock::LockKey;
+use shoal_proto::{FileId, NameKey};
+use smallvec::SmallVec;
+
+use crate::claims::Mode::{Exclusive, Shared};
+use crate::claims::{ClaimSet, Subject};
+
+pub type Scopes = SmallVec<[Scope; 4]>;
+
+#[derive(Default)]
+pub struct Footprint {
+    /// The cache locks that must end first.
+    pub spoils: Scopes,
+    pub claims: ClaimSet,
+    /// A file whose size or times are being set. Other sessions' earlier writes go first.
+    pub follows_writes: Option<FileId>,
+}
+
+impl Footprint {
+    pub fn of(steps: &[Step], name_key: NameKey) -> Self {
+        let mut footprint = Self::default();
+        steps.iter().for_each(|step| footprint.add(step, name_key));
+        footprint.spoils.sort_unstable();
+        footprint.spoils.dedup();
+        // Exclusive sorts first, so it is the one that stays.
+        footprint.claims.sort_unstable();
+        footprint.claims.dedup_by_key(|(subject, _)| *subject);
+        footprint
+    }
+
+    fn add(&mut self, step: &Step, name_key: NameKey) {
+        use LockKey::Inode;
+        match *step {
+            Step::Expect(Probe::Node(file), _) => self.claims.push((Subject::Node(file), Shared)),
+            Step::Expect(Probe::Parent(dir), _) => self.claims.push((Subject::Parent(dir), Shared)),
+            Step::Expect(Probe::Name(dir, ref name), _) => {
+                self.claims.push((Subject::Name(dir, name_key.hash(name)), Shared));
+            }
+            Step::Expect(Probe::Empty(dir), _) | Step::Pin(dir) => {
+                self.claims.push((Subject::Node(dir), Exclusive));
+            }
+            Step::Bind { dir, ref name, .. } => {
+                let hash = name_key.hash(name);
+                self.claims.push((Subject::Name(dir, hash), Exclusive));
+                self.spoil([LockKey::Name(dir, hash), Inode(dir)]);
+            }
+            // Nobody can know of a new file before it exists. A directory made from another
+            // shard has its name first.
+            Step::Make(ref inode) if inode.attr.parent.is_none() => {}
+            Step::Make(ref inode) => self.take_whole(inode.attr.file),
+            Step::AddStripe { ref attr, .. } => self.take_whole(attr.file),
+            Step::RemoveStripe(dir) => self.take_whole(dir),
+            Step::Update(file, _) => {
+                self.take_whole(file);
+                self.follows_writes = Some(file);
+            }
+            Step::Link(file) | Step::Unlink(file) => {
+                self.claims.push((Subject::Node(file), Exclusive));
+                self.spoil([Inode(file)]);
+            }
+            Step::Renamed { file, parent } => {
+                self.claims.push((Subject::Node(file), Shared));
+                self.claims.extend(parent.map(|_| (Subject::Parent(file), Exclusive)));
+                self.spoil([Inode(file)]);
+            }
+            Step::SetXattr { file, .. } | Step::Commit { file, .. } => {
+                self.claims.push((Subject::Node(file), Shared));
+                self.spoil([Inode(file)]);
+            }
+            Step::Lock(file, _) => self.claims.push((Subject::Node(file), Shared)),
+            Step::Split { dir, .. } => {
+                self.claims.push((Subject::Node(dir), Exclusive));
+                self.spoils.extend([Scope::NamesIn(dir), Scope::One(Inode(dir))]);
+            }
+            Step::Swept(_) => {}
+        }
+    }
+
+    fn take_whole(&mut self, file: FileId) {
+        self.claims.extend([(Subject::Node(file), Exclusive), (Subject::Parent(file), Exclusive)]);
+        self.spoil([LockKey::Access(file), LockKey::Inode(file)]);
+    }
+
+    fn spoil(&mut self, keys: impl IntoIterator<Item = LockKey>) {
+        self.spoils.extend(keys.into_iter().map(Scope::One));
+    }
+}

@@ -1,0 +1,79 @@
+//! The leader's records, from proposal to application.
+
+use std::collections::VecDeque;
+
+use shoal_namespace::{Batch, Record};
+use shoal_proto::{Timestamp, codec};
+
+use crate::waits::OpId;
+
+/// The most records in one entry of the log.
+const BATCH_RECORDS: usize = 1024;
+/// How many bytes of file data may be on their way through the log. Commits beyond that queue
+/// here, where creates pass them, and not in the log, where nothing can.
+const BULK_WINDOW_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub struct Log {
+    unproposed: Vec<Record>,
+    /// For each record that is not yet applied, in order: who awaits it, and its bulk.
+    unapplied: VecDeque<(Option<OpId>, u64)>,
+    applied: u64,
+    /// The bulk of `unapplied`.
+    bulk_bytes: u64,
+    queued_for_room: VecDeque<(OpId, u64)>,
+}
+
+impl Log {
+    pub fn push(&mut self, record: Record, waiter: Option<OpId>, bulk_bytes: u64) {
+        self.unproposed.push(record);
+        self.unapplied.push_back((waiter, bulk_bytes));
+        self.bulk_bytes += bulk_bytes;
+    }
+
+    pub fn propose(&mut self, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+        let mut records = self.unproposed.drain(..).peekable();
+        while records.peek().is_some() {
+            let records = records.by_ref().take(BATCH_RECORDS).collect();
+            proposals.push(codec::encode(&Batch { wall, records }));
+        }
+    }
+
+    /// Notes that the oldest record has been applied, and returns who awaited it.
+    pub fn pop(&mut self) -> Option<OpId> {
+        let (waiter, bulk_bytes) = self.unapplied.pop_front().expect("a leader applies its own");
+        self.applied += 1;
+        self.bulk_bytes -= bulk_bytes;
+        waiter
+    }
+
+    /// The position after the last record pushed.
+    pub fn end(&self) -> u64 {
+        self.applied + self.unapplied.len() as u64
+    }
+
+    pub fn has_applied(&self, position: u64) -> bool {
+        self.applied >= position
+    }
+
+    /// Whether `op` may push this much now. If not, it is queued for [`Self::admit`].
+    pub fn ask_room(&mut self, op: OpId, bulk_bytes: u64) -> bool {
+        let has_room = self.queued_for_room.is_empty() && self.bulk_bytes < BULK_WINDOW_BYTES;
+        if !has_room {
+            self.queued_for_room.push_back((op, bulk_bytes));
+        }
+        has_room
+    }
+
+    /// Takes those from the queue that there is now room for.
+    pub fn admit(&mut self) -> Vec<OpId> {
+        let (mut admitted, mut bulk_bytes) = (Vec::new(), self.bulk_bytes);
+        while let Some((op, bytes)) =
+            self.queued_for_room.pop_front_if(|_| bulk_bytes < BULK_WINDOW_BYTES)
+        {
+            admitted.push(op);
+            bulk_bytes += bytes;
+        }
+        admitted
+    }
+}

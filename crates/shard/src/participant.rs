@@ -1,0 +1,232 @@
+//! A shard's part in other shards' changes: giving facts, voting, and abiding by the outcome.
+//!
+//! Invariant: from before a prepare is logged until its outcome has applied, whoever leads holds
+//! its claims and withholds the locks that it spoils. So the steps can still be taken when the
+//! commit comes, and no client has cached what they change.
+
+use std::time::Duration;
+
+use shoal_locks::Scope;
+use shoal_namespace::{Applied, Prepared, Probe, Record, Step, Ticket, TxnId};
+use shoal_proto::lock::LockKey;
+use shoal_proto::{ShardId, Time, Timestamp};
+
+use crate::claims::Age;
+use crate::footprint::Footprint;
+use crate::leader::{Blocked, Holdings, Op, Turn};
+use crate::peer::Message;
+use crate::waits::{Event, OpId};
+
+/// How long a vote goes without an outcome before we ask for it.
+const INQUIRE_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Part {
+    age: Age,
+    steps: Vec<Step>,
+    footprint: Footprint,
+    holdings: Holdings,
+    stage: Stage,
+    /// Present once the prepare has applied.
+    ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// Waiting for locks and claims.
+    Clearing,
+    Preparing,
+    InDoubt {
+        inquire_at: Time,
+    },
+    Resolving {
+        committed: Option<Ticket>,
+    },
+}
+
+pub struct ProbeOp {
+    from: ShardId,
+    asker: OpId,
+    probes: Vec<Probe>,
+    horizon: Ticket,
+}
+
+impl Part {
+    pub fn is_in_doubt(&self) -> bool {
+        self.ticket.is_some()
+    }
+
+    fn spoiled_keys(&self) -> impl Iterator<Item = LockKey> {
+        let keys = self.footprint.spoils.iter();
+        keys.filter_map(|scope| if let Scope::One(key) = scope { Some(*key) } else { None })
+    }
+}
+
+impl Turn<'_, '_> {
+    pub fn on_probe(&mut self, from: ShardId, asker: OpId, probes: Vec<Probe>) {
+        let (id, horizon) = (self.new_op(), self.namespace.last_ticket());
+        self.run(id, Box::new(Op::Probe(ProbeOp { from, asker, probes, horizon })));
+    }
+
+    /// A fact in doubt would do no harm, but would likely waste the asker an attempt.
+    pub fn advance_probe(&mut self, id: OpId, op: &mut ProbeOp) -> Result<(), Blocked> {
+        for probe in &op.probes {
+            let key = match *probe {
+                Probe::Name(dir, ref name) => LockKey::Name(dir, self.config.name_key.hash(name)),
+                Probe::Node(file) => LockKey::Access(file),
+                Probe::Empty(dir) | Probe::Parent(dir) => LockKey::Inode(dir),
+            };
+            self.await_outcome(id, key, op.horizon)?;
+        }
+        let facts = op.probes.drain(..).map(|probe| (probe.read(self.view()), probe));
+        let facts = facts.map(|(fact, probe)| (probe, fact)).collect();
+        self.send(op.from, Message::Facts(op.asker, facts));
+        Ok(())
+    }
+
+    pub fn on_prepare(&mut self, age: Age, steps: Vec<Step>) {
+        let txn = age.txn;
+        match self.leader.txns.get(&txn).map(|id| &*self.leader.ops[id]) {
+            Some(Op::Part(Part { stage: Stage::InDoubt { .. }, ticket, .. })) => {
+                self.send(txn.coordinator, Message::Vote(txn, *ticket));
+            }
+            Some(_) => {}
+            None => {
+                let (id, part) = self.new_part(age, steps);
+                self.run(id, Box::new(Op::Part(part)));
+            }
+        }
+    }
+
+    /// Takes over a transaction that an earlier leader prepared.
+    pub fn resume_part(&mut self, Prepared { txn, ticket, steps }: Prepared) {
+        // Its age is not logged. As the oldest it turns rivals away instead of having them queue,
+        // and so can be in no cycle of waits.
+        let since = Timestamp { seconds: i64::MIN, nanos: 0 };
+        let (id, mut part) = self.new_part(Age { since, txn }, steps);
+        let is_clear = self.revoke(id, &mut part.holdings, &part.footprint.spoils, None).is_ok();
+        assert!(is_clear, "a new leader has granted no locks");
+        self.leader.claims.restore(part.age, &part.footprint.claims);
+        part.holdings.claimed = Some((part.age, part.footprint.claims.clone()));
+        self.doubt(id, &mut part, ticket, self.cx.now);
+        self.leader.ops.insert(id, Box::new(Op::Part(part)));
+    }
+
+    fn new_part(&mut self, age: Age, steps: Vec<Step>) -> (OpId, Part) {
+        let (id, footprint) = (self.new_op(), Footprint::of(&steps, self.config.name_key));
+        self.leader.txns.insert(age.txn, id);
+        let (holdings, stage) = (Holdings::default(), Stage::Clearing);
+        (id, Part { age, steps, footprint, holdings, stage, ticket: None })
+    }
+
+    pub fn advance_part(&mut self, id: OpId, part: &mut Part) -> Result<(), Blocked> {
+        let txn = part.age.txn;
+        match part.stage {
+            Stage::Clearing => self.clear_way(id, part),
+            Stage::InDoubt { inquire_at } if inquire_at <= self.cx.now => {
+                self.send(txn.coordinator, Message::Inquire(txn));
+                let inquire_at = self.cx.now + INQUIRE_AFTER;
+                part.stage = Stage::InDoubt { inquire_at };
+                Err(self.block_until(id, inquire_at))
+            }
+            _ => Err(Blocked),
+        }
+    }
+
+    fn clear_way(&mut self, id: OpId, part: &mut Part) -> Result<(), Blocked> {
+        if self.cx.now < self.leader.changes_from {
+            return Err(self.block_until(id, self.leader.changes_from));
+        }
+        self.revoke(id, &mut part.holdings, &part.footprint.spoils, None)?;
+        let (age, claims) = (part.age, &part.footprint.claims);
+        if part.holdings.claimed.is_none() {
+            if self.leader.claims.enqueue(age, claims).is_err() {
+                return self.end_part(part, Some(Message::Vote(age.txn, None)));
+            }
+            part.holdings.claimed = Some((age, claims.clone()));
+        }
+        if let Some(subject) = self.leader.claims.awaited(age, claims) {
+            return Err(self.block_on(id, Event::Unclaimed(subject)));
+        }
+        part.stage = Stage::Preparing;
+        self.leader.log.push(
+            Record::Prepare { txn: age.txn, steps: part.steps.clone() },
+            Some(id),
+            0,
+        );
+        Err(Blocked)
+    }
+
+    pub fn on_part_applied(
+        &mut self,
+        id: OpId,
+        part: &mut Part,
+        applied: Applied,
+    ) -> Result<(), Blocked> {
+        let txn = part.age.txn;
+        match (part.stage, applied) {
+            (Stage::Preparing, Applied::Prepared(ticket)) => {
+                if part.steps.iter().any(|step| matches!(step, Step::Pin(_))) {
+                    self.pin(txn.into());
+                }
+                self.send(txn.coordinator, Message::Vote(txn, Some(ticket)));
+                Err(self.doubt(id, part, ticket, self.cx.now + INQUIRE_AFTER))
+            }
+            (Stage::Preparing, _) => self.end_part(part, Some(Message::Vote(txn, None))),
+            (Stage::Resolving { committed }, Applied::Noted) => {
+                self.end_part(part, committed.map(|_| Message::Resolved(txn)))
+            }
+            // The outcome overtook our prepare, and its record is right behind.
+            _ => Err(Blocked),
+        }
+    }
+
+    fn doubt(&mut self, id: OpId, part: &mut Part, ticket: Ticket, inquire_at: Time) -> Blocked {
+        self.leader.doubts.extend(part.spoiled_keys().map(|key| (key, ticket)));
+        (part.stage, part.ticket) = (Stage::InDoubt { inquire_at }, Some(ticket));
+        self.block_until(id, inquire_at)
+    }
+
+    pub fn on_outcome(&mut self, txn: TxnId, committed: Option<Ticket>) {
+        if let Some(&id) = self.leader.txns.get(&txn) {
+            let mut op = self.leader.ops.remove(&id).expect("a transaction has an operation");
+            if let Op::Part(part) = &mut *op
+                && self.resolve(id, part, committed).is_ok()
+            {
+                return;
+            }
+            self.leader.ops.insert(id, op);
+        } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket()) {
+            // Our store has had that vote and has it no more. A deposed leader, which may never
+            // have had it, must not say that it is resolved.
+            self.send(txn.coordinator, Message::Resolved(txn));
+        }
+    }
+
+    fn resolve(
+        &mut self,
+        id: OpId,
+        part: &mut Part,
+        committed: Option<Ticket>,
+    ) -> Result<(), Blocked> {
+        match part.stage {
+            Stage::Clearing => return self.end_part(part, None),
+            Stage::Resolving { .. } => {}
+            Stage::Preparing | Stage::InDoubt { .. } => {
+                part.stage = Stage::Resolving { committed };
+                self.leader.log.push(Record::Resolve { txn: part.age.txn, committed }, Some(id), 0);
+            }
+        }
+        Err(Blocked)
+    }
+
+    fn end_part(&mut self, part: &mut Part, last_word: Option<Message>) -> Result<(), Blocked> {
+        self.let_go(&mut part.holdings);
+        self.leader.txns.remove(&part.age.txn);
+        for (key, ticket) in part.spoiled_keys().zip(part.ticket.into_iter().cycle()) {
+            self.leader.doubts.remove(&(key, ticket));
+            self.leader.waits.signal(Event::Resolved(key));
+        }
+        last_word.into_iter().for_each(|word| self.send(part.age.txn.coordinator, word));
+        Ok(())
+    }
+}

@@ -1,0 +1,30 @@
+//! What shards say to each other. Whoever asks, asks again until it has its answer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
+
+use crate::claims::Age;
+use crate::waits::OpId;
+
+/// How long a shard waits for another's answer before it asks again.
+pub const RESEND_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Probe(OpId, Vec<Probe>),
+    Facts(OpId, Vec<(Probe, Fact)>),
+    Prepare(Age, Vec<Step>),
+    /// `None` is a vote against.
+    Vote(TxnId, Option<Ticket>),
+    /// The vote that the commit counted, or `None` for an abort.
+    Outcome(TxnId, Option<Ticket>),
+    /// Acknowledges a commit.
+    Resolved(TxnId),
+    /// Asks for an `Outcome`.
+    Inquire(TxnId),
+}

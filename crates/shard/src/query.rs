@@ -1,0 +1,350 @@
+//! Requests that only read, and the intent locks that come with their answers.
+
+use std::time::Duration;
+
+use shoal_locks::Scope;
+use shoal_namespace::{Inode, Summary, Ticket};
+use shoal_proto::data::{INLINE_BYTES, ObjectId};
+use shoal_proto::lock::{FileLock, LockKey};
+use shoal_proto::meta::{Answer, CutId, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal};
+use shoal_proto::{
+    Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time, Timestamp,
+};
+use smallvec::{SmallVec, smallvec};
+
+use crate::leader::{Asker, Blocked, Holdings, Turn};
+use crate::waits::{Event, OpId};
+
+/// The largest first segment that comes with an open.
+const HEAD_BYTES: u64 = 2 * INLINE_BYTES;
+/// Segments are added to an answer until they pass this.
+const SEGMENTS_BYTES: u64 = 1 << 20;
+/// How long the answer to a waiting `TestLock` is held back.
+const LOCK_WAIT: Duration = Duration::from_secs(1);
+/// As with Linux's `relatime`, an access time is renewed at least this often.
+const ACCESS_TIME_SECONDS: i64 = 24 * 60 * 60;
+
+pub struct QueryOp {
+    query: Query,
+    reader: Reader,
+    /// The session whose file lock it waits for.
+    pub blocker: Option<SessionId>,
+}
+
+/// A query's progress.
+pub struct Reader {
+    pub asker: Asker,
+    pub caller: Caller,
+    arrived: Time,
+    /// The last ticket when it arrived.
+    pub horizon: Ticket,
+    holdings: Holdings,
+    /// The locks to ask for along with the answer.
+    pub locks: SmallVec<[LockKey; 4]>,
+    pub cut: CutState,
+}
+
+/// How far a listing is with getting its snapshot.
+#[derive(Clone, Copy)]
+pub enum CutState {
+    Unasked,
+    Asked,
+    Taken(Result<CutId, Errno>),
+}
+
+/// Why there is no answer.
+pub enum Unanswered {
+    Blocked,
+    Refused(Refusal),
+}
+
+pub type Answering<T = Answer> = Result<T, Unanswered>;
+
+impl From<Blocked> for Unanswered {
+    fn from(Blocked: Blocked) -> Self {
+        Self::Blocked
+    }
+}
+
+impl From<Errno> for Unanswered {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno.into())
+    }
+}
+
+impl QueryOp {
+    pub fn take_cut(&mut self, cut: Result<CutId, Errno>) {
+        self.reader.cut = CutState::Taken(cut);
+    }
+}
+
+impl Turn<'_, '_> {
+    pub fn new_query(&self, asker: Asker, caller: Caller, query: Query) -> QueryOp {
+        let reader = Reader {
+            asker,
+            caller,
+            arrived: self.cx.now,
+            horizon: self.namespace.last_ticket(),
+            holdings: Holdings::default(),
+            locks: SmallVec::new(),
+            cut: CutState::Unasked,
+        };
+        QueryOp { query, reader, blocker: None }
+    }
+
+    pub fn advance_query(&mut self, id: OpId, op: &mut QueryOp) -> Result<(), Blocked> {
+        if !self.is_serving() {
+            return Err(self.block_on(id, Event::Confirmed));
+        }
+        op.reader.locks.clear();
+        let result = match self.answer_query(id, op) {
+            Ok(answer) => Ok(answer),
+            Err(Unanswered::Refused(refusal)) => Err(refusal),
+            Err(Unanswered::Blocked) => return Err(Blocked),
+        };
+        self.let_go(&mut op.reader.holdings);
+        let locks =
+            op.reader.locks.drain(..).filter(|_| result.is_ok()).collect::<SmallVec<[_; 4]>>();
+        self.reply(op.reader.asker, result, locks);
+        Ok(())
+    }
+
+    fn answer_query(
+        &mut self,
+        id: OpId,
+        QueryOp { query, reader, blocker }: &mut QueryOp,
+    ) -> Answering {
+        if self.namespace.fences().has_ended(reader.asker.session) {
+            return Err(Unanswered::Refused(Refusal::Evicted));
+        }
+        Ok(match *query {
+            Query::Lookup { dir, ref name, intent } => {
+                Answer::Found(self.lookup(id, reader, dir, name, intent)?)
+            }
+            Query::Inode { file, intent } => Answer::Node(self.node(id, reader, file, intent)?),
+            Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
+            Query::Segments { ref capability, first, count } => {
+                let Inode { attr, .. } = self.opened(id, reader, capability, Rights(0))?;
+                let end = first.saturating_add(count.into());
+                let (segments, next) = self.view().segments(attr.file, first, end, SEGMENTS_BYTES);
+                Answer::Segments { attr, segments, next }
+            }
+            Query::Write(ref capability) => {
+                self.opened(id, reader, capability, Rights::WRITE)?;
+                self.begin_writing(id, reader, capability.file)?;
+                Answer::Done
+            }
+            Query::Xattrs(file) => {
+                let Inode { attr, .. } = self.settled(id, reader, file)?;
+                let may_read = attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok();
+                let mut xattrs = self.view().xattrs(file);
+                xattrs.retain(|name, _| reader.caller.is_root() || !name.starts_with(b"trusted."));
+                // Anyone may list the names.
+                let hidden =
+                    xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
+                hidden.for_each(|(_, value)| value.clear());
+                Answer::Xattrs { attr, xattrs }
+            }
+            Query::List { dir, with_attrs } => {
+                Answer::Page(self.list(id, reader, dir, with_attrs)?)
+            }
+            Query::Page { dir, cut, ref after, with_attrs } => {
+                Answer::Page(self.page(reader, dir, cut, after.as_ref(), with_attrs)?)
+            }
+            Query::TestLock { file, lock, wait } => {
+                self.test_lock(id, reader, blocker, file, lock, wait)?
+            }
+            Query::Renew { ref open } => {
+                open.iter().for_each(|file| self.leader.collector.keep(self.cx.now, *file));
+                Answer::Done
+            }
+            Query::Judge(ref objects) => self.judge(objects)?,
+            Query::Garbage => Answer::Objects(self.leader.collector.offer(self.cx.now)),
+            Query::Scan { .. } if !reader.caller.is_root() => {
+                return Err(Errno::NotPermitted.into());
+            }
+            Query::Scan { table, ref after } => {
+                let (rows, next) = self.view().rows(table, after.as_deref(), PAGE_ITEMS);
+                Answer::Rows { rows, next }
+            }
+            Query::Report => Answer::Report(Box::new(self.report())),
+        })
+    }
+
+    fn lookup(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        name: &Name,
+        intent: Intent,
+    ) -> Answering<Found> {
+        let stripe = self.stripe(id, reader, dir, Rights::EXECUTE)?;
+        let hash = self.config.name_key.hash(name);
+        if stripe.stripes.locate(dir, hash) != self.config.id {
+            return Err(Unanswered::Refused(Refusal::Moved(stripe.stripes)));
+        }
+        self.await_outcome(id, LockKey::Name(dir, hash), reader.horizon)?;
+        reader.locks.extend([LockKey::Access(dir), LockKey::Name(dir, hash)]);
+        let entry = self.view().entry(dir, name);
+        // Whoever passes through a directory has no use for its attributes.
+        let wanted = entry.filter(|entry| {
+            entry.file.shard() == self.config.id
+                && (intent != Intent::Walk || entry.kind != Kind::Directory)
+        });
+        let node = wanted.map(|entry| self.node(id, reader, entry.file, intent)).transpose()?;
+        Ok(Found { dir: Summary::from(&stripe).into(), entry, node })
+    }
+
+    /// Our stripe of a directory, on which the caller must have `rights`.
+    pub fn stripe(
+        &mut self,
+        id: OpId,
+        reader: &Reader,
+        dir: FileId,
+        rights: Rights,
+    ) -> Answering<Attr> {
+        self.await_outcome(id, LockKey::Access(dir), reader.horizon)?;
+        let attr = self.view().attr(dir).ok_or(Errno::NotFound)?;
+        if attr.kind != Kind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        attr.access.check(attr.kind, &reader.caller, rights)?;
+        Ok(attr)
+    }
+
+    fn node(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        file: FileId,
+        intent: Intent,
+    ) -> Answering<Node> {
+        let session = reader.asker.session;
+        let Inode { mut attr, target, .. } = self.settled(id, reader, file)?;
+        let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
+        if let Some(rights) = rights {
+            if attr.kind == Kind::Directory && rights.contains(Rights::WRITE) {
+                return Err(Errno::IsDirectory.into());
+            }
+            attr.access.check(attr.kind, &reader.caller, rights)?;
+        }
+        if attr.kind == Kind::Directory {
+            reader.locks.push(LockKey::Access(file));
+        }
+        if intent != Intent::Walk || attr.kind != Kind::Directory {
+            self.offer_lock(reader, &attr);
+        }
+        if attr.kind != Kind::File || intent == Intent::Walk {
+            return Ok(Node { attr, target, opened: None });
+        }
+
+        if rights.is_some_and(|rights| rights.contains(Rights::WRITE)) {
+            self.begin_writing(id, reader, file)?;
+        } else {
+            self.await_writers(id, &mut reader.holdings, file, session)?;
+        }
+        let opened = rights.map(|rights| {
+            self.leader.collector.keep(self.cx.now, file);
+            let head = (rights != Rights::WRITE).then(|| self.read_head(&mut attr)).flatten();
+            Opened { capability: self.config.capability_key.issue(session, file, rights), head }
+        });
+        Ok(Node { attr, target, opened })
+    }
+
+    fn read_head(&mut self, attr: &mut Attr) -> Option<shoal_proto::data::Segment> {
+        if is_access_worth_noting(attr, self.cx.wall) {
+            // Nobody waits for this record, and no lock is recalled for it.
+            attr.accessed = self.cx.wall;
+            self.leader.accessed.push(attr.file);
+        }
+        self.view().head(attr, HEAD_BYTES)
+    }
+
+    /// Others must stop answering from their caches, or they would never ask for our writes.
+    fn begin_writing(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        file: FileId,
+    ) -> Result<(), Blocked> {
+        let cached = smallvec![Scope::One(LockKey::Inode(file))];
+        reader.locks.push(LockKey::Write(file));
+        self.revoke(id, &mut reader.holdings, &cached, Some(reader.asker.session))
+    }
+
+    fn attrs(&mut self, id: OpId, reader: &mut Reader, files: &[FileId]) -> Answering<Vec<Attr>> {
+        if files.len() > PAGE_ITEMS {
+            return Err(Errno::Invalid.into());
+        }
+        files
+            .iter()
+            .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
+        let attrs: Vec<Attr> = files.iter().filter_map(|file| self.view().attr(*file)).collect();
+        attrs.iter().for_each(|attr| self.offer_lock(reader, attr));
+        Ok(attrs)
+    }
+
+    /// Asks for the lock on an inode, unless it would only be recalled by the next create.
+    pub fn offer_lock(&self, reader: &mut Reader, attr: &Attr) {
+        if !attr.stripes.is_split()
+            && !self.leader.heat.is_contended(attr.file, reader.asker.session)
+        {
+            reader.locks.push(LockKey::Inode(attr.file));
+        }
+    }
+
+    /// An inode with every change in it that may have been acknowledged.
+    fn settled(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering<Inode> {
+        self.await_outcome(id, LockKey::Inode(file), reader.horizon)?;
+        Ok(self.view().inode(file).ok_or(Errno::Stale)?)
+    }
+
+    fn opened(
+        &mut self,
+        id: OpId,
+        reader: &Reader,
+        shown: &Capability,
+        rights: Rights,
+    ) -> Answering<Inode> {
+        self.config.capability_key.check(reader.asker.session, shown, rights)?;
+        self.settled(id, reader, shown.file)
+    }
+
+    fn test_lock(
+        &mut self,
+        id: OpId,
+        reader: &Reader,
+        blocker: &mut Option<SessionId>,
+        file: FileId,
+        lock: FileLock,
+        wait: bool,
+    ) -> Answering {
+        let conflict =
+            self.view().lock_conflict(self.namespace.fences(), file, reader.asker.session, lock);
+        let until = reader.arrived + LOCK_WAIT;
+        match conflict {
+            Some(held) if wait && self.cx.now < until => {
+                if blocker.replace(held.session).is_none() {
+                    self.leader.waits.wake_at(id, until);
+                }
+                Err(self.block_on(id, Event::Relocked(file)).into())
+            }
+            _ => Ok(Answer::Conflict(conflict)),
+        }
+    }
+
+    fn judge(&self, objects: &[ObjectId]) -> Answering {
+        // We do not have another shard's file, which must not be taken to mean that it is gone.
+        if objects.iter().any(|id| id.file.shard() != self.config.id) {
+            return Err(Errno::Invalid.into());
+        }
+        let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
+        Ok(Answer::Verdicts(verdicts.collect()))
+    }
+}
+
+fn is_access_worth_noting(attr: &Attr, now: Timestamp) -> bool {
+    attr.accessed <= attr.modified.max(attr.changed)
+        || now.seconds.saturating_sub(attr.accessed.seconds) >= ACCESS_TIME_SECONDS
+}

@@ -1,0 +1,42 @@
+//! Counts of what a leader has been asked, for operators and tests.
+
+use bytes::Bytes;
+use shoal_proto::HashMap;
+use shoal_proto::meta::{Report, Request};
+
+/// With more jobs than this, their counts start again.
+const MAX_JOBS: usize = 4096;
+
+#[derive(Default)]
+pub struct Tally {
+    requests: HashMap<&'static str, u64>,
+    jobs: HashMap<(u32, Bytes), u64>,
+    pub creates: u64,
+    pub recalls: u64,
+    pub splits: u64,
+}
+
+impl Tally {
+    pub fn count(&mut self, Request { body, caller, .. }: &Request) {
+        *self.requests.entry(body.verb()).or_default() += 1;
+        if self.jobs.len() > MAX_JOBS {
+            self.jobs.clear();
+        }
+        *self.jobs.entry((caller.uid, caller.job.clone())).or_default() += 1;
+    }
+
+    pub fn report(&self) -> Report {
+        Report {
+            requests: self
+                .requests
+                .iter()
+                .map(|(verb, count)| (verb.to_string(), *count))
+                .collect(),
+            jobs: self.jobs.iter().map(|((uid, job), count)| (*uid, job.clone(), *count)).collect(),
+            creates: self.creates,
+            recalls: self.recalls,
+            splits: self.splits,
+            ..Report::default()
+        }
+    }
+}
