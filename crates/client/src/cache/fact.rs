@@ -1,0 +1,136 @@
+//! What replies say, cut into the pieces that locks cover.
+
+use bytes::Bytes;
+use shoal_proto::data::{Extent, Source};
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::{Answer, Change, Intent, Node, Query};
+use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, NameKey, Rights};
+use smallvec::SmallVec;
+
+/// About what a name or a bare inode costs to keep.
+const BYTES_PER_WEIGHT: usize = 256;
+
+pub enum Fact {
+    Name(Name, Option<Entry>),
+    Access(Access),
+    Inode(Box<Inode>),
+}
+
+/// As much of an inode as replies have told under one lock.
+///
+/// Invariant: it is never `opened` to write, which takes a request for the `Write` lock.
+pub struct Inode(Node);
+
+impl Inode {
+    /// What the shard would answer to a caller who has the rights that `intent` asks for.
+    pub fn answer(&self, intent: Intent) -> Option<Node> {
+        let Node { attr, target, opened } = &self.0;
+        let opened = match intent {
+            Intent::Stat => None,
+            // A listing tells a symlink's attributes and not its target.
+            _ if attr.kind == Kind::Symlink && target.is_empty() => return None,
+            Intent::Open(rights) if attr.kind == Kind::File => {
+                Some(opened.clone().filter(|opened| opened.capability.rights.contains(rights))?)
+            }
+            _ => None,
+        };
+        Some(Node { attr: attr.clone(), target: target.clone(), opened })
+    }
+
+    fn extra_bytes(&self) -> usize {
+        let head = self.0.opened.iter().flat_map(|opened| &opened.head);
+        let extents = head.flat_map(|head| &head.extents).map(|extent| match &extent.source {
+            Source::Inline(bytes) => size_of::<Extent>() + bytes.len(),
+            Source::Object { .. } => size_of::<Extent>(),
+        });
+        extents.sum::<usize>() + self.0.target.len()
+    }
+}
+
+impl Fact {
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Inode(inode) => 1 + inode.extra_bytes() / BYTES_PER_WEIGHT,
+            Self::Name(..) | Self::Access(_) => 1,
+        }
+    }
+
+    /// Adds what `other` knows of the same state.
+    pub fn complete_with(&mut self, other: Self) {
+        if let (Self::Inode(inode), Self::Inode(other)) = (self, other) {
+            inode.0.opened = inode.0.opened.take().or(other.0.opened);
+            if inode.0.target.is_empty() {
+                inode.0.target = other.0.target;
+            }
+        }
+    }
+
+    fn of_node(node: &Node) -> (LockKey, Self) {
+        let mut node = node.clone();
+        node.opened.take_if(|opened| opened.capability.rights.contains(Rights::WRITE));
+        (LockKey::Inode(node.attr.file), Self::Inode(Box::new(Inode(node))))
+    }
+
+    fn of_attr(attr: &Attr) -> (LockKey, Self) {
+        Self::of_node(&Node { attr: attr.clone(), target: Bytes::new(), opened: None })
+    }
+}
+
+/// The part of a request that its reply does not repeat.
+pub enum Topic {
+    Name(FileId, Name),
+    Listing(FileId),
+    Other,
+}
+
+impl Topic {
+    pub fn of_query(query: &Query) -> Self {
+        match query {
+            Query::Lookup { dir, name, .. } => Self::Name(*dir, name.clone()),
+            Query::List { dir, .. } | Query::Page { dir, .. } => Self::Listing(*dir),
+            _ => Self::Other,
+        }
+    }
+
+    pub fn of_change(change: &Change) -> Self {
+        match change {
+            Change::Create { dir, name, .. }
+            | Change::Link { dir, name, .. }
+            | Change::Unlink { dir, name }
+            | Change::RemoveDir { dir, name }
+            | Change::Rename { dir, name, .. } => Self::Name(*dir, name.clone()),
+            _ => Self::Other,
+        }
+    }
+
+    pub(super) fn facts(&self, key: NameKey, answer: &Answer) -> SmallVec<[(LockKey, Fact); 3]> {
+        let of_name = |dir: FileId, name: &Name, entry| {
+            (LockKey::Name(dir, key.hash(name)), Fact::Name(name.clone(), entry))
+        };
+        let mut facts = SmallVec::new();
+        match (self, answer) {
+            (Self::Name(dir, name), Answer::Found(found)) => {
+                facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access)));
+                facts.push(of_name(*dir, name, found.entry));
+                facts.extend(found.node.as_ref().map(Fact::of_node));
+            }
+            (Self::Listing(dir), Answer::Page(page)) => {
+                facts.push((LockKey::Access(*dir), Fact::Access(page.dir.access)));
+                for listed in &page.names {
+                    facts.push(of_name(*dir, &listed.name, Some(listed.entry)));
+                    facts.extend(listed.attr.as_ref().map(Fact::of_attr));
+                }
+            }
+            (_, Answer::Node(node)) => facts.push(Fact::of_node(node)),
+            (_, Answer::Attrs(attrs)) => {
+                facts.extend(attrs.iter().map(Fact::of_attr));
+            }
+            (_, Answer::Committed(committed)) => facts.push(Fact::of_attr(&committed.attr)),
+            (_, Answer::Segments { attr, .. } | Answer::Xattrs { attr, .. }) => {
+                facts.push(Fact::of_attr(attr));
+            }
+            _ => {}
+        }
+        facts
+    }
+}

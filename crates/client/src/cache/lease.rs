@@ -1,0 +1,70 @@
+//! A session's standing with one shard.
+
+use shoal_proto::Time;
+use shoal_proto::lock::{Grant, Release, Stamp};
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::time::LEASE;
+
+#[derive(Default)]
+pub struct Lease {
+    epoch: Stamp,
+    end: Time,
+    /// The latest stamp that we have released at. A grant up to it may be of a lock that the shard
+    /// now takes to be free.
+    released_through: Option<Stamp>,
+    /// Dropped, and waiting for a request to ride on.
+    untold: Vec<Release>,
+}
+
+impl Lease {
+    pub fn is_fresh(&self, now: Time) -> bool {
+        now < self.end
+    }
+
+    pub fn end(&self) -> Time {
+        self.end
+    }
+
+    /// Whether the shard still knows of a lock with this stamp.
+    pub fn covers(&self, stamp: Stamp) -> bool {
+        stamp >= self.epoch
+    }
+
+    /// Returns whether the grant's locks count.
+    ///
+    /// The lease runs from the first sending, which is the only moment that we know to be before
+    /// the shard started its own count.
+    pub fn renew(&mut self, first_sent: Time, grant: &Grant) -> bool {
+        if grant.epoch < self.epoch {
+            return false;
+        }
+        if grant.epoch > self.epoch {
+            (self.epoch, self.end) = (grant.epoch, Time::default());
+        }
+        self.end = self.end.max(first_sent + LEASE);
+        Some(grant.stamp) > self.released_through
+    }
+
+    pub fn ignore_grants_through(&mut self, stamp: Stamp) {
+        self.released_through = self.released_through.max(Some(stamp));
+    }
+
+    pub fn release(&mut self, release: Release) {
+        if self.covers(release.stamp) {
+            self.ignore_grants_through(release.stamp);
+            self.untold.push(release);
+        }
+    }
+
+    pub fn untold(&self) -> usize {
+        self.untold.len()
+    }
+
+    /// The newest go first: they are the ones that a change is about to conflict with.
+    pub fn take_releases(&mut self) -> Vec<Release> {
+        match self.untold.len().checked_sub(PAGE_ITEMS) {
+            Some(excess) => self.untold.split_off(excess),
+            None => std::mem::take(&mut self.untold),
+        }
+    }
+}

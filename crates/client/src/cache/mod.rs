@@ -1,0 +1,204 @@
+//! What a session knows of the namespace, and for how long it may believe it.
+//!
+//! The rules are those of "Cache locks and leases" in `docs/protocol.md`. Nothing here waits,
+//! sends or reads a clock.
+
+mod conflict;
+mod fact;
+mod hints;
+mod lease;
+#[cfg(test)]
+mod tests;
+
+use hashlink::LinkedHashMap;
+use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
+use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
+use shoal_proto::{FileId, HashMap, Name, NameKey, ShardId, Time};
+
+use fact::Fact;
+pub use fact::{Inode, Topic};
+use hints::Hints;
+use lease::Lease;
+
+/// A lock, and what it vouches for.
+struct Held {
+    stamp: Stamp,
+    fact: Fact,
+}
+
+pub struct Cache {
+    pub hints: Hints,
+    name_key: NameKey,
+    leases: HashMap<ShardId, Lease>,
+    /// Least recently used first.
+    locks: LinkedHashMap<(ShardId, LockKey), Held, foldhash::fast::FixedState>,
+    /// Kept apart from `locks`, since want of room must never end one.
+    write_locks: HashMap<FileId, Stamp>,
+    /// Shards whose releases cannot wait for a request to ride on.
+    urgent: Vec<ShardId>,
+    /// The sum of [`Fact::weight`] over `locks`.
+    weight: usize,
+    capacity: usize,
+}
+
+impl Cache {
+    /// A cache of at most `capacity` names and inodes.
+    pub fn new(name_key: NameKey, capacity: usize) -> Self {
+        Self {
+            hints: Hints::default(),
+            name_key,
+            leases: HashMap::default(),
+            locks: LinkedHashMap::default(),
+            write_locks: HashMap::default(),
+            urgent: Vec::new(),
+            weight: 0,
+            capacity,
+        }
+    }
+
+    /// The shard that we take to hold `name`, and the name's lock.
+    pub fn locate(&self, dir: FileId, name: &Name) -> (ShardId, LockKey) {
+        let hash = self.name_key.hash(name);
+        (self.hints.stripes(dir).locate(dir, hash), LockKey::Name(dir, hash))
+    }
+
+    /// What a lookup would answer to a caller who may search `dir`, less the inode.
+    pub fn lookup(&mut self, now: Time, dir: FileId, name: &Name) -> Option<Found> {
+        let (shard, key) = self.locate(dir, name);
+        let entry = match self.fact(now, shard, key)? {
+            Fact::Name(known, entry) if known == name => *entry,
+            _ => return None,
+        };
+        let &Fact::Access(access) = self.fact(now, shard, LockKey::Access(dir))? else {
+            return None;
+        };
+        Some(Found { dir: DirView { access, stripes: self.hints.stripes(dir) }, entry, node: None })
+    }
+
+    /// An inode, or the stripe of a directory that is on `shard`.
+    pub fn inode(&mut self, now: Time, shard: ShardId, file: FileId) -> Option<&Inode> {
+        match self.fact(now, shard, LockKey::Inode(file))? {
+            Fact::Inode(inode) => Some(inode),
+            _ => None,
+        }
+    }
+
+    fn fact(&mut self, now: Time, shard: ShardId, key: LockKey) -> Option<&Fact> {
+        let lease = self.leases.get(&shard).filter(|lease| lease.is_fresh(now))?;
+        let held = self.locks.to_back(&(shard, key))?;
+        lease.covers(held.stamp).then_some(&held.fact)
+    }
+
+    /// Whether the file's shard, as far as we know, would call us before it answers a reader.
+    pub fn holds_write_lock(&self, file: FileId) -> bool {
+        let (lease, stamp) = (self.leases.get(&file.shard()), self.write_locks.get(&file));
+        lease.zip(stamp).is_some_and(|(lease, stamp)| lease.covers(*stamp))
+    }
+
+    /// When the lease with `shard` ends or ended.
+    pub fn lease_end(&self, shard: ShardId) -> Time {
+        self.leases.get(&shard).map_or(Time::default(), Lease::end)
+    }
+
+    /// Takes in the reply to a request about `topic`. Of all that it says, only what its grant
+    /// locks is kept.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        topic: &Topic,
+        result: &Result<Answer, Refusal>,
+        grant: Option<(Grant, Time)>,
+    ) {
+        self.hints.handle_reply(now, topic, result);
+        let Some((mut grant, first_sent)) = grant else { return };
+        let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
+        if !locks_count || grant.locks.is_empty() {
+            return;
+        }
+        grant.locks.sort_unstable();
+        if let Ok(answer) = result {
+            for (key, fact) in topic.facts(self.name_key, answer) {
+                if grant.locks.binary_search(&key).is_ok() {
+                    self.keep(shard, key, &grant, fact);
+                }
+            }
+        }
+        for key in &grant.locks {
+            if let LockKey::Write(file) = key {
+                let stamp = self.write_locks.entry(*file).or_default();
+                *stamp = grant.stamp.max(*stamp);
+            }
+        }
+        while self.weight > self.capacity {
+            let &(shard, key) = self.locks.front().expect("weight comes from locks").0;
+            self.give_up(shard, key);
+        }
+    }
+
+    fn keep(&mut self, shard: ShardId, key: LockKey, grant: &Grant, fact: Fact) {
+        let mut new = Held { stamp: grant.stamp, fact };
+        if let Some(old) = self.locks.remove(&(shard, key)) {
+            self.weight -= old.fact.weight();
+            // Within an epoch only we can end a lock, so both replies tell of the same state.
+            if old.stamp >= grant.epoch {
+                new.stamp = new.stamp.max(old.stamp);
+                new.fact.complete_with(old.fact);
+            }
+        }
+        self.weight += new.fact.weight();
+        self.locks.insert((shard, key), new);
+    }
+
+    /// Drops the lock that `shard` calls back, even if its grant is still on the way. After this
+    /// the recall may be answered.
+    pub fn handle_recall(&mut self, shard: ShardId, recall: Release) {
+        self.leases.entry(shard).or_default().ignore_grants_through(recall.stamp);
+        if self.stamp(shard, recall.key).is_some_and(|stamp| stamp <= recall.stamp) {
+            self.remove(shard, recall.key);
+        }
+    }
+
+    /// Drops a lock unasked. The shard is told along with the next request to it.
+    pub fn give_up(&mut self, shard: ShardId, key: LockKey) -> bool {
+        let Some(stamp) = self.stamp(shard, key) else { return false };
+        self.remove(shard, key);
+        let lease = self.leases.entry(shard).or_default();
+        lease.release(Release { key, stamp });
+        if lease.untold() == PAGE_ITEMS {
+            self.urgent.push(shard);
+        }
+        true
+    }
+
+    /// Releases to send along with a request to `shard`.
+    pub fn take_releases(&mut self, shard: ShardId) -> Vec<Release> {
+        self.leases.get_mut(&shard).map_or_else(Vec::new, Lease::take_releases)
+    }
+
+    /// Releases to send at once, in a message of their own.
+    pub fn poll_release(&mut self) -> Option<(ShardId, Vec<Release>)> {
+        loop {
+            let shard = *self.urgent.last()?;
+            match self.take_releases(shard) {
+                none if none.is_empty() => self.urgent.pop(),
+                releases => return Some((shard, releases)),
+            };
+        }
+    }
+
+    fn stamp(&self, shard: ShardId, key: LockKey) -> Option<Stamp> {
+        match key {
+            LockKey::Write(file) => self.write_locks.get(&file).copied(),
+            _ => self.locks.get(&(shard, key)).map(|held| held.stamp),
+        }
+    }
+
+    fn remove(&mut self, shard: ShardId, key: LockKey) {
+        if let LockKey::Write(file) = key {
+            self.write_locks.remove(&file);
+        } else if let Some(held) = self.locks.remove(&(shard, key)) {
+            self.weight -= held.fact.weight();
+        }
+    }
+}

@@ -1,0 +1,211 @@
+use std::time::Duration;
+
+use shoal_proto::data::Layout;
+use shoal_proto::meta::{Change, Intent, Node, SetAttr};
+use shoal_proto::{Access, Attr, Entry, Kind, Stripes, Term, Timestamp};
+
+use super::*;
+
+const DIR: FileId = FileId::ROOT;
+const HOME: ShardId = ShardId(0);
+const FILE: FileId = FileId(7);
+const ACCESS: Access = Access { uid: 0, gid: 0, mode: 0o755 };
+
+fn at(ms: u64) -> Time {
+    Time(Duration::from_millis(ms))
+}
+
+fn stamp(serial: u64) -> Stamp {
+    Stamp { term: Term(1), serial }
+}
+
+fn name(name: &str) -> Name {
+    Name::new(name).unwrap()
+}
+
+fn cache() -> Cache {
+    Cache::new(NameKey(1), 100)
+}
+
+fn found(stripes: Stripes) -> Result<Answer, Refusal> {
+    let attr = Attr {
+        file: FILE,
+        kind: Kind::File,
+        access: ACCESS,
+        links: 1,
+        size: 0,
+        stored: 0,
+        device: 0,
+        accessed: Timestamp::default(),
+        modified: Timestamp::default(),
+        changed: Timestamp::default(),
+        version: 0,
+        layout: Layout::default(),
+        stripes: Stripes::ONE,
+        parent: None,
+    };
+    Ok(Answer::Found(Found {
+        dir: DirView { access: ACCESS, stripes },
+        entry: Some(Entry { file: FILE, kind: Kind::File }),
+        node: Some(Node { attr, target: bytes::Bytes::new(), opened: None }),
+    }))
+}
+
+impl Cache {
+    /// The reply, with every lock, to a lookup in the unsplit `DIR` that was first sent at `sent`.
+    fn hear(&mut self, of: &str, sent: u64, epoch: u64, serial: u64) {
+        let locks =
+            [self.key(of), LockKey::Access(DIR), LockKey::Inode(FILE), LockKey::Write(FILE)];
+        let grant = Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: locks.into() };
+        let topic = Topic::Name(DIR, name(of));
+        self.handle_reply(at(sent), HOME, &topic, &found(Stripes::ONE), Some((grant, at(sent))));
+    }
+
+    fn renew(&mut self, sent: u64, epoch: u64, serial: u64) {
+        let grant =
+            Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: [].into_iter().collect() };
+        self.handle_reply(
+            at(sent),
+            HOME,
+            &Topic::Other,
+            &Ok(Answer::Done),
+            Some((grant, at(sent))),
+        );
+    }
+
+    fn key(&self, of: &str) -> LockKey {
+        self.locate(DIR, &name(of)).1
+    }
+
+    fn knows(&mut self, of: &str, now: u64) -> bool {
+        self.lookup(at(now), DIR, &name(of)).is_some()
+    }
+
+    fn released(&mut self) -> Vec<LockKey> {
+        self.take_releases(HOME).iter().map(|release| release.key).collect()
+    }
+}
+
+#[test]
+fn a_lease_runs_from_the_first_sending_and_one_reply_revives_all_its_locks() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    cache.hear("b", 100, 1, 2);
+    assert!(cache.knows("a", 1099));
+    assert!(!cache.knows("a", 1100));
+
+    cache.renew(5000, 1, 3);
+    assert!(cache.knows("a", 5500) && cache.knows("b", 5500));
+}
+
+#[test]
+fn an_answer_without_a_lock_is_not_kept() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    let grant = Grant { epoch: stamp(1), stamp: stamp(2), locks: [].into_iter().collect() };
+    let topic = Topic::Name(DIR, name("b"));
+    cache.handle_reply(at(0), HOME, &topic, &found(Stripes::ONE), Some((grant, at(0))));
+    assert!(!cache.knows("b", 1));
+}
+
+#[test]
+fn a_new_epoch_voids_the_old_locks_and_a_late_grant_of_the_old_one_renews_nothing() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    cache.renew(10, 5, 5);
+    assert!(!cache.knows("a", 20) && !cache.holds_write_lock(FILE));
+
+    cache.hear("b", 20, 5, 6);
+    cache.hear("c", 900, 1, 2);
+    assert!(cache.knows("b", 1000) && !cache.knows("c", 1000));
+    assert!(!cache.knows("b", 1020));
+}
+
+#[test]
+fn a_recall_that_overtakes_its_grant_cancels_it() {
+    let mut cache = cache();
+    cache.handle_recall(HOME, Release { key: cache.key("a"), stamp: stamp(4) });
+    cache.hear("a", 0, 1, 4);
+    assert!(!cache.knows("a", 1));
+
+    cache.hear("a", 0, 1, 5);
+    assert!(cache.knows("a", 1));
+}
+
+#[test]
+fn a_late_copy_of_a_recall_spares_a_newer_lock() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 9);
+    cache.handle_recall(HOME, Release { key: cache.key("a"), stamp: stamp(8) });
+    assert!(cache.knows("a", 1));
+    cache.handle_recall(HOME, Release { key: cache.key("a"), stamp: stamp(9) });
+    assert!(!cache.knows("a", 1));
+}
+
+#[test]
+fn a_name_is_of_no_use_without_the_mode_of_its_directory() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    cache.handle_recall(HOME, Release { key: LockKey::Access(DIR), stamp: stamp(2) });
+    assert!(!cache.knows("a", 1));
+}
+
+#[test]
+fn a_repeated_reply_does_not_bring_back_a_lock_that_was_given_up() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 3);
+    cache.make_way_for(&Change::Unlink { dir: DIR, name: name("a") });
+    assert_eq!(cache.released(), [LockKey::Inode(FILE), cache.key("a")]);
+
+    cache.hear("a", 0, 1, 3);
+    assert!(!cache.knows("a", 1) && cache.inode(at(1), HOME, FILE).is_none());
+}
+
+#[test]
+fn only_a_change_of_owner_or_mode_gives_up_a_directorys_access() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    let set_attr = |set| Change::SetAttr { file: DIR, set, capability: None };
+    cache.make_way_for(&set_attr(SetAttr::default()));
+    assert_eq!(cache.released(), []);
+    cache.make_way_for(&set_attr(SetAttr { mode: Some(0), ..SetAttr::default() }));
+    assert_eq!(cache.released(), [LockKey::Access(DIR)]);
+}
+
+#[test]
+fn an_open_to_write_is_never_answered_from_the_cache() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    let inode = cache.inode(at(1), HOME, FILE).unwrap();
+    assert!(inode.answer(Intent::Stat).is_some());
+    assert!(inode.answer(Intent::Open(shoal_proto::Rights::WRITE)).is_none());
+}
+
+#[test]
+fn a_full_cache_releases_its_least_used_names_in_full_messages() {
+    let mut cache = cache();
+    cache.hear("hot", 0, 1, 1);
+    let mut messages = Vec::new();
+    for serial in 2..3000 {
+        cache.hear(&serial.to_string(), 0, 1, serial);
+        assert!(cache.knows("hot", 1));
+        messages.extend(std::iter::from_fn(|| cache.poll_release()).map(|(_, sent)| sent.len()));
+    }
+    assert_eq!(cache.locks.len(), 100);
+    assert_eq!(messages, [PAGE_ITEMS; 2]);
+    assert!(cache.holds_write_lock(FILE));
+}
+
+#[test]
+fn not_split_is_believed_for_a_lease_and_split_for_good() {
+    let mut cache = cache();
+    assert!(!cache.hints.is_sure(at(0), DIR));
+    cache.hear("a", 0, 1, 1);
+    assert!(cache.hints.is_sure(at(999), DIR) && !cache.hints.is_sure(at(1000), DIR));
+
+    let wide = Stripes::new(8, 8);
+    cache.handle_reply(at(0), HOME, &Topic::Name(DIR, name("a")), &Err(Refusal::Moved(wide)), None);
+    cache.hear("late", 0, 1, 2);
+    assert!(cache.hints.is_sure(at(1_000_000), DIR));
+    assert_eq!(cache.hints.stripes(DIR), wide);
+}

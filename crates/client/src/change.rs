@@ -1,0 +1,124 @@
+//! Changes to names and inodes.
+
+use bytes::Bytes;
+use shoal_proto::meta::{Answer, Change, NewNode, Node, RenameMode, SetAttr, XattrMode};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Name, Rights};
+
+use crate::Client;
+use crate::request::unpack;
+
+impl Client {
+    /// Makes a directory, symlink, special file or empty file.
+    pub async fn make(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        node: NewNode,
+    ) -> Result<Attr, Errno> {
+        Ok(self.create(caller, dir, name, node, None).await?.attr)
+    }
+
+    pub(crate) async fn create(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        node: NewNode,
+        open: Option<Rights>,
+    ) -> Result<Node, Errno> {
+        let create = |name| Change::Create { dir, name, node: node.clone(), open };
+        let found = unpack!(self.change_name(caller, dir, name, create).await?, Found(it) => it)?;
+        found.node.ok_or(Errno::Io)
+    }
+
+    /// Gives `file` one more name.
+    pub async fn link(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        dir: FileId,
+        name: &Name,
+    ) -> Result<(), Errno> {
+        self.change_name(caller, dir, name, |name| Change::Link { dir, name, file }).await.map(drop)
+    }
+
+    pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
+        self.change_name(caller, dir, name, |name| Change::Unlink { dir, name }).await.map(drop)
+    }
+
+    pub async fn remove_dir(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
+        self.change_name(caller, dir, name, |name| Change::RemoveDir { dir, name }).await.map(drop)
+    }
+
+    pub async fn rename(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        to_dir: FileId,
+        to_name: &Name,
+        mode: RenameMode,
+    ) -> Result<(), Errno> {
+        let rename = |name| {
+            let to_stripes = self.peek(|cache, _| cache.hints.stripes(to_dir));
+            Change::Rename { dir, name, to_dir, to_name: to_name.clone(), to_stripes, mode }
+        };
+        self.change_name(caller, dir, name, rename).await.map(drop)
+    }
+
+    /// Returns the attributes afterwards.
+    pub async fn set_attr(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        set: SetAttr,
+    ) -> Result<Attr, Errno> {
+        self.set_attr_with(caller, file, set, None).await
+    }
+
+    pub(crate) async fn set_attr_with(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        set: SetAttr,
+        capability: Option<Capability>,
+    ) -> Result<Attr, Errno> {
+        // Committed later, our earlier writes would undo the new size, times or setuid bit.
+        if let Some(open) = self.current().files.get(file) {
+            open.commit().await?;
+        }
+        let change = Change::SetAttr { file, set, capability };
+        let node = unpack!(self.change(file.shard(), caller, change).await?, Node(it) => it)?;
+        self.complete(caller, node.attr).await
+    }
+
+    /// Sets an extended attribute, or with no `value` removes it.
+    pub async fn set_xattr(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    ) -> Result<(), Errno> {
+        let change = Change::SetXattr { file, name, value, mode };
+        self.change(file.shard(), caller, change).await.map(drop)
+    }
+
+    /// Splits a directory by hand. Zero `stripes` means one on every shard.
+    pub async fn split(&self, caller: &Caller, dir: FileId, stripes: u16) -> Result<(), Errno> {
+        self.change(dir.shard(), caller, Change::Split { dir, stripes }).await.map(drop)
+    }
+
+    async fn change_name(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        change: impl Fn(Name) -> Change,
+    ) -> Result<Answer, Errno> {
+        self.at_stripe(dir, name, |shard| self.try_change(shard, caller, change(name.clone())))
+            .await
+    }
+}

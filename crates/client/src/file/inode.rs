@@ -1,0 +1,183 @@
+//! What all of a session's handles on one file share: its bytes, and its `Write` lock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_data::{Data, FileData, Link, SegmentPage};
+use shoal_proto::lock::Release;
+use shoal_proto::meta::{Answer, Change, Commit, Committed, Query};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time};
+use tokio::sync::{RwLock, RwLockReadGuard};
+
+use super::keeper::TICK;
+use super::lock::HeldLocks;
+use crate::request::{errno, unpack};
+use crate::tenure::Tenure;
+
+/// What one open was allowed, and the session in which that holds.
+#[derive(Clone)]
+pub struct Permit {
+    pub tenure: Arc<Tenure>,
+    pub caller: Caller,
+    pub capability: Capability,
+}
+
+impl Permit {
+    pub fn may_write(&self) -> bool {
+        self.capability.rights.contains(Rights::WRITE)
+    }
+
+    pub async fn query(&self, query: Query) -> Result<Answer, Errno> {
+        self.tenure.query(self.capability.file.shard(), &self.caller, query).await.map_err(errno)
+    }
+
+    pub async fn change(&self, change: Change) -> Result<Answer, Errno> {
+        self.tenure.change(self.capability.file.shard(), &self.caller, change).await.map_err(errno)
+    }
+}
+
+impl Link for Permit {
+    fn capability(&self) -> Capability {
+        self.capability
+    }
+
+    async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
+        let query = Query::Segments { capability: self.capability, first, count };
+        unpack!(self.query(query).await?, Segments { attr, segments, next } => {
+            SegmentPage { attr, segments, next }
+        })
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+        let change = Change::Commit { capability: self.capability, commit };
+        unpack!(self.change(change).await?, Committed(committed) => committed)
+    }
+}
+
+pub struct OpenInode {
+    pub file: FileId,
+    pub data: FileData,
+    pub locks: Mutex<HeldLocks>,
+    /// A write shares this from its look at the `Write` lock until its bytes are in `data`, and a
+    /// recall holds it alone. Or a write could slip in between the commit and the release, and
+    /// stay hidden from the next reader.
+    gate: RwLock<()>,
+    writing: Mutex<Writing>,
+}
+
+#[derive(Default)]
+struct Writing {
+    /// That of any handle that is open to write.
+    permit: Option<Permit>,
+    /// When a reply last gave us the `Write` lock.
+    locked_at: Time,
+    /// When the keeper first saw the writes that are now unflushed.
+    dirty_since: Option<Time>,
+    /// How many commits are under way. Nobody has been told that those writes are visible.
+    commits: usize,
+    is_recalled: bool,
+}
+
+/// Counts as one of [`Writing::commits`], even if it is cancelled.
+struct Committing<'a>(&'a Mutex<Writing>);
+
+impl Drop for Committing<'_> {
+    fn drop(&mut self) {
+        let mut writing = self.0.lock();
+        writing.commits -= 1;
+        writing.dirty_since = None;
+    }
+}
+
+impl OpenInode {
+    pub(super) fn new(data: &Data, attr: &Attr) -> Self {
+        Self {
+            file: attr.file,
+            data: FileData::new(data, attr, None),
+            locks: Mutex::default(),
+            gate: RwLock::new(()),
+            writing: Mutex::default(),
+        }
+    }
+
+    pub(super) fn admit_writer(&self, permit: &Permit) {
+        let mut writing = self.writing.lock();
+        writing.locked_at = permit.tenure.now();
+        writing.permit.get_or_insert_with(|| permit.clone());
+    }
+
+    /// What is still unflushed was lost, and each writer has been told so.
+    pub(super) fn dismiss_writers(&self) {
+        self.writing.lock().permit = None;
+        self.data.discard();
+    }
+
+    /// Waits until a write made now would be called for by the next reader.
+    ///
+    /// The lock is for such readers, not for safety. So a shard that grants none does not keep us
+    /// from writing, and the keeper goes on asking.
+    pub(super) async fn enter(&self, permit: &Permit) -> Result<RwLockReadGuard<'_, ()>, Errno> {
+        for _ in 0..2 {
+            let gate = self.gate.read().await;
+            if self.is_locked(&permit.tenure) {
+                return Ok(gate);
+            }
+            drop(gate);
+            Box::pin(self.take_write_lock()).await?;
+        }
+        Ok(self.gate.read().await)
+    }
+
+    /// The lease has to last until the keeper can renew it. Only a reply that has just come is
+    /// taken at its word, however slow it was: asking again would add to the load that slowed it.
+    fn is_locked(&self, tenure: &Tenure) -> bool {
+        let locked_at = self.writing.lock().locked_at;
+        tenure.with_cache(|cache, now| {
+            let is_fresh = now + 2 * TICK < cache.lease_end(self.file.shard());
+            cache.holds_write_lock(self.file) && (is_fresh || now < locked_at + TICK)
+        })
+    }
+
+    pub(super) async fn take_write_lock(&self) -> Result<(), Errno> {
+        let Some(permit) = self.writing.lock().permit.clone() else { return Ok(()) };
+        permit.query(Query::Write(permit.capability)).await?;
+        self.writing.lock().locked_at = permit.tenure.now();
+        Ok(())
+    }
+
+    /// Makes the session's writes durable and visible. A failure repeats itself to every writer
+    /// until all have closed, so a caller that has nobody to tell may drop it.
+    pub async fn commit(&self) -> Result<(), Errno> {
+        let permit = {
+            let mut writing = self.writing.lock();
+            let permit = writing.permit.as_ref().filter(|_| self.data.is_dirty());
+            let Some(permit) = permit.cloned() else { return Ok(()) };
+            writing.commits += 1;
+            permit
+        };
+        let _committing = Committing(&self.writing);
+        self.data.commit(&permit).await.map(drop)
+    }
+
+    /// Answers a recall of the `Write` lock, in the background.
+    pub fn commit_and_release(self: Arc<Self>, tenure: &Arc<Tenure>, recall: Release) {
+        if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
+            return;
+        }
+        let session = tenure.session.clone();
+        tenure.runtime.spawn(async move {
+            let _gate = self.gate.write().await;
+            let _told_to_writers = self.commit().await;
+            self.writing.lock().is_recalled = false;
+            session.release(self.file.shard(), vec![recall]);
+        });
+    }
+
+    /// For how long there have been writes that no commit is seeing to, as the keeper reckons it.
+    pub(super) fn dirty_for(&self, now: Time) -> Option<Duration> {
+        let mut writing = self.writing.lock();
+        let is_dirty = writing.commits == 0 && self.data.is_dirty();
+        is_dirty.then(|| now - *writing.dirty_since.get_or_insert(now))
+    }
+}

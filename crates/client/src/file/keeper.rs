@@ -1,0 +1,100 @@
+//! What a session has to do by the clock while it has files open.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use shoal_proto::meta::{PAGE_ITEMS, Query};
+use shoal_proto::time::OPEN_REPORT_PERIOD;
+use shoal_proto::{Caller, FileId, ShardId};
+use tokio::time::{Instant, sleep_until};
+
+use super::inode::OpenInode;
+use crate::tenure::Tenure;
+
+pub const TICK: Duration = Duration::from_millis(200);
+/// The longest that a write stays unflushed.
+const COMMIT_PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Commit(FileId),
+    /// The shard has forgotten the `Write` lock, as after a failover.
+    Relock(FileId),
+    Renew(ShardId),
+    /// Keeps these files readable if they are unlinked.
+    Report(ShardId, Vec<FileId>),
+}
+
+/// Runs until the last file is closed. Chores run side by side, so that a shard without a leader
+/// costs no lease with the others.
+pub async fn keep(tenure: Arc<Tenure>) {
+    let mut next_report = tenure.now() + OPEN_REPORT_PERIOD;
+    let mut next_tick = Instant::now() + TICK;
+    let (mut begun, mut running) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some(done) = running.next() => {
+                begun.remove(&done);
+                continue;
+            }
+            () = sleep_until(next_tick) => next_tick = Instant::now() + TICK,
+        }
+        let Some(open) = tenure.files.roll_call() else { return };
+        if tenure.session.is_ended() {
+            return;
+        }
+        let mut chores: Vec<_> = open.iter().filter_map(|inode| due(&tenure, inode)).collect();
+        if tenure.now() >= next_report {
+            next_report = tenure.now() + OPEN_REPORT_PERIOD;
+            chores.extend(reports(&open));
+        }
+        chores.retain(|chore| begun.insert(chore.clone()));
+        running.extend(chores.into_iter().map(|chore| Box::pin(run(&tenure, chore))));
+    }
+}
+
+fn due(tenure: &Tenure, inode: &OpenInode) -> Option<Chore> {
+    let (file, shard) = (inode.file, inode.file.shard());
+    if inode.dirty_for(tenure.now())? >= COMMIT_PERIOD {
+        return Some(Chore::Commit(file));
+    }
+    tenure.with_cache(|cache, now| match cache.holds_write_lock(file) {
+        true => (cache.lease_end(shard) < now + 3 * TICK).then_some(Chore::Renew(shard)),
+        false => Some(Chore::Relock(file)),
+    })
+}
+
+fn reports(open: &[Arc<OpenInode>]) -> impl Iterator<Item = Chore> + use<> {
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    for inode in open {
+        by_shard.entry(inode.file.shard()).or_default().push(inode.file);
+    }
+    by_shard.into_iter().map(|(shard, files)| Chore::Report(shard, files))
+}
+
+/// A chore that fails is simply due again.
+async fn run(tenure: &Tenure, chore: Chore) -> Chore {
+    let renew = |shard, open| tenure.query(shard, &Caller::root(), Query::Renew { open });
+    match &chore {
+        Chore::Commit(file) => {
+            if let Some(inode) = tenure.files.get(*file) {
+                let _told_to_writers = inode.commit().await;
+            }
+        }
+        Chore::Relock(file) => {
+            if let Some(inode) = tenure.files.get(*file) {
+                let _due_again = inode.take_write_lock().await;
+            }
+        }
+        Chore::Renew(shard) => drop(renew(*shard, Vec::new()).await),
+        Chore::Report(shard, files) => {
+            join_all(files.chunks(PAGE_ITEMS).map(|files| renew(*shard, files.to_vec()))).await;
+        }
+    }
+    chore
+}

@@ -1,0 +1,228 @@
+//! Open files.
+
+mod inode;
+mod keeper;
+mod lock;
+mod open;
+mod table;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_proto::meta::{Intent, Node, SetAttr};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
+
+use crate::Client;
+use crate::tenure::Tenure;
+pub use open::{Create, OpenFlags, Opening};
+use table::Binding;
+pub use table::OpenFiles;
+
+/// An open regular file.
+///
+/// Reads see this client's writes, and others' as of the latest open, `stat` or lock of the file
+/// by this client. Dropping it closes it in the background, where errors reach nobody.
+pub struct File {
+    client: Client,
+    flags: OpenFlags,
+    attr: Attr,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Replaced after an eviction.
+    binding: Arc<Binding>,
+    loss: Option<Loss>,
+}
+
+/// What an eviction has cost a handle.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Loss {
+    /// The program believes that it has the file to itself, so it may not write until it has
+    /// locked again.
+    Locks,
+    /// It may never write again: that would make visible the second half of what it meant.
+    Writes,
+}
+
+enum Edit<'a> {
+    Write { offset: u64, bytes: &'a [u8] },
+    Append(&'a [u8]),
+    Punch { offset: u64, len: u64 },
+    Allocate { size: u64 },
+}
+
+impl Client {
+    fn bind(
+        &self,
+        tenure: Arc<Tenure>,
+        caller: &Caller,
+        Node { mut attr, opened, .. }: Node,
+        flags: OpenFlags,
+    ) -> Result<File, Errno> {
+        let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?);
+        attr.size = binding.inode.data.size();
+        let state = Mutex::new(State { binding: Arc::new(binding), loss: None });
+        Ok(File { client: self.clone(), flags, attr, state })
+    }
+}
+
+impl File {
+    pub fn id(&self) -> FileId {
+        self.attr.file
+    }
+
+    /// The attributes when it was opened.
+    pub fn attr(&self) -> &Attr {
+        &self.attr
+    }
+
+    /// The size as this handle's reads see it. Asks nobody.
+    pub fn size(&self) -> u64 {
+        self.bound().inode.data.size()
+    }
+
+    pub async fn stat(&self) -> Result<Attr, Errno> {
+        self.client.stat(&self.bound().permit.caller, self.id()).await
+    }
+
+    /// As [`Client::set_attr`], but a file that is open to write can be truncated whatever its mode.
+    pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
+        let binding = self.binding().await?;
+        if set.size.is_some() && self.state.lock().loss.is_some() {
+            return Err(Errno::Io);
+        }
+        let permit = &binding.permit;
+        let capability = permit.may_write().then_some(permit.capability);
+        self.client.set_attr_with(&permit.caller, self.id(), set, capability).await
+    }
+
+    /// Up to `len` bytes, fewer only at the end of the file.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        if self.flags.rights == Rights::WRITE {
+            return Err(Errno::BadHandle);
+        }
+        loop {
+            let binding = self.binding().await?;
+            match binding.inode.data.read(&binding.permit, offset, len).await {
+                Err(_) if binding.has_ended() => {}
+                result => return result,
+            }
+        }
+    }
+
+    pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let edit =
+            if self.flags.append { Edit::Append(bytes) } else { Edit::Write { offset, bytes } };
+        self.edit(edit).await.map(drop)
+    }
+
+    /// Writes at the end, never over another client's append. Returns the offset at which the
+    /// bytes land unless somebody else's do first.
+    pub async fn append(&self, bytes: &[u8]) -> Result<u64, Errno> {
+        self.edit(Edit::Append(bytes)).await
+    }
+
+    /// Makes a hole. The size stays.
+    pub async fn punch(&self, offset: u64, len: u64) -> Result<(), Errno> {
+        self.edit(Edit::Punch { offset, len }).await.map(drop)
+    }
+
+    /// Makes the file at least `size` bytes long.
+    pub async fn allocate(&self, size: u64) -> Result<(), Errno> {
+        self.edit(Edit::Allocate { size }).await.map(drop)
+    }
+
+    /// As `fsync`: makes all of this client's writes to the file durable and visible, together.
+    pub async fn sync(&self) -> Result<(), Errno> {
+        let binding = self.bound();
+        match self.state.lock().loss {
+            Some(Loss::Writes) => return Err(Errno::Io),
+            Some(Loss::Locks) | None => {}
+        }
+        binding.inode.commit().await
+    }
+
+    /// What closing one descriptor does: [`Self::sync`], unless the file is open only to read.
+    pub async fn flush(&self) -> Result<(), Errno> {
+        if self.is_writable() { self.sync().await } else { Ok(()) }
+    }
+
+    pub async fn close(self) -> Result<(), Errno> {
+        self.flush().await
+    }
+
+    fn is_writable(&self) -> bool {
+        self.flags.rights.contains(Rights::WRITE)
+    }
+
+    /// Returns where the edit begins.
+    async fn edit(&self, edit: Edit<'_>) -> Result<u64, Errno> {
+        if !self.is_writable() {
+            return Err(Errno::BadHandle);
+        }
+        loop {
+            let binding = self.binding().await?;
+            if self.state.lock().loss.is_some() {
+                return Err(Errno::Io);
+            }
+            let (data, link) = (&binding.inode.data, &binding.permit);
+            let _gate = match binding.inode.enter(link).await {
+                Err(_) if binding.has_ended() => continue,
+                gate => gate?,
+            };
+            return match edit {
+                Edit::Write { offset, bytes } => {
+                    data.write(link, offset, bytes).await.and(Ok(offset))
+                }
+                Edit::Append(bytes) => data.append(link, bytes).await,
+                Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
+                Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
+            };
+        }
+    }
+
+    /// The latest binding, whose session may have ended. If so, what went with it is on record.
+    fn bound(&self) -> Arc<Binding> {
+        let mut state = self.state.lock();
+        let binding = state.binding.clone();
+        if binding.has_ended() {
+            let writes = self.is_writable() && binding.inode.data.is_dirty();
+            let locks = !binding.inode.locks.lock().is_empty();
+            let loss = writes.then_some(Loss::Writes).or(locks.then_some(Loss::Locks));
+            state.loss = state.loss.max(loss);
+        }
+        binding
+    }
+
+    /// A binding to a session that is not known to have ended.
+    async fn binding(&self) -> Result<Arc<Binding>, Errno> {
+        let binding = self.bound();
+        if binding.has_ended() { Box::pin(self.reopen(binding)).await } else { Ok(binding) }
+    }
+
+    async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
+        let (tenure, caller) = (self.client.tenure().await?, &old.permit.caller);
+        let intent = Intent::Open(old.permit.capability.rights);
+        let node = self.client.node(caller, self.id(), intent).await.map_err(|_| Errno::Io)?;
+        // The session may have ended since the caller looked, or a write have come in late.
+        self.bound();
+        let mut state = self.state.lock();
+        if Arc::ptr_eq(&state.binding, &old) {
+            let opened = node.opened.ok_or(Errno::Io)?;
+            state.binding = Arc::new(Binding::new(tenure, caller.clone(), &node.attr, opened));
+        }
+        Ok(state.binding.clone())
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        let binding = &self.state.get_mut().binding;
+        if binding.permit.may_write() && binding.inode.data.is_dirty() {
+            let binding = binding.clone();
+            self.client.0.runtime.spawn(async move { binding.inode.commit().await });
+        }
+    }
+}

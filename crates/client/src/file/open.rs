@@ -1,0 +1,147 @@
+//! Opening and creating regular files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_proto::meta::{Intent, NewNode, Node, SetAttr};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
+
+use super::File;
+use crate::Client;
+use crate::lookup::RACES;
+use crate::tenure::Tenure;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenFlags {
+    pub rights: Rights,
+    pub truncate: bool,
+    /// Makes [`File::write`] ignore its offset, as `O_APPEND` does.
+    pub append: bool,
+    pub create: Option<Create>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Create {
+    /// After the umask.
+    pub mode: u16,
+    pub exclusive: bool,
+}
+
+impl OpenFlags {
+    pub const READ: Self = Self::new(Rights::READ);
+    pub const WRITE: Self = Self::new(Rights::WRITE);
+    pub const READ_WRITE: Self = Self::new(Rights(Rights::READ.0 | Rights::WRITE.0));
+
+    pub const fn new(rights: Rights) -> Self {
+        Self { rights, truncate: false, append: false, create: None }
+    }
+
+    /// Adds `O_CREAT`.
+    pub const fn create(self, mode: u16) -> Self {
+        Self { create: Some(Create { mode, exclusive: false }), ..self }
+    }
+
+    /// Adds `O_CREAT | O_EXCL`.
+    pub const fn create_new(self, mode: u16) -> Self {
+        Self { create: Some(Create { mode, exclusive: true }), ..self }
+    }
+
+    /// Linux truncates even a file that is opened only to read, if the caller may write it.
+    fn intent(self) -> Intent {
+        Intent::Open(if self.truncate { self.rights | Rights::WRITE } else { self.rights })
+    }
+}
+
+/// What was behind a name.
+pub enum Opening {
+    File(File),
+    Symlink(Bytes),
+}
+
+impl Opening {
+    fn not_following(self) -> Result<File, Errno> {
+        match self {
+            Self::File(file) => Ok(file),
+            Self::Symlink(_) => Err(Errno::Loop),
+        }
+    }
+}
+
+impl Client {
+    /// Opens a regular file.
+    pub async fn open(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        flags: OpenFlags,
+    ) -> Result<File, Errno> {
+        let tenure = self.tenure().await?;
+        let node = self.node(caller, file, flags.intent()).await?;
+        self.open_existing(tenure, caller, node, flags).await?.not_following()
+    }
+
+    /// Opens or creates the regular file called `name`. A symlink is `ELOOP`.
+    pub async fn open_at(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        flags: OpenFlags,
+    ) -> Result<File, Errno> {
+        self.open_name(caller, dir, name, flags).await?.not_following()
+    }
+
+    /// Shards only create exclusively. Plain `O_CREAT` goes back and forth between that and an
+    /// open until one of them holds, starting with the create unless the name is known.
+    pub(crate) async fn open_name(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        flags: OpenFlags,
+    ) -> Result<Opening, Errno> {
+        let is_known = || self.peek(|cache, now| cache.lookup(now, dir, name)?.entry).is_some();
+        for _ in 0..RACES {
+            // Taken first, so that a capability is never from an older session than its handle.
+            let tenure = self.tenure().await?;
+            if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
+                let new = NewNode::new(Kind::File, create.mode);
+                match self.create(caller, dir, name, new, Some(flags.rights)).await {
+                    Ok(node) => return self.bind(tenure, caller, node, flags).map(Opening::File),
+                    Err(Errno::Exists) if !create.exclusive => {}
+                    Err(errno) => return Err(errno),
+                }
+            }
+            let existing = Box::pin(async {
+                let node = self.node_at(caller, dir, name, flags.intent()).await?;
+                self.open_existing(tenure, caller, node, flags).await
+            });
+            match existing.await {
+                Err(Errno::NotFound) if flags.create.is_some() => {}
+                result => return result,
+            }
+        }
+        Err(Errno::Stale)
+    }
+
+    async fn open_existing(
+        &self,
+        tenure: Arc<Tenure>,
+        caller: &Caller,
+        node: Node,
+        flags: OpenFlags,
+    ) -> Result<Opening, Errno> {
+        let mut file = match node.attr.kind {
+            Kind::File => self.bind(tenure, caller, node, flags)?,
+            Kind::Symlink => return Ok(Opening::Symlink(node.target)),
+            Kind::Directory => return Err(Errno::IsDirectory),
+            // The kernel opens these itself.
+            _ => return Err(Errno::Unsupported),
+        };
+        if flags.truncate {
+            let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+            file.attr = Box::pin(file.set_attr(empty)).await?;
+        }
+        Ok(Opening::File(file))
+    }
+}

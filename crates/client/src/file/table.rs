@@ -1,0 +1,104 @@
+//! Which files a session has open, and through how many handles.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::Opened;
+use shoal_proto::{Attr, Caller, FileId, HashMap};
+
+use super::inode::{OpenInode, Permit};
+use super::keeper;
+use crate::tenure::Tenure;
+
+#[derive(Default)]
+pub struct OpenFiles(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    rows: HashMap<FileId, Row>,
+    /// Invariant: true while there are rows.
+    has_keeper: bool,
+}
+
+struct Row {
+    inode: Arc<OpenInode>,
+    handles: usize,
+    writers: usize,
+}
+
+/// A handle's place in the table of one tenure, which it leaves when dropped.
+pub struct Binding {
+    pub inode: Arc<OpenInode>,
+    pub permit: Permit,
+}
+
+impl OpenFiles {
+    pub fn get(&self, file: FileId) -> Option<Arc<OpenInode>> {
+        self.0.lock().rows.get(&file).map(|row| row.inode.clone())
+    }
+
+    /// If the file is open, tells it what its shard said, and adds our own writes to the size.
+    pub fn reconcile(&self, attr: &mut Attr) {
+        if let Some(inode) = self.get(attr.file) {
+            inode.data.refresh(attr, None);
+            attr.size = inode.data.size();
+        }
+    }
+
+    /// Every open file. `None` dismisses the keeper, so that an idle client has no timer running.
+    pub(super) fn roll_call(&self) -> Option<Vec<Arc<OpenInode>>> {
+        let mut table = self.0.lock();
+        table.has_keeper = !table.rows.is_empty();
+        table.has_keeper.then(|| table.rows.values().map(|row| row.inode.clone()).collect())
+    }
+}
+
+impl Binding {
+    pub fn new(tenure: Arc<Tenure>, caller: Caller, attr: &Attr, opened: Opened) -> Self {
+        let permit = Permit { tenure, caller, capability: opened.capability };
+        let tenure = &permit.tenure;
+        let mut table = tenure.files.0.lock();
+        let row = table.rows.entry(attr.file).or_insert_with(|| Row {
+            inode: Arc::new(OpenInode::new(&tenure.data, attr)),
+            handles: 0,
+            writers: 0,
+        });
+        row.inode.data.refresh(attr, opened.head);
+        row.handles += 1;
+        if permit.may_write() {
+            row.writers += 1;
+            row.inode.admit_writer(&permit);
+        }
+        let inode = row.inode.clone();
+        if !std::mem::replace(&mut table.has_keeper, true) {
+            tenure.runtime.spawn(keeper::keep(tenure.clone()));
+        }
+        drop(table);
+        Self { inode, permit }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.permit.tenure.session.is_ended()
+    }
+}
+
+impl Drop for Binding {
+    fn drop(&mut self) {
+        let (tenure, file) = (&self.permit.tenure, self.inode.file);
+        let mut table = tenure.files.0.lock();
+        let row = table.rows.get_mut(&file).expect("a row outlasts its handles");
+        row.handles -= 1;
+        if self.permit.may_write() {
+            row.writers -= 1;
+            if row.writers == 0 {
+                self.inode.dismiss_writers();
+                tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file)));
+            }
+        }
+        if row.handles == 0 {
+            table.rows.remove(&file);
+            self.unlock_all();
+        }
+    }
+}

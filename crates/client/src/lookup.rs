@@ -1,0 +1,231 @@
+//! Questions about names and inodes, answered from the cache where a lock allows it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use shoal_proto::meta::{Answer, Intent, Node, Query};
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId};
+
+use crate::Client;
+use crate::request::unpack;
+
+/// How often a name is looked up again because its inode went in between. Each time, somebody
+/// else has completed a change of that name, so only a dangling name should ever use them up.
+pub(crate) const RACES: usize = 100;
+
+/// What callers may share a request for.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Question {
+    Name(FileId, Name, Intent),
+    Inode(ShardId, FileId, Intent),
+}
+
+impl Client {
+    /// What `name` stands for. Asks nothing of the inode, which may be on another shard, or on many.
+    pub async fn lookup(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Entry, Errno> {
+        Ok(self.find(caller, dir, name, Intent::Walk).await?.0)
+    }
+
+    /// As [`Self::lookup`], with the attributes as last committed unless it is a directory. Nobody
+    /// is made to commit.
+    pub async fn walk(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+    ) -> Result<(Entry, Option<Attr>), Errno> {
+        let node = match self.find(caller, dir, name, Intent::Walk).await? {
+            (entry, _) if entry.kind == Kind::Directory => return Ok((entry, None)),
+            (_, Some(node)) => node,
+            (_, None) => self.node_at(caller, dir, name, Intent::Walk).await?,
+        };
+        let mut attr = node.attr;
+        self.current().files.reconcile(&mut attr);
+        Ok((attr.entry(), (attr.kind != Kind::Directory).then_some(attr)))
+    }
+
+    /// The attributes of what `name` stands for, as `lstat` gives them.
+    pub async fn stat_at(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Attr, Errno> {
+        for _ in 0..RACES {
+            let node = self.node_at(caller, dir, name, Intent::Stat).await?;
+            match self.complete(caller, node.attr).await {
+                Err(Errno::Stale) => {}
+                result => return result,
+            }
+        }
+        Err(Errno::Stale)
+    }
+
+    /// An inode's attributes, with every client's writes so far.
+    pub async fn stat(&self, caller: &Caller, file: FileId) -> Result<Attr, Errno> {
+        let node = self.node(caller, file, Intent::Stat).await?;
+        self.complete(caller, node.attr).await
+    }
+
+    /// A directory's stripes, its home first. The `size` of each is its number of names.
+    pub async fn stripes(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+    ) -> Result<Vec<(ShardId, Attr)>, Errno> {
+        let home = self.node(caller, dir, Intent::Walk).await?.attr;
+        if home.kind != Kind::Directory {
+            return Err(Errno::NotDirectory);
+        }
+        let mut stripes = self.other_stripes(caller, &home).await?;
+        stripes.insert(0, (dir.shard(), home));
+        Ok(stripes)
+    }
+
+    /// A directory's `..`.
+    pub async fn parent(&self, caller: &Caller, dir: FileId) -> Result<FileId, Errno> {
+        self.node(caller, dir, Intent::Walk).await?.attr.parent.ok_or(Errno::NotDirectory)
+    }
+
+    pub async fn read_link(&self, caller: &Caller, file: FileId) -> Result<Bytes, Errno> {
+        let node = self.node(caller, file, Intent::Walk).await?;
+        (node.attr.kind == Kind::Symlink).then_some(node.target).ok_or(Errno::Invalid)
+    }
+
+    /// As `access(2)`.
+    pub async fn access(&self, caller: &Caller, file: FileId, wanted: Rights) -> Result<(), Errno> {
+        let attr = self.node(caller, file, Intent::Walk).await?.attr;
+        attr.access.check(attr.kind, caller, wanted)
+    }
+
+    /// The extended attributes of an inode that `caller` may see.
+    pub async fn xattrs(
+        &self,
+        caller: &Caller,
+        file: FileId,
+    ) -> Result<BTreeMap<Bytes, Bytes>, Errno> {
+        unpack!(self.query(file.shard(), caller, Query::Xattrs(file)).await?, Xattrs { xattrs, .. } => xattrs)
+    }
+
+    /// Turns the attributes from an inode's shard into those that a program should see.
+    pub(crate) async fn complete(&self, caller: &Caller, mut attr: Attr) -> Result<Attr, Errno> {
+        if attr.stripes.is_split() {
+            for (_, stripe) in Box::pin(self.other_stripes(caller, &attr)).await? {
+                attr.merge_stripe(&stripe);
+            }
+        } else if attr.kind == Kind::File {
+            self.current().files.reconcile(&mut attr);
+        }
+        Ok(attr)
+    }
+
+    async fn other_stripes(
+        &self,
+        caller: &Caller,
+        home: &Attr,
+    ) -> Result<Vec<(ShardId, Attr)>, Errno> {
+        try_join_all(home.stripes.shards(home.file).skip(1).map(|shard| async move {
+            Ok((shard, self.node_on(shard, caller, home.file, Intent::Walk).await?.attr))
+        }))
+        .await
+    }
+
+    /// The inode that `name` stands for, in one request if both are on the same shard.
+    pub(crate) async fn node_at(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        intent: Intent,
+    ) -> Result<Node, Errno> {
+        for _ in 0..RACES {
+            let node = match self.find(caller, dir, name, intent).await? {
+                (_, Some(node)) => Ok(node),
+                (entry, None) => self.node(caller, entry.file, intent).await,
+            };
+            match node {
+                // Unlinked since the lookup. By now the name may stand for another file.
+                Ok(Node { attr: Attr { links: 0, .. }, .. }) | Err(Errno::Stale) => {}
+                result => return result,
+            }
+        }
+        Err(Errno::Stale)
+    }
+
+    async fn find(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        intent: Intent,
+    ) -> Result<(Entry, Option<Node>), Errno> {
+        let cached = || {
+            let found = self.peek(|cache, now| cache.lookup(now, dir, name))?;
+            let may_search = found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE);
+            Some(may_search.map(|()| Answer::Found(found)))
+        };
+        let answer = match cached() {
+            Some(answer) => answer,
+            None => {
+                let question = Question::Name(dir, name.clone(), intent);
+                Box::pin(self.share(caller, question, cached)).await
+            }
+        };
+        let found = unpack!(answer?, Found(found) => found)?;
+        Ok((found.entry.ok_or(Errno::NotFound)?, found.node))
+    }
+
+    pub(crate) fn node(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        intent: Intent,
+    ) -> impl Future<Output = Result<Node, Errno>> {
+        self.node_on(file.shard(), caller, file, intent)
+    }
+
+    async fn node_on(
+        &self,
+        shard: ShardId,
+        caller: &Caller,
+        file: FileId,
+        intent: Intent,
+    ) -> Result<Node, Errno> {
+        let cached = || {
+            let node = self.peek(|cache, now| cache.inode(now, shard, file)?.answer(intent))?;
+            let is_allowed = match intent {
+                Intent::Open(rights) => node.attr.access.check(node.attr.kind, caller, rights),
+                Intent::Walk | Intent::Stat => Ok(()),
+            };
+            Some(is_allowed.map(|()| Answer::Node(node)))
+        };
+        let answer = match cached() {
+            Some(answer) => answer,
+            None => {
+                Box::pin(self.share(caller, Question::Inode(shard, file, intent), cached)).await
+            }
+        };
+        unpack!(answer?, Node(node) => node)
+    }
+
+    /// Only the same user shares a request, so that its refusal holds for all who do.
+    ///
+    /// A lapsed lease gets no request of its own: asking the question again renews it in the same
+    /// round trip, and with it every other lock on that shard.
+    async fn share(
+        &self,
+        caller: &Caller,
+        question: Question,
+        cached: impl Fn() -> Option<Result<Answer, Errno>>,
+    ) -> Result<Answer, Errno> {
+        let key = (caller.clone(), question.clone());
+        let ask = async {
+            match question {
+                Question::Name(dir, name, intent) => {
+                    let query = || Query::Lookup { dir, name: name.clone(), intent };
+                    self.at_stripe(dir, &name, |shard| self.try_query(shard, caller, query())).await
+                }
+                Question::Inode(shard, file, intent) => {
+                    self.query(shard, caller, Query::Inode { file, intent }).await
+                }
+            }
+        };
+        self.0.questions.share(key, cached, ask).await
+    }
+}
