@@ -60,6 +60,10 @@ pub struct NodeConfig {
     /// How many shards the managers make for each metadata server.
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
+    /// The most that an object server stores, if that is less than its disk holds.
+    pub capacity_bytes: Option<u64>,
+    /// How long an object server rests between two scrubs of its disk, if not five minutes.
+    pub scrub_pause_s: Option<u64>,
     /// Where to serve Prometheus metrics, if anywhere.
     pub metrics: Option<SocketAddr>,
     /// The servers with which the file system starts. Only managers need them, and all the same.

@@ -188,6 +188,8 @@ impl Plan {
                 founders: founders.clone(),
                 squash_root: false,
                 shards_per_server: NodeConfig::default_shards_per_server(),
+                capacity_bytes: None,
+                scrub_pause_s: None,
                 metrics: Some((node.address.ip(), self.port + 1).into()),
             };
             config.save(&node.config)?;

@@ -95,8 +95,7 @@ impl<'a> Seating<'a> {
         }
     }
 
-    /// Fills one position of all groups before the next, so that each server gets an even share of
-    /// every position: the first ones hold the data, and take the reads. New positions are in no
+    /// Adds groups and widens them, one position of all groups at a time. New positions are in no
     /// object yet, so there is nothing to catch up on.
     fn grow(&mut self) {
         let width = self.width();

@@ -22,6 +22,12 @@ pub struct ClusterMap {
     pub groups: Groups,
 }
 
+impl ClusterMap {
+    pub fn is_up(&self, server: NodeId) -> bool {
+        self.nodes.get(&server).is_some_and(|node| node.up)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,

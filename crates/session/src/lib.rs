@@ -10,6 +10,7 @@ mod driver;
 mod keeper;
 mod links;
 mod managers;
+mod reporter;
 mod routes;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use managers::{ManagerError, Managers};
+pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Release};
 use shoal_proto::map::ClusterMap;

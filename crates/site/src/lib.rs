@@ -140,6 +140,8 @@ impl Site {
             managers: self.managers(),
             squash_root: self.description.squash_root,
             shards_per_server: self.description.shards_per_server,
+            capacity_bytes: None,
+            scrub_pause_s: None,
             metrics: Some((Ipv4Addr::UNSPECIFIED, server.metrics_port).into()),
             founders: self.servers.iter().filter(|_| role == Role::Manager).map(founder).collect(),
         }

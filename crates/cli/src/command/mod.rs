@@ -18,10 +18,14 @@ macro_rules! commands {
     };
 }
 
+mod fsck;
 mod init;
 mod local;
+mod object;
 
 commands! {
     Local => local,
     Init => init,
+    Fsck => fsck,
+    Object => object,
 }

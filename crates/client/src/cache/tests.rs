@@ -36,6 +36,7 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
         size: 0,
         stored: 0,
         device: 0,
+        xattrs: 0,
         accessed: Timestamp::default(),
         modified: Timestamp::default(),
         changed: Timestamp::default(),

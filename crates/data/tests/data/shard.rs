@@ -66,6 +66,7 @@ impl File {
             size: self.size,
             stored: 0,
             device: 0,
+            xattrs: 0,
             accessed: Timestamp::default(),
             modified: Timestamp::default(),
             changed: Timestamp::default(),

@@ -1,0 +1,214 @@
+//! One look at the tree: every inode, then every name, and what does not add up.
+
+use std::collections::BTreeSet;
+
+use shoal_proto::meta::Row;
+use shoal_proto::{Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
+
+/// Two looks give equal flaws only if the inode did not change in between: linking, unlinking and
+/// renaming all set `changed`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Flaw {
+    #[error("`{name}` in directory {dir} names inode {file}, and one of the two is not there")]
+    Dangling { dir: FileId, name: Name, file: FileId },
+    #[error("no path leads to inode {file}")]
+    Unreachable { file: FileId, changed: Timestamp },
+    #[error("inode {file} claims {claimed} {what}, and has {found}")]
+    Miscounted { file: FileId, changed: Timestamp, what: &'static str, claimed: u64, found: u64 },
+}
+
+/// A linked inode, with a directory's stripes summed.
+struct Inode {
+    kind: Kind,
+    changed: Timestamp,
+    links: u32,
+    names: u32,
+}
+
+#[derive(Default)]
+struct Directory {
+    /// Where its name was found.
+    parent: Option<FileId>,
+    claimed_subdirectories: u64,
+    subdirectories: u64,
+    claimed_entries: u64,
+    entries: u64,
+}
+
+#[derive(Default)]
+pub struct Census {
+    inodes: HashMap<FileId, Inode>,
+    directories: HashMap<FileId, Directory>,
+    dangling: BTreeSet<Flaw>,
+}
+
+impl Census {
+    /// Every inode must come before any name.
+    pub fn count(&mut self, row: Row) {
+        match row {
+            Row::Inode(attr) if attr.links > 0 => self.count_inode(&attr),
+            Row::Name { dir, name, entry } => self.count_name(dir, name, entry),
+            Row::Inode(_) | Row::Object(_) => {}
+        }
+    }
+
+    fn count_inode(&mut self, attr: &Attr) {
+        let (kind, changed) = (attr.kind, attr.changed);
+        let links = if kind == Kind::Directory { 1 } else { attr.links };
+        // The root has no name.
+        let names = (attr.file == FileId::ROOT).into();
+        let inode = self.inodes.entry(attr.file).or_insert(Inode { kind, changed, links, names });
+        inode.changed = inode.changed.max(changed);
+        if kind == Kind::Directory {
+            let directory = self.directories.entry(attr.file).or_default();
+            directory.claimed_subdirectories += u64::from(attr.links.saturating_sub(2));
+            directory.claimed_entries += attr.size;
+        }
+    }
+
+    fn count_name(&mut self, dir: FileId, name: Name, Entry { file, kind }: Entry) {
+        let directory = self.directories.get_mut(&dir).map(|directory| {
+            directory.entries += 1;
+            directory.subdirectories += u64::from(kind == Kind::Directory);
+        });
+        let inode = self.inodes.get_mut(&file).filter(|inode| inode.kind == kind);
+        let inode = inode.map(|inode| inode.names += 1);
+        self.directories.entry(file).and_modify(|named| named.parent = Some(dir));
+        if directory.and(inode).is_none() {
+            self.dangling.insert(Flaw::Dangling { dir, name, file });
+        }
+    }
+
+    pub fn files(&self) -> u64 {
+        self.inodes.len() as u64 - self.directories()
+    }
+
+    pub fn directories(&self) -> u64 {
+        self.directories.len() as u64
+    }
+
+    pub fn flaws(self) -> BTreeSet<Flaw> {
+        let cyclic = self.cycles();
+        let mut flaws = self.dangling;
+        for (file, Inode { changed, links, names, .. }) in self.inodes {
+            if names == 0 || cyclic.contains(&file) {
+                flaws.insert(Flaw::Unreachable { file, changed });
+                continue;
+            }
+            let counts = self.directories.get(&file).into_iter().flat_map(|directory| {
+                let Directory { claimed_subdirectories, subdirectories, .. } = *directory;
+                [
+                    ("subdirectories", claimed_subdirectories, subdirectories),
+                    ("entries", directory.claimed_entries, directory.entries),
+                ]
+            });
+            let mut counts = counts.chain([("names", links.into(), names.into())]);
+            if let Some((what, claimed, found)) = counts.find(|count| count.1 != count.2) {
+                flaws.insert(Flaw::Miscounted { file, changed, what, claimed, found });
+            }
+        }
+        flaws
+    }
+
+    /// The directories that are their own ancestors. Each is walked through once.
+    fn cycles(&self) -> BTreeSet<FileId> {
+        let parent = |dir: &FileId| self.directories.get(dir)?.parent;
+        let (mut first_walker, mut cyclic) = (HashMap::default(), BTreeSet::new());
+        for &start in self.directories.keys() {
+            let mut ancestors = std::iter::successors(Some(start), parent);
+            let met = ancestors.find_map(|dir| match first_walker.get(&dir) {
+                Some(&walker) => Some((dir, walker)),
+                None => first_walker.insert(dir, start).and(None),
+            });
+            if let Some((dir, _)) = met.filter(|&(_, walker)| walker == start) {
+                for member in std::iter::successors(Some(dir), parent) {
+                    if !cyclic.insert(member) {
+                        break;
+                    }
+                }
+            }
+        }
+        cyclic
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::data::Layout;
+    use shoal_proto::{Access, Stripes};
+
+    use super::*;
+
+    const DIRECTORIES: [u64; 4] = [1, 2, 3, 4];
+
+    fn entry(file: u64) -> Entry {
+        let kind = if DIRECTORIES.contains(&file) { Kind::Directory } else { Kind::File };
+        Entry { file: FileId(file), kind }
+    }
+
+    /// Inodes are (id, links, size), and names are (directory, inode).
+    fn census(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Census {
+        let mut census = Census::default();
+        for &(file, links, size) in inodes {
+            census.count(Row::Inode(Attr {
+                file: FileId(file),
+                kind: entry(file).kind,
+                access: Access { uid: 0, gid: 0, mode: 0 },
+                links,
+                size,
+                stored: 0,
+                device: 0,
+                xattrs: 0,
+                accessed: Timestamp::default(),
+                modified: Timestamp::default(),
+                changed: Timestamp::default(),
+                version: 0,
+                layout: Layout::default(),
+                stripes: Stripes::ONE,
+                parent: None,
+            }));
+        }
+        for (number, &(dir, file)) in names.iter().enumerate() {
+            let name = Name::new(format!("n{number}")).unwrap();
+            census.count(Row::Name { dir: FileId(dir), name, entry: entry(file) });
+        }
+        census
+    }
+
+    fn flaws(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Vec<String> {
+        census(inodes, names).flaws().iter().map(Flaw::to_string).collect()
+    }
+
+    #[test]
+    fn stripes_hard_links_and_unlinked_files_add_up() {
+        let inodes = [(1, 3, 1), (2, 2, 1), (2, 3, 2), (3, 2, 0), (10, 2, 0), (11, 0, 0)];
+        let census = census(&inodes, &[(1, 2), (2, 3), (2, 10), (2, 10)]);
+        assert_eq!((census.files(), census.directories()), (1, 3));
+        assert_eq!(census.flaws(), BTreeSet::new());
+    }
+
+    #[test]
+    fn a_name_dangles_if_its_inode_is_absent_or_unlinked_or_its_directory_is() {
+        let found = flaws(&[(1, 2, 2), (11, 0, 0), (12, 1, 0)], &[(1, 10), (1, 11), (2, 12)]);
+        assert_eq!(found.len(), 3);
+        assert!(found.iter().all(|flaw| flaw.ends_with("is not there")), "{found:?}");
+    }
+
+    #[test]
+    fn nameless_inodes_and_detached_cycles_are_unreachable() {
+        let inodes = [(1, 2, 0), (2, 3, 1), (3, 4, 2), (4, 2, 0), (10, 1, 0)];
+        let expected = [2, 3, 10].map(|file| format!("no path leads to inode {file}"));
+        assert_eq!(flaws(&inodes, &[(2, 3), (3, 2), (3, 4)]), expected);
+    }
+
+    #[test]
+    fn wrong_counts_are_found() {
+        let found = flaws(&[(1, 2, 2), (2, 2, 7), (10, 2, 0)], &[(1, 2), (1, 10)]);
+        let expected = [
+            "inode 1 claims 0 subdirectories, and has 1",
+            "inode 2 claims 7 entries, and has 0",
+            "inode 10 claims 2 names, and has 1",
+        ];
+        assert_eq!(found, expected);
+    }
+}

@@ -1,0 +1,66 @@
+//! The two questions that `fsck` asks of the shards.
+
+use std::collections::BTreeMap;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{TryStreamExt, future};
+use shoal_proto::data::{ObjectId, Verdict};
+use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, Row, Table};
+use shoal_proto::{Caller, ShardId};
+use shoal_session::Session;
+
+use crate::Error;
+
+pub struct Shards<'a> {
+    session: &'a Session,
+    count: u16,
+}
+
+impl<'a> Shards<'a> {
+    pub async fn of(session: &'a Session) -> Self {
+        Self { session, count: crate::latest_map(session).await.shards.len() as u16 }
+    }
+
+    async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer, Error> {
+        let outcome = self.session.query(shard, Caller::root(), Vec::new(), query).await;
+        outcome.result.map_err(|refusal| Error::Refused(shard, refusal))
+    }
+
+    /// Visits a table's rows on all shards at once.
+    pub async fn scan(&self, table: Table, mut visit: impl FnMut(Row)) -> Result<(), Error> {
+        let page = async |shard, after| match self.ask(shard, Query::Scan { table, after }).await? {
+            Answer::Rows { rows, next } => Ok((shard, rows, next)),
+            _ => Err(Error::Confused(shard)),
+        };
+        let mut pages: FuturesUnordered<_> =
+            (0..self.count).map(|shard| page(ShardId(shard), None)).collect();
+        while let Some((shard, rows, next)) = pages.try_next().await? {
+            rows.into_iter().for_each(&mut visit);
+            if next.is_some() {
+                pages.push(page(shard, next));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn judge(
+        &self,
+        objects: impl IntoIterator<Item = ObjectId>,
+    ) -> Result<BTreeMap<ObjectId, Verdict>, Error> {
+        let mut by_shard = BTreeMap::<ShardId, Vec<ObjectId>>::new();
+        for object in objects {
+            by_shard.entry(object.file.shard()).or_default().push(object);
+        }
+        let judged = by_shard.into_iter().map(async |(shard, objects)| {
+            let mut verdicts = Vec::new();
+            for page in objects.chunks(PAGE_ITEMS) {
+                match self.ask(shard, Query::Judge(page.to_vec())).await? {
+                    Answer::Verdicts(said) if said.len() == page.len() => verdicts.extend(said),
+                    _ => return Err(Error::Confused(shard)),
+                }
+            }
+            Ok(objects.into_iter().zip(verdicts))
+        });
+        Ok(future::try_join_all(judged).await?.into_iter().flatten().collect())
+    }
+}

@@ -1,0 +1,153 @@
+//! Gives space back, always on the word of the file's shard and never on age.
+//!
+//! What a file once referred to, the shard lists as garbage, and one server *sweeps*. What was never
+//! committed only its holders know of, so each has its own fragments *judged*. Judging also catches
+//! whatever a sweep missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_proto::data::{Object, ObjectId, Verdict};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Answer, Change, PAGE_ITEMS, Query};
+use shoal_proto::object::{Cursor, Part, Request};
+use shoal_proto::{Caller, NodeId, ShardId};
+use shoal_rpc::Endpoint;
+use shoal_session::{Options, Session};
+use tokio::time::{sleep, timeout};
+
+use crate::server::Server;
+
+const JUDGE_PAUSE: Duration = Duration::from_secs(3);
+const SWEEP_PAUSE: Duration = Duration::from_secs(2);
+/// A shard that is silent for this long is left until the next round, lest it hold up the others.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub async fn run(server: &Server, endpoint: &Endpoint, options: Options) {
+    loop {
+        sleep(endpoint.env().jitter(SWEEP_PAUSE)).await;
+        let session = match Session::open(endpoint, options.clone()).await {
+            Ok((session, _recalls)) => session,
+            Err(error) => {
+                tracing::debug!(%error, "no session, so nothing is collected for now");
+                continue;
+            }
+        };
+        let collector = Collector { server, session: &session };
+        // Rounds are never cut short, or the doubts that one had taken would be forgotten.
+        let judging = async {
+            while !session.is_ended() {
+                collector.judge().await;
+                sleep(JUDGE_PAUSE).await;
+            }
+        };
+        let sweeping = async {
+            while !session.is_ended() {
+                collector.sweep().await;
+                sleep(SWEEP_PAUSE).await;
+            }
+        };
+        tokio::join!(biased; judging, sweeping);
+    }
+}
+
+struct Collector<'a> {
+    server: &'a Server,
+    session: &'a Session,
+}
+
+impl Collector<'_> {
+    async fn ask(&self, shard: ShardId, query: Query) -> Option<Answer> {
+        let outcome = self.session.query(shard, Caller::root(), Vec::new(), query);
+        timeout(PATIENCE, outcome).await.ok()?.result.ok()
+    }
+
+    async fn judge(&self) {
+        let duties = &self.server.duties;
+        let doubts = duties.lock().take_doubts();
+        let (mut dead, mut undecided) = (Vec::new(), Vec::new());
+        for (fragment, verdict) in self.verdicts(doubts).await {
+            match verdict {
+                Some(Verdict::Live) => {}
+                Some(Verdict::Dead) => dead.push(fragment),
+                Some(Verdict::Pending) | None => undecided.push(fragment),
+            }
+        }
+        duties.lock().doubt(undecided);
+        self.server.store.delete(dead).await;
+
+        // An object that cannot be rebuilt is no loss unless a file refers to it. Most are what a
+        // writer had got halfway with.
+        let stuck = duties.lock().stuck();
+        for (fragment, verdict) in self.verdicts(stuck.into_iter().map(Cursor::from)).await {
+            if matches!(verdict, Some(Verdict::Dead | Verdict::Pending)) {
+                duties.lock().forget(fragment);
+            }
+        }
+    }
+
+    /// Every one of `fragments`, with its shard's verdict if that gave one.
+    async fn verdicts(
+        &self,
+        fragments: impl IntoIterator<Item = Cursor>,
+    ) -> Vec<(Cursor, Option<Verdict>)> {
+        let mut by_shard = BTreeMap::<ShardId, Vec<Cursor>>::new();
+        for fragment in fragments {
+            by_shard.entry(fragment.object.file.shard()).or_default().push(fragment);
+        }
+        let judged = by_shard.into_iter().map(async |(shard, fragments)| {
+            let mut verdicts = Vec::new();
+            for page in fragments.chunks(PAGE_ITEMS) {
+                let judge = Query::Judge(page.iter().map(|fragment| fragment.object).collect());
+                match self.ask(shard, judge).await {
+                    Some(Answer::Verdicts(said)) if said.len() == page.len() => {
+                        verdicts.extend(said.into_iter().map(Some));
+                    }
+                    _ => break,
+                }
+            }
+            verdicts.resize(fragments.len(), None);
+            fragments.into_iter().zip(verdicts)
+        });
+        join_all(judged).await.into_iter().flatten().collect()
+    }
+
+    /// The servers that are up share out the shards. Two that sweep the same one do no harm.
+    async fn sweep(&self) {
+        let Some(map) = self.server.map() else { return };
+        let sweepers = map.groups.servers.keys().filter(|&&server| map.is_up(server));
+        let shards = (0..map.shards.len() as u16).map(ShardId).zip(sweepers.cycle());
+        let own = shards.filter(|&(_, &sweeper)| sweeper == self.server.me);
+        join_all(own.map(async |(shard, _)| while self.sweep_page(shard).await.is_some() {})).await;
+    }
+
+    /// Returns `None` once the shard has no more garbage that can be deleted now.
+    async fn sweep_page(&self, shard: ShardId) -> Option<()> {
+        let Answer::Objects(garbage) = self.ask(shard, Query::Garbage).await? else { return None };
+        let swept = self.delete(&*self.server.map()?, garbage).await;
+        let swept = (!swept.is_empty()).then_some(Change::Swept(swept))?;
+        let outcome = self.session.change(shard, Caller::root(), Vec::new(), swept);
+        timeout(PATIENCE, outcome).await.ok()?.result.ok().map(drop)
+    }
+
+    /// Returns the objects that are gone from every holder that is up. One that is down has all
+    /// its fragments judged when it returns.
+    async fn delete(&self, map: &ClusterMap, garbage: Vec<Object>) -> Vec<ObjectId> {
+        let mut by_holder = BTreeMap::<NodeId, Vec<Object>>::new();
+        for part in garbage.iter().flat_map(|&object| Part::all(object)) {
+            let group = map.groups.get(part.group()).into_iter();
+            let holders = group.flat_map(|group| group.holders(part.position()));
+            for holder in holders.filter(|&holder| map.is_up(holder)) {
+                by_holder.entry(holder).or_default().push(part.object);
+            }
+        }
+        let failures = by_holder.into_iter().map(async |(holder, objects)| {
+            let delete = Request::Delete { epoch: map.epoch, objects: objects.clone() };
+            let deleted = timeout(PATIENCE, self.server.peers.at(map, holder).tell(&delete)).await;
+            if matches!(deleted, Ok(Ok(()))) { Vec::new() } else { objects }
+        });
+        let left: BTreeSet<_> = join_all(failures).await.iter().flatten().map(|o| o.id).collect();
+        garbage.into_iter().map(|object| object.id).filter(|id| !left.contains(id)).collect()
+    }
+}

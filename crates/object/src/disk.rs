@@ -1,0 +1,64 @@
+//! The little that an object server asks of its disk, so that a simulator can stand in for it.
+
+mod folder;
+mod memory;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use folder::Folder;
+use futures_util::future::BoxFuture;
+pub use memory::MemoryDisk;
+use shoal_proto::manager::Space;
+use tokio::sync::oneshot;
+
+/// A flat folder of files. Calls may block, so all but `space` are made inside [`Disk::execute`].
+pub trait Disk: Send + Sync + 'static {
+    /// Runs `job` where it may block.
+    fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes an empty file, whose name survives a loss of power.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    fn space(&self) -> io::Result<Space>;
+}
+
+pub trait File: Send {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fails if the file ends before the range does.
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Writes the pieces one after another. Until [`File::sync`], any of their pages may be lost.
+    fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+
+    /// Gives whole pages back to the disk, even if it is full. They then read as zeros.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+
+    /// The first offset from `offset` on that is not in a hole.
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
+}
+
+pub(crate) async fn on_disk<T: Send + 'static>(
+    disk: &Arc<dyn Disk>,
+    job: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+) -> T {
+    let (done, result) = oneshot::channel();
+    let handle = disk.clone();
+    disk.execute(Box::new(move || drop(done.send(job(&*handle))))).await;
+    match result.await {
+        Ok(value) => value,
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

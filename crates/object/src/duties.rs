@@ -1,0 +1,196 @@
+//! What an object server owes the cluster, and what it may claim. No I/O, and no clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use shoal_proto::NodeId;
+use shoal_proto::data::GroupId;
+use shoal_proto::group::Incarnation;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::object::{Cursor, ObjectReport, Part, Refusal};
+
+/// How an attempt to see to a fragment ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    /// A server that is up did not answer, or this one's disk refused.
+    Interrupted,
+    /// The servers that are up have too few fragments of the object.
+    Stuck,
+}
+
+/// None of this is stored. After a restart, the surveys find it all again.
+pub struct Duties {
+    me: NodeId,
+    incarnation: Incarnation,
+    map: Option<Arc<ClusterMap>>,
+    /// The latest epoch at which another server has surveyed each group here.
+    fences: BTreeMap<GroupId, u64>,
+    /// The group's epoch when this server last surveyed it.
+    surveyed: BTreeMap<GroupId, u64>,
+    /// The first scrub is under way, and the index may list what the disk has lost.
+    is_vetting: bool,
+    /// Fragments that may be missing or bad: to be rebuilt, or reported to their owners.
+    wanted: BTreeMap<Cursor, Part>,
+    stuck: BTreeMap<Cursor, Part>,
+    /// Fragments held here that are not known to be live. Their shards are asked about `ripe`,
+    /// which `fresh` then becomes, so that most are committed by the time they are asked about.
+    fresh: BTreeSet<Cursor>,
+    ripe: BTreeSet<Cursor>,
+}
+
+impl Duties {
+    pub fn new(me: NodeId, incarnation: Incarnation) -> Self {
+        Self {
+            me,
+            incarnation,
+            map: None,
+            fences: BTreeMap::new(),
+            surveyed: BTreeMap::new(),
+            is_vetting: true,
+            wanted: BTreeMap::new(),
+            stuck: BTreeMap::new(),
+            fresh: BTreeSet::new(),
+            ripe: BTreeSet::new(),
+        }
+    }
+
+    pub fn learn(&mut self, map: Arc<ClusterMap>) {
+        if self.map.as_ref().is_none_or(|known| known.epoch < map.epoch) {
+            self.map = Some(map);
+        }
+    }
+
+    /// The map, once it takes this run of the server into account. An earlier one would say that
+    /// the server is caught up, whatever has become of its disk.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.map.as_ref().filter(|map| {
+            let standing = map.groups.servers.get(&self.me);
+            standing.is_some_and(|standing| standing.incarnation == Some(self.incarnation))
+        })
+    }
+
+    pub fn group_epoch(&self, group: GroupId) -> Option<u64> {
+        Some(self.map()?.groups.get(group)?.epoch)
+    }
+
+    /// Whether one who goes by the map of `epoch` knows the group's present owners, as far as this
+    /// server can tell. It needs no map itself, so it can serve while the managers are down.
+    pub fn admit(&self, group: GroupId, epoch: u64) -> Result<(), Refusal> {
+        let mapped = self.map.as_ref().and_then(|map| map.groups.get(group));
+        let least = mapped.map(|group| group.epoch).max(self.fences.get(&group).copied());
+        least.filter(|&least| epoch < least).map_or(Ok(()), |epoch| Err(Refusal::Stale { epoch }))
+    }
+
+    pub fn fence(&mut self, group: GroupId, epoch: u64) {
+        let fence = self.fences.entry(group).or_default();
+        *fence = epoch.max(*fence);
+    }
+
+    /// What to tell a reader of a fragment that is not here.
+    pub fn absence(&self, part: &Part) -> Refusal {
+        let group = self.map().and_then(|map| map.groups.get(part.group()));
+        let is_caught_up = group.is_some_and(|group| {
+            group.owner(part.position()) == Some(self.me) && !group.is_catching_up(part.position())
+        });
+        if is_caught_up && !self.wanted.contains_key(&Cursor::from(*part)) {
+            Refusal::Missing
+        } else {
+            Refusal::Unsure
+        }
+    }
+
+    /// The groups in which the map says that this server is catching up, and their epochs.
+    fn behind(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let groups = self.map().into_iter().flat_map(|map| map.groups.iter());
+        groups
+            .filter(|(_, group)| {
+                group.catching_up != 0
+                    && group.position_of(self.me).is_some_and(|mine| group.is_catching_up(mine))
+            })
+            .map(|(id, group)| (id, group.epoch))
+    }
+
+    pub fn due_surveys(&self) -> Vec<GroupId> {
+        let due = self.behind().filter(|(group, epoch)| self.surveyed.get(group) != Some(epoch));
+        due.map(|(group, _)| group).collect()
+    }
+
+    pub fn note_survey(&mut self, group: GroupId, epoch: u64, lacking: Vec<Part>) {
+        lacking.into_iter().for_each(|part| self.want(part));
+        self.surveyed.insert(group, epoch);
+    }
+
+    pub fn note_vetted(&mut self) {
+        self.is_vetting = false;
+    }
+
+    pub fn want(&mut self, part: Part) {
+        if !self.stuck.contains_key(&Cursor::from(part)) {
+            self.wanted.insert(part.into(), part);
+        }
+    }
+
+    pub fn wants(&self) -> usize {
+        self.wanted.len()
+    }
+
+    pub fn wanted(&self, after: Option<Cursor>) -> impl Iterator<Item = Part> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.wanted.range((from, Bound::Unbounded)).map(|(_, &part)| part)
+    }
+
+    pub fn stuck(&self) -> Vec<Part> {
+        self.stuck.values().copied().collect()
+    }
+
+    pub fn note_outcome(&mut self, part: Part, outcome: Outcome) {
+        match outcome {
+            Outcome::Done => self.forget(part.into()),
+            Outcome::Interrupted => {}
+            Outcome::Stuck => self.stuck.extend(self.wanted.remove_entry(&Cursor::from(part))),
+        }
+    }
+
+    pub fn forget(&mut self, fragment: Cursor) {
+        self.wanted.remove(&fragment);
+        self.stuck.remove(&fragment);
+    }
+
+    pub fn doubt(&mut self, fragments: impl IntoIterator<Item = Cursor>) {
+        self.fresh.extend(fragments);
+    }
+
+    /// The fragments to ask about now. One that is put again meanwhile is doubted afresh, so an
+    /// old verdict of `Live` cannot shelter a put that arrived after its delete.
+    pub fn take_doubts(&mut self) -> BTreeSet<Cursor> {
+        std::mem::replace(&mut self.ripe, std::mem::take(&mut self.fresh))
+    }
+
+    /// Whether the fragments of this position belong elsewhere, and no reader looks for them here.
+    pub fn is_stray(&self, group: GroupId, position: u8) -> bool {
+        let group = self.map().and_then(|map| map.groups.get(group));
+        group.is_some_and(|group| {
+            group.owner(position).is_some() && group.holders(position).all(|held| held != self.me)
+        })
+    }
+
+    /// All of the report that does not come from the store.
+    pub fn report(&self) -> ObjectReport {
+        let is_unsettled = |&(group, epoch): &(GroupId, u64)| {
+            let next_wanted = self.wanted.range(Cursor::first_of(group)..).next();
+            self.is_vetting
+                || self.surveyed.get(&group) != Some(&epoch)
+                || next_wanted.is_some_and(|(cursor, _)| cursor.group == group)
+        };
+        ObjectReport {
+            incarnation: self.incarnation,
+            epoch: self.map().map_or(0, |map| map.epoch),
+            unsettled: self.behind().filter(is_unsettled).map(|(group, _)| group).collect(),
+            lacking: (self.wanted.len() + self.stuck.len()) as u64,
+            stuck: self.stuck.len() as u64,
+            ..ObjectReport::default()
+        }
+    }
+}

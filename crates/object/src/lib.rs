@@ -1,0 +1,122 @@
+//! The object server: stores immutable fragments, and with the others keeps every object whole.
+//!
+//! There is no consensus here, and nothing on the disk but fragments. The managers' map says who
+//! should hold what, and the shards say what is still wanted. `docs/data.md` has the rules.
+
+mod collect;
+mod disk;
+mod duties;
+mod handover;
+mod pace;
+mod repair;
+mod scrub;
+mod server;
+mod store;
+mod survey;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use disk::{Disk, File, Folder, MemoryDisk};
+use duties::Duties;
+use parking_lot::Mutex;
+use server::Server;
+use shoal_config::NodeConfig;
+use shoal_fragment::Servers;
+use shoal_proto::group::Incarnation;
+use shoal_proto::manager::Report;
+use shoal_rpc::{Endpoint, Lane, ListenError};
+use shoal_session::Reporter;
+pub use store::OpenError;
+use store::Store;
+use tokio::task::JoinSet;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] shoal_config::Error),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error("cannot use {}: {cause}", path.display())]
+    Disk { path: PathBuf, cause: OpenError },
+    #[error("cannot start threads: {0}")]
+    Threads(std::io::Error),
+}
+
+/// Runs a server on this machine's disk and network, until the process ends.
+pub fn run(config: &NodeConfig) -> Result<(), Error> {
+    let disk = Folder::open(&config.data_dir).map_err(|cause| disk_error(config, cause.into()))?;
+    // Few threads, since a machine may run one server for each of its many disks.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .max_blocking_threads(8)
+        .enable_all()
+        .build()
+        .map_err(Error::Threads)?;
+    runtime.block_on(async { serve(Endpoint::for_node(config)?, config, Arc::new(disk)).await })
+}
+
+/// Runs a server in any world. Dropping the future, which is not `Send`, is a crash.
+pub async fn serve(
+    endpoint: Endpoint,
+    config: &NodeConfig,
+    disk: Arc<dyn Disk>,
+) -> Result<(), Error> {
+    let listener = endpoint.listen(config.listen)?;
+    let owner = format!("cluster-{}.server-{}", config.cluster, config.id);
+    let opened = Store::open(disk, &owner, config.capacity_bytes).await;
+    let (store, writer) = opened.map_err(|cause| disk_error(config, cause))?;
+    tracing::info!(fragments = store.index().fragments(), "serving");
+
+    let incarnation = Incarnation(endpoint.env().random() as u32);
+    let server = Arc::new(Server {
+        me: config.id,
+        key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),
+        store,
+        duties: Mutex::new(Duties::new(config.id, incarnation)),
+        pace: pace::Pace::default(),
+        peers: Servers::new(&endpoint),
+    });
+
+    // What others wait for has tasks of its own, so that no long survey holds it up.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(report(server.clone(), endpoint.clone(), config.clone()));
+    let (shared, env) = (server.clone(), endpoint.env().clone());
+    tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
+    let shared = server.clone();
+    tasks.spawn(listener.open(Lane::Object).serve(move |from, request, payload| {
+        let server = shared.clone();
+        async move { server.handle(from, request, payload).await }
+    }));
+    tokio::join!(
+        biased;
+        tasks.join_all(),
+        survey::run(&server),
+        repair::run(&server),
+        handover::run(&server),
+        collect::run(&server, &endpoint, config.into()),
+        scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
+    );
+    Ok(())
+}
+
+/// Sends heartbeats, and takes in the maps that answer them.
+async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig) {
+    let mut formation = server.store.formation().await;
+    let mut reporter = Reporter::new(&endpoint, &config, formation);
+    loop {
+        let report = Report::Object(server.report());
+        if let Some(orders) = reporter.report(server.store.space(), report).await {
+            if let (None, Some(formed)) = (formation, orders.seen.formation) {
+                formation = server.store.set_formation(formed).await;
+            }
+            orders.map.into_iter().for_each(|map| server.duties.lock().learn(map));
+        }
+        reporter.pause().await;
+    }
+}
+
+fn disk_error(config: &NodeConfig, cause: OpenError) -> Error {
+    Error::Disk { path: config.data_dir.clone(), cause }
+}
