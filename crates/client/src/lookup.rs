@@ -100,6 +100,10 @@ impl Client {
         caller: &Caller,
         file: FileId,
     ) -> Result<BTreeMap<Bytes, Bytes>, Errno> {
+        // `ls -l` asks this of every name, and nearly all have none.
+        if self.node(caller, file, Intent::Walk).await?.attr.xattrs == 0 {
+            return Ok(BTreeMap::new());
+        }
         unpack!(self.query(file.shard(), caller, Query::Xattrs(file)).await?, Xattrs { xattrs, .. } => xattrs)
     }
 
