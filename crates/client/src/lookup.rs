@@ -90,6 +90,9 @@ impl Client {
 
     /// As `access(2)`.
     pub async fn access(&self, caller: &Caller, file: FileId, wanted: Rights) -> Result<(), Errno> {
+        if let Some(access) = self.peek(|cache, now| cache.access(now, file.shard(), file)) {
+            return access.check(Kind::Directory, caller, wanted);
+        }
         let attr = self.node(caller, file, Intent::Walk).await?.attr;
         attr.access.check(attr.kind, caller, wanted)
     }

@@ -121,14 +121,14 @@ impl Topic {
                     facts.extend(listed.attr.as_ref().map(Fact::of_attr));
                 }
             }
-            (_, Answer::Node(node)) => facts.push(Fact::of_node(node)),
+            (_, Answer::Node(node)) => {
+                facts.push((LockKey::Access(node.attr.file), Fact::Access(node.attr.access)));
+                facts.push(Fact::of_node(node));
+            }
             (_, Answer::Attrs(attrs)) => {
                 facts.extend(attrs.iter().map(Fact::of_attr));
             }
             (_, Answer::Committed(committed)) => facts.push(Fact::of_attr(&committed.attr)),
-            (_, Answer::Segments { attr, .. } | Answer::Xattrs { attr, .. }) => {
-                facts.push(Fact::of_attr(attr));
-            }
             _ => {}
         }
         facts

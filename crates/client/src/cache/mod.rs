@@ -13,7 +13,7 @@ mod tests;
 use hashlink::LinkedHashMap;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
-use shoal_proto::{FileId, HashMap, Name, NameKey, ShardId, Time};
+use shoal_proto::{Access, FileId, HashMap, Name, NameKey, ShardId, Time};
 
 use fact::Fact;
 pub use fact::{Inode, Topic};
@@ -69,10 +69,16 @@ impl Cache {
             Fact::Name(known, entry) if known == name => *entry,
             _ => return None,
         };
-        let &Fact::Access(access) = self.fact(now, shard, LockKey::Access(dir))? else {
-            return None;
-        };
+        let access = self.access(now, shard, dir)?;
         Some(Found { dir: DirView { access, stripes: self.hints.stripes(dir) }, entry, node: None })
+    }
+
+    /// A directory's owner and mode, on the word of its stripe on `shard`.
+    pub fn access(&mut self, now: Time, shard: ShardId, dir: FileId) -> Option<Access> {
+        match self.fact(now, shard, LockKey::Access(dir))? {
+            Fact::Access(access) => Some(*access),
+            _ => None,
+        }
     }
 
     /// An inode, or the stripe of a directory that is on `shard`.

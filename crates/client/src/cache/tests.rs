@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{Change, Intent, Node, SetAttr};
-use shoal_proto::{Access, Attr, Entry, Kind, Stripes, Term, Timestamp};
+use shoal_proto::{Attr, Entry, Kind, Stripes, Term, Timestamp};
 
 use super::*;
 
