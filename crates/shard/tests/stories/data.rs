@@ -1,0 +1,108 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_proto::data::*;
+use shoal_proto::map::Fences;
+use shoal_proto::meta::*;
+use shoal_proto::time::READER_GRACE;
+use shoal_proto::*;
+use shoal_shard::Input;
+
+use crate::world::*;
+
+const SHARD: ShardId = ShardId(0);
+const MOMENT: Duration = Duration::from_secs(1);
+
+fn world_with_file() -> (World, Capability) {
+    let mut world = World::new(1, 1);
+    let opened = world.make(ROOT, "file", Kind::File).opened.unwrap();
+    (world, opened.capability)
+}
+
+fn object(capability: Capability, serial: u64) -> Object {
+    let id = ObjectId { file: capability.file, session: SessionId(1), serial };
+    Object {
+        id,
+        len: 1000,
+        placement: Placement { group: GroupId(0), positions: 0b111, needed: 1 },
+    }
+}
+
+/// Commits `len` bytes of an object at `offset`.
+fn write(capability: Capability, object: Object, offset: u64, len: u32) -> Change {
+    let extents = vec![Extent { offset, source: Source::Object { object, skip: 0, len } }];
+    let abandon_below = object.id.serial + 1;
+    let commit =
+        Commit { mode: CommitMode::Write, holes: vec![], extents, min_size: 0, abandon_below };
+    Change::Commit { capability, commit }
+}
+
+fn judge(world: &mut World, object: Object) -> Verdict {
+    let Ok(Answer::Verdicts(verdicts)) = world.query(SHARD, Query::Judge(vec![object.id])) else {
+        panic!()
+    };
+    verdicts[0]
+}
+
+#[test]
+fn an_object_is_garbage_once_its_last_byte_is_overwritten_and_readers_have_had_their_time() {
+    let (mut world, file) = world_with_file();
+    // It straddles two segments.
+    let (old, start) = (object(file, 0), SEGMENT_BYTES - 400);
+    world.change(write(file, old, start, 1000)).unwrap();
+    world.change(write(file, object(file, 1), start + 1, 999)).unwrap();
+    assert_eq!(judge(&mut world, old), Verdict::Live);
+
+    world.change(write(file, object(file, 2), start, 1)).unwrap();
+    assert_eq!(world.view(SHARD).attr(file.file).unwrap().stored, 1000);
+    assert_eq!(judge(&mut world, old), Verdict::Pending);
+    assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(vec![])));
+
+    world.pass(READER_GRACE + MOMENT);
+    assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(vec![old])));
+    world.change(Change::Swept(vec![old.id])).unwrap();
+    assert_eq!(judge(&mut world, old), Verdict::Dead);
+}
+
+#[test]
+fn an_object_that_is_judged_dead_can_never_be_committed() {
+    let (mut world, file) = world_with_file();
+    let (skipped, late) = (object(file, 0), object(file, 2));
+    world.change(write(file, object(file, 1), 0, 1000)).unwrap();
+    assert_eq!(judge(&mut world, skipped), Verdict::Dead);
+    assert_eq!(world.change(write(file, skipped, 0, 1000)), Err(Errno::Stale.into()));
+
+    assert_eq!(judge(&mut world, late), Verdict::Pending);
+    let evicted = || [1..2].into_iter().collect();
+    world.input(
+        SHARD,
+        Input::Fences(Arc::new(Fences { version: 1, ended: evicted(), settled: evicted() })),
+    );
+    assert_eq!(world.change(write(file, late, 0, 1000)), Err(Refusal::Evicted));
+    world.session = SessionId(2);
+    assert_eq!(judge(&mut world, late), Verdict::Dead);
+}
+
+#[test]
+fn an_unlinked_file_stays_while_it_is_reported_open() {
+    let (mut world, file) = world_with_file();
+    let data = object(file, 0);
+    world.change(write(file, data, 0, 1000)).unwrap();
+    world.change(Change::Unlink { dir: ROOT, name: name("file") }).unwrap();
+    for _ in 0..3 {
+        world.pass(READER_GRACE - MOMENT);
+        world.query(SHARD, Query::Renew { open: vec![file.file] }).unwrap();
+    }
+    assert_eq!(judge(&mut world, data), Verdict::Live);
+
+    world.pass(READER_GRACE + MOMENT);
+    assert_eq!(world.view(SHARD).attr(file.file), None);
+    assert_eq!(world.query(SHARD, Query::Garbage), Ok(Answer::Objects(vec![data])));
+}
+
+#[test]
+fn one_sessions_capability_is_worthless_to_another() {
+    let (mut world, file) = world_with_file();
+    world.session = SessionId(2);
+    assert_eq!(world.change(write(file, object(file, 0), 0, 1000)), Err(Errno::Denied.into()));
+}

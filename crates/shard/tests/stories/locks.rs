@@ -1,0 +1,67 @@
+use std::time::Duration;
+
+use shoal_proto::meta::*;
+use shoal_proto::time::LEASE;
+use shoal_proto::*;
+
+use crate::world::*;
+
+const HOLDER: SessionId = SessionId(7);
+
+/// One shard, whose name "cached" `HOLDER` has just looked up.
+fn world_with_holder() -> World {
+    let mut world = World::new(1, 1);
+    world.make(ROOT, "cached", Kind::File);
+    world.pass(2 * LEASE);
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    world.lookup(ROOT, "cached").unwrap();
+    world.session = others;
+    world
+}
+
+fn unlink() -> Change {
+    Change::Unlink { dir: ROOT, name: name("cached") }
+}
+
+#[test]
+fn a_silent_holder_delays_only_what_conflicts_and_only_for_its_lease() {
+    let mut world = world_with_holder();
+    let (conflicting, unrelated) =
+        (world.begin(unlink()), world.begin(create(ROOT, "other", Kind::File)));
+    world.pass(LEASE);
+    assert!(world.poll(&unrelated).is_some());
+    assert!(world.poll(&conflicting).is_none());
+    assert!(world.recalls.iter().all(|(_, session, _)| *session == HOLDER));
+
+    // A reader neither waits behind the change, nor gets a lock that would delay it further.
+    let reader = world.begin_lookup(ROOT, "cached");
+    assert_eq!(
+        world.poll(&reader).unwrap().grant.unwrap().locks[..],
+        [lock::LockKey::Access(ROOT)]
+    );
+    world.pass(Duration::from_millis(150));
+    assert_eq!(world.poll(&conflicting).unwrap().result, Ok(Answer::Done));
+}
+
+#[test]
+fn a_new_leader_waits_out_the_leases_that_it_knows_nothing_of() {
+    let mut world = world_with_holder();
+    world.fail_over(ShardId(0));
+    let call = world.begin(unlink());
+    world.pass(LEASE);
+    assert!(world.poll(&call).is_none());
+    assert_eq!(world.finish(&call).0, Ok(Answer::Done));
+}
+
+#[test]
+fn another_sessions_stat_waits_for_a_writer_to_commit() {
+    let mut world = World::new(1, 1);
+    let file = world.make(ROOT, "log", Kind::File).attr.file;
+    world.session = HOLDER;
+    let stat = world.begin_lookup(ROOT, "log");
+    world.tick();
+    assert!(world.poll(&stat).is_none());
+    assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Write(file));
+    world.answer_recalls();
+    assert!(world.poll(&stat).is_some());
+}

@@ -1,0 +1,6 @@
+//! What shards promise, one story each. The simulator tries the same with real clients and Raft.
+
+mod data;
+mod locks;
+mod names;
+mod world;

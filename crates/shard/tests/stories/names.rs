@@ -1,0 +1,170 @@
+use shoal_proto::meta::*;
+use shoal_proto::*;
+
+use crate::world::*;
+
+#[test]
+fn a_create_resent_after_a_failover_and_a_split_is_applied_once() {
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "run");
+    let calls: Vec<_> =
+        (0..8).map(|rank| world.begin(create(dir, &format!("r{rank}"), Kind::File))).collect();
+    let answers: Vec<_> = calls.iter().map(|call| world.finish(call).0).collect();
+
+    world.change(Change::Split { dir, stripes: 0 }).unwrap();
+    world.fail_over(dir.shard());
+    for (call, answer) in calls.iter().zip(answers) {
+        world.resend(call);
+        assert_eq!(world.finish(call).0, answer);
+    }
+    assert_eq!(world.list(dir).len(), 8);
+    world.assert_sound();
+}
+
+#[test]
+fn a_refusal_is_remembered_so_that_a_late_copy_cannot_apply() {
+    let mut world = World::new(1, 1);
+    world.make(ROOT, "taken", Kind::File);
+    let call = world.begin(create(ROOT, "taken", Kind::File));
+    assert_eq!(world.finish(&call).0, Err(Errno::Exists.into()));
+
+    world.change(Change::Unlink { dir: ROOT, name: name("taken") }).unwrap();
+    world.resend(&call);
+    assert_eq!(world.finish(&call).0, Err(Errno::Exists.into()));
+    assert_eq!(world.lookup(ROOT, "taken"), None);
+}
+
+#[test]
+fn a_directory_that_many_sessions_fill_at_once_splits_after_a_few_names() {
+    let mut world = World::new(8, 1);
+    let dir = world.mkdir(ROOT, "checkpoint");
+    let calls: Vec<_> = (0..200)
+        .map(|rank| {
+            world.session = SessionId(100 + rank);
+            world.begin(create(dir, &format!("r{rank}"), Kind::File))
+        })
+        .collect();
+    let is_moved = |call| matches!(world.finish(call).0, Err(Refusal::Moved(_)));
+    let moved = calls.iter().map(is_moved).filter(|is_moved| *is_moved).count();
+    assert!(moved > 150, "{moved}");
+    assert_eq!(world.list(dir).len(), 200 - moved);
+    world.assert_sound();
+}
+
+#[test]
+fn of_two_moves_that_would_close_a_cycle_one_is_refused() {
+    for seed in 0..50 {
+        let mut world = World::new(6, seed);
+        let (a, b) = (world.mkdir(ROOT, "a"), world.mkdir(ROOT, "b"));
+        let (x, y) = (world.mkdir(a, "x"), world.mkdir(b, "y"));
+        let (inside_x, inside_y) = (world.mkdir(x, "deep"), world.mkdir(y, "deep"));
+        world.unreliability = 0.1;
+        let calls = [rename(a, "x", inside_y, "x"), rename(b, "y", inside_x, "y")]
+            .map(|change| world.begin(change));
+        let results = calls.map(|call| world.finish(&call).0);
+        assert!(results.contains(&Ok(Answer::Done)), "{results:?}");
+        assert!(results.contains(&Err(Errno::Invalid.into())), "{results:?}");
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn rmdir_of_a_split_directory_and_a_racing_create_never_both_succeed() {
+    let mut winners = HashSet::default();
+    for delay in 0..24 {
+        let mut world = World::new(4, delay);
+        let dir = world.split_dir(ROOT, "doomed");
+        let removal = world.begin(Change::RemoveDir { dir: ROOT, name: name("doomed") });
+        for _ in 0..delay {
+            world.answer_recalls();
+            world.tick();
+        }
+        let creation = world.begin(create(dir, &format!("late{delay}"), Kind::File));
+        let (removed, created) =
+            (world.finish(&removal).0.is_ok(), world.finish(&creation).0.is_ok());
+        assert_ne!(removed, created);
+        winners.insert(removed);
+        world.assert_sound();
+    }
+    assert_eq!(winners.len(), 2, "the race was never close");
+}
+
+#[test]
+fn a_listing_shows_a_file_that_is_being_renamed_under_one_name() {
+    let mut world = World::new(4, 1);
+    let dir = world.split_dir(ROOT, "dir");
+    world.make(dir, "0", Kind::File);
+    for step in 0..60 {
+        let (old, new) = (step.to_string(), (step + 1).to_string());
+        let call = world.begin(rename(dir, &old, dir, &new));
+        (0..step % 10).for_each(|_| world.tick());
+        let names = world.list(dir);
+        assert!(names == [old] || names == [new], "{names:?}");
+        world.finish(&call).0.unwrap();
+    }
+}
+
+#[test]
+fn contended_changes_under_failovers_and_a_bad_network_all_finish_and_leave_one_tree() {
+    for seed in 0..40 {
+        let mut world = World::new(5, seed);
+        let mut dirs = vec![ROOT, world.split_dir(ROOT, "wide")];
+        let (mut files, mut calls) =
+            (vec![world.make(ROOT, "first", Kind::File).attr.file], Vec::new());
+        world.unreliability = 0.05;
+        for _ in 0..400 {
+            let random = &mut world.random;
+            let [dir, to_dir] = [(); 2].map(|()| *random.choice(&dirs).unwrap());
+            let [from, to] = [(); 2].map(|()| random.choice(["a", "b", "c"]).unwrap());
+            let set = SetAttr { mode: Some(random.u16(0..0o777)), ..SetAttr::default() };
+            let change = match random.u8(0..12) {
+                0 | 1 => create(dir, from, Kind::Directory),
+                2 => create(dir, from, Kind::File),
+                3 => Change::Link { dir, name: name(from), file: *random.choice(&files).unwrap() },
+                4 => Change::Unlink { dir, name: name(from) },
+                5 => Change::RemoveDir { dir, name: name(from) },
+                6 => Change::Split { dir, stripes: 3 },
+                7 => Change::SetAttr { file: dir, set, capability: None },
+                _ => rename(dir, from, to_dir, to),
+            };
+            calls.push(world.begin(change));
+            if world.random.u8(0..100) == 0 {
+                let shard = ShardId(world.random.u16(0..5));
+                world.fail_over(shard);
+            }
+            (0..4).for_each(|_| world.tick());
+            world.answer_recalls();
+            calls.retain(|call| match world.poll(call).map(|reply| reply.result) {
+                Some(Ok(Answer::Found(Found { entry: Some(Entry { file, kind }), .. }))) => {
+                    if kind == Kind::Directory { &mut dirs } else { &mut files }.push(file);
+                    false
+                }
+                reply => reply.is_none(),
+            });
+        }
+        calls.iter().for_each(|call| drop(world.finish(call)));
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn a_sticky_directory_guards_a_name_whose_inode_is_on_another_shard() {
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "tmp");
+    let set = SetAttr { mode: Some(0o1777), ..SetAttr::default() };
+    world.change(Change::SetAttr { file: dir, set, capability: None }).unwrap();
+    world.caller = Caller::new(1000, 1000);
+    let names: Vec<_> = (0..8).map(|n| n.to_string()).collect();
+    names.iter().for_each(|text| drop(world.make(dir, text, Kind::File)));
+    world.caller = Caller::root();
+    world.change(Change::Split { dir, stripes: 0 }).unwrap();
+
+    for text in &names {
+        let unlink = Change::Unlink { dir, name: name(text) };
+        world.caller = Caller::new(2000, 2000);
+        assert_eq!(world.change(unlink.clone()), Err(Errno::NotPermitted.into()));
+        world.caller = Caller::new(1000, 1000);
+        assert_eq!(world.change(unlink), Ok(Answer::Done));
+    }
+    world.assert_sound();
+}
