@@ -1,3 +1,86 @@
 //! The mount: the kernel's requests, answered by a client.
+//!
+//! The kernel is allowed to cache nothing that another client could change: no name, no attribute,
+//! and no page outside a mapping. So there is nothing to call back from it, which could deadlock
+//! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
+//!
+//! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
+//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it.
 
+mod caller;
+mod convert;
+mod dispatch;
+mod files;
+mod kernel;
+mod listing;
+mod locks;
+mod names;
 pub mod table;
+mod volume;
+mod walks;
+mod xattrs;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+pub use caller::{Callers, Thread};
+pub use fuser::MountOption;
+use fuser::{Session, SessionACL};
+use shoal_client::Client;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The client's config. It becomes the mount's source, by which commands find the cluster.
+    pub config: PathBuf,
+    /// Lets in users other than the daemon's. Only root may, unless `/etc/fuse.conf` says so.
+    pub allow_other: bool,
+    /// How long the kernel may answer from its own copy of a name or of attributes. With anything
+    /// but zero, other clients' changes can go unseen here for that long.
+    pub kernel_cache: Duration,
+    /// How many threads take requests from the kernel.
+    pub threads: usize,
+    pub flags: Vec<MountOption>,
+}
+
+/// A mounted file system, served by threads of its own.
+pub struct Mount {
+    mountpoint: PathBuf,
+    ended: oneshot::Receiver<io::Result<()>>,
+}
+
+impl Mount {
+    /// Requests that must wait for a server go on as tasks of `runtime`.
+    pub fn new(
+        client: Client,
+        runtime: Handle,
+        mountpoint: &Path,
+        options: Options,
+    ) -> io::Result<Self> {
+        let mountpoint = mountpoint.canonicalize()?;
+        let mut config = fuser::Config::default();
+        config.n_threads = Some(options.threads);
+        config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.mount_options = options.flags;
+        config.mount_options.extend([
+            MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
+            MountOption::Subtype(table::SUBTYPE.into()),
+        ]);
+        let kernel = kernel::Kernel::new(client, runtime, options.kernel_cache);
+        let session = Session::new(kernel, &mountpoint, &config)?;
+        let (end, ended) = oneshot::channel();
+        std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;
+        Ok(Self { mountpoint, ended })
+    }
+
+    /// Serves until somebody unmounts, or until `stop`, which unmounts even if files are open.
+    pub async fn serve_until(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            ended = self.ended => ended.map_err(io::Error::other)?,
+            () = stop => table::detach(&self.mountpoint),
+        }
+    }
+}

@@ -185,7 +185,7 @@ impl Plan {
                 name: node.name,
                 key_file: dir.join("config/server.key"),
                 managers: managers.clone(),
-                founders: founders.clone(),
+                founders: if node.role == Role::Manager { founders.clone() } else { Vec::new() },
                 squash_root: false,
                 shards_per_server: NodeConfig::default_shards_per_server(),
                 capacity_bytes: None,

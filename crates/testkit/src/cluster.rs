@@ -6,6 +6,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use shoal_client::Client;
+use shoal_config::ClientConfig;
 use shoal_local::{Cluster, Error, Node, Role, Shape};
 use tempfile::TempDir;
 
@@ -64,6 +66,11 @@ impl TestCluster {
 
     pub fn config(&self) -> PathBuf {
         self.cluster.client_config()
+    }
+
+    /// A new client of the library, with a session of its own.
+    pub async fn client(&self) -> Client {
+        Client::connect(&ClientConfig::load(&self.config()).unwrap()).await.unwrap()
     }
 
     pub fn mount(&self, number: usize) -> PathBuf {

@@ -22,9 +22,11 @@ mod fsck;
 mod init;
 mod local;
 mod object;
+mod mount;
 
 commands! {
     Local => local,
+    Mount => mount,
     Init => init,
     Fsck => fsck,
     Object => object,

@@ -1,0 +1,121 @@
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use shoal_client::Client;
+use shoal_config::ClientConfig;
+use shoal_fuse::{Mount, MountOption, Options};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Mount the file system, and serve it until it is unmounted or this process is told to stop.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The client's config.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// An existing directory.
+    mountpoint: PathBuf,
+    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, and
+    /// kernel_cache=SECONDS. The last lets the kernel answer lookups and stats by itself, which is
+    /// much faster, but may hide other clients' changes for that long.
+    #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
+    options: Vec<Setting>,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal mount --config /etc/shoal/client.toml /scratch
+  shoal mount --config /etc/shoal/client.toml -o ro,kernel_cache=60 /software";
+
+/// More threads than this only take turns at the client's cache.
+const MOST_THREADS: usize = 4;
+
+#[derive(Clone)]
+enum Setting {
+    Flag(MountOption),
+    AllowOther,
+    Threads(usize),
+    KernelCache(Duration),
+}
+
+impl FromStr for Setting {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        Ok(match text.split_once('=').unwrap_or((text, "")) {
+            ("ro", "") => Self::Flag(MountOption::RO),
+            ("rw", "") => Self::Flag(MountOption::RW),
+            ("suid", "") => Self::Flag(MountOption::Suid),
+            ("nosuid", "") => Self::Flag(MountOption::NoSuid),
+            ("dev", "") => Self::Flag(MountOption::Dev),
+            ("nodev", "") => Self::Flag(MountOption::NoDev),
+            ("noexec", "") => Self::Flag(MountOption::NoExec),
+            ("sync", "") => Self::Flag(MountOption::Sync),
+            ("allow_other", "") => Self::AllowOther,
+            ("threads", count) => Self::Threads(count.parse::<std::num::NonZero<usize>>()?.get()),
+            ("kernel_cache", span) => {
+                Self::KernelCache(Duration::try_from_secs_f64(span.parse()?)?)
+            }
+            _ => bail!("there is no such option"),
+        })
+    }
+}
+
+impl Args {
+    fn mount_options(&self) -> Options {
+        let mut options = Options {
+            config: self.config.clone(),
+            allow_other: nix::unistd::geteuid().is_root(),
+            kernel_cache: Duration::ZERO,
+            threads: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS),
+            flags: Vec::new(),
+        };
+        for setting in self.options.iter().cloned() {
+            match setting {
+                Setting::Flag(flag) => options.flags.push(flag),
+                Setting::AllowOther => options.allow_other = true,
+                Setting::Threads(count) => options.threads = count,
+                Setting::KernelCache(span) => options.kernel_cache = span,
+            }
+        }
+        options
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (config, options) = (ClientConfig::load(&args.config)?, args.mount_options());
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(options.threads).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let client = Client::connect(&config).await?;
+        let served = serve(client.clone(), &args, options).await;
+        client.close().await;
+        served
+    });
+    // A thread may be reading `/proc` for a process that waits for us to be gone.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(client: Client, args: &Args, options: Options) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mountpoint = args.mountpoint.display();
+    let runtime = tokio::runtime::Handle::current();
+    let mount = Mount::new(client, runtime, &args.mountpoint, options).with_context(|| {
+        format!(
+            "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
+             `umount -l` clears a dead mount)"
+        )
+    })?;
+    tracing::info!(%mountpoint, "mounted");
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    Ok(mount.serve_until(stop).await?)
+}

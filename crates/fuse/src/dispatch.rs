@@ -1,0 +1,141 @@
+//! Runs a request, and sends its reply.
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty,
+    ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
+};
+use shoal_proto::lock::FileLock;
+use shoal_proto::manager::Space;
+use shoal_proto::{Caller, Errno, Name};
+use tokio::runtime::Handle;
+
+use crate::caller::Thread;
+use crate::convert;
+use crate::volume::Volume;
+
+/// File ids are never reused, so one generation is enough.
+const GENERATION: Generation = Generation(0);
+const BLOCK_BYTES: u32 = 4096;
+/// Who a request is from if the kernel has no number for its user or group.
+const NOBODY: u32 = 65_534;
+
+pub struct Dispatcher {
+    pub volume: Arc<Volume>,
+    pub runtime: Handle,
+}
+
+impl Dispatcher {
+    /// Runs `task` on this thread until it first has to wait, and from then on in the runtime. So
+    /// what the cache can answer wakes no other thread, and what it cannot holds none.
+    pub fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let _within = self.runtime.enter();
+        let mut task = Box::pin(task);
+        if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            // A wake-up before this is not lost: spawning polls the task again.
+            self.runtime.spawn(task);
+        }
+    }
+
+    /// For a request on something open, whose permissions were checked when it was opened.
+    pub fn serve<R: Reply, F>(&self, reply: R, work: impl FnOnce(Arc<Volume>) -> F)
+    where
+        F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
+    {
+        let work = work(self.volume.clone());
+        self.run(async move { reply.send(work.await) });
+    }
+
+    /// For a request whose outcome depends on who asks.
+    pub fn serve_caller<R: Reply, F>(
+        &self,
+        request: &Request,
+        reply: R,
+        work: impl FnOnce(Arc<Volume>, Caller) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
+    {
+        let (uid, gid) = (request.uid().unwrap_or(NOBODY), request.gid().unwrap_or(NOBODY));
+        let thread = Thread { id: request.pid(), uid, gid };
+        self.volume.walks.take(thread.id);
+        self.serve(reply, |volume| async move {
+            let caller = volume.callers.identify(thread).await;
+            work(volume, caller).await
+        });
+    }
+}
+
+/// An inode, and how long the kernel may keep its name and its attributes.
+pub struct Inode {
+    pub attr: FileAttr,
+    pub name_for: Duration,
+    pub attr_for: Duration,
+}
+
+pub struct Opened {
+    pub handle: FileHandle,
+    pub flags: FopenFlags,
+}
+
+/// A caller who gives no buffer is asking how large a one it needs.
+pub enum Sized {
+    Size(u32),
+    Data(Bytes),
+}
+
+/// Gives fuser's reply types one way to be sent.
+pub trait Reply: Send + 'static {
+    type Answer;
+
+    fn send(self, result: Result<Self::Answer, Errno>);
+}
+
+pub fn errno(errno: Errno) -> fuser::Errno {
+    fuser::Errno::from_i32(errno.code())
+}
+
+macro_rules! replies {
+    ($($type:ty: |$reply:ident, $answer:tt: $answer_type:ty| $send:expr;)*) => {$(
+        impl Reply for $type {
+            type Answer = $answer_type;
+
+            fn send(self, result: Result<Self::Answer, Errno>) {
+                match (self, result) {
+                    ($reply, Ok($answer)) => $send,
+                    (reply, Err(error)) => reply.error(errno(error)),
+                }
+            }
+        }
+    )*};
+}
+
+replies! {
+    ReplyEmpty: |reply, (): ()| reply.ok();
+    ReplyData: |reply, bytes: Bytes| reply.data(&bytes);
+    ReplyWrite: |reply, count: u32| reply.written(count);
+    ReplyOpen: |reply, opened: Opened| reply.opened(opened.handle, opened.flags);
+    ReplyAttr: |reply, inode: Inode| reply.attr(&inode.attr_for, &inode.attr);
+    ReplyEntry: |reply, inode: Inode| {
+        reply.entry_with_ttls(&inode.attr_for, &inode.name_for, &inode.attr, GENERATION)
+    };
+    ReplyCreate: |reply, (inode, opened): (Inode, Opened)| {
+        reply.created(&inode.name_for, &inode.attr, GENERATION, opened.handle, opened.flags)
+    };
+    ReplyXattr: |reply, sized: Sized| match sized {
+        Sized::Size(size) => reply.size(size),
+        Sized::Data(bytes) => reply.data(&bytes),
+    };
+    ReplyLock: |reply, lock: FileLock| {
+        reply.locked(lock.first, lock.last, convert::lock_type(lock.mode), lock.pid)
+    };
+    ReplyStatfs: |reply, space: Space| {
+        let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);
+        let (total, free) = (blocks(space.total_bytes), blocks(space.free_bytes));
+        // There is no table of inodes to run out of; each is counted as one block.
+        reply.statfs(total, free, free, total, free, BLOCK_BYTES, Name::MAX_LEN as u32, BLOCK_BYTES)
+    };
+}

@@ -1,0 +1,489 @@
+//! One method for each request of the kernel's, which takes its arguments and hands it on.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use fuser::{
+    AccessFlags, BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
+};
+use shoal_client::Client;
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::meta::{NewNode, SetAttr};
+use shoal_proto::{Errno, Kind, Rights};
+use tokio::runtime::Handle;
+
+use crate::convert::{self, file, permissions};
+use crate::dispatch::{Dispatcher, Opened, Reply, errno};
+use crate::files::Pages;
+use crate::listing::OpenDirectory;
+use crate::volume::Volume;
+use crate::{locks, xattrs};
+
+/// What we use if the kernel has it. Without any one of them the mount still works.
+const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_POSIX_LOCKS)
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ASYNC_DIO)
+    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+    // A symlink never changes, and its id is never another's.
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    // Shards clear the setuid and setgid bits, in the same record as the write or the chown.
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+
+/// How many requests that no thread waits for, such as releases, may be unanswered at once.
+const BACKGROUND_REQUESTS: u16 = 1024;
+
+pub struct Kernel(Dispatcher);
+
+impl Kernel {
+    pub fn new(client: Client, runtime: Handle, kernel_cache: Duration) -> Self {
+        Self(Dispatcher { volume: Arc::new(Volume::new(client, kernel_cache)), runtime })
+    }
+
+    fn make(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        node: Result<NewNode, Errno>,
+        reply: ReplyEntry,
+    ) {
+        let name = convert::name(name);
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.make(&caller, file(dir), &name?, node?).await
+        });
+    }
+
+    fn change_xattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: Option<Bytes>,
+        flags: i32,
+        reply: ReplyEmpty,
+    ) {
+        let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.set_xattr(&caller, file(inode), name?, value, mode?).await
+        });
+    }
+
+    fn lock(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        lock: FileLock,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        let wait = blocks.then(|| self.0.volume.waits.begin(request.request_id()));
+        self.0
+            .serve(reply, |volume| async move { volume.files.get(handle)?.lock(lock, wait).await });
+    }
+}
+
+fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32) -> FileLock {
+    let mode = convert::lock_mode(lock_type);
+    FileLock { family: LockFamily::Fcntl, mode, owner: owner.0, pid, first, last }
+}
+
+impl Filesystem for Kernel {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let agreed = WANTED & config.capabilities();
+        let refused = |what| io::Error::other(format!("the kernel refused {what}"));
+        config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
+        config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
+        config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
+        if agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
+            Arc::get_mut(&mut self.0.volume).expect("no request precedes init").pages =
+                Pages::Bypassed;
+        }
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
+        self.0.volume.waits.interrupt(request);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = convert::name(name);
+        let walk = (request.pid(), self.0.volume.walks.take(request.pid()));
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.lookup(&caller, walk, file(dir), name?).await
+        });
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let previous = self.0.volume.walks.take(request.pid());
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.stat(&caller, previous, file(inode)).await
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        mode: Option<u32>,
+        uid: Option<u32>,
+        gid: Option<u32>,
+        size: Option<u64>,
+        accessed: Option<TimeOrNow>,
+        modified: Option<TimeOrNow>,
+        _changed: Option<SystemTime>,
+        handle: Option<FileHandle>,
+        _born: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<SystemTime>,
+        _: Option<BsdFileFlags>,
+        _kill_setuid: bool,
+        reply: ReplyAttr,
+    ) {
+        let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
+        let mode = mode.map(permissions);
+        let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.set_attr(&caller, file(inode), handle, set).await
+        });
+    }
+
+    fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.access(&caller, file(inode), Rights(wanted.bits() as u8)).await
+        });
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.read_link(&caller, file(inode)).await
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        _umask: u32,
+        device: u32,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let node = |kind| NewNode { device, ..NewNode::new(kind, permissions(mode)) };
+        self.make(request, dir, name, convert::kind(mode).map(node), reply);
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        _umask: u32,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        self.make(request, dir, name, Ok(NewNode::new(Kind::Directory, permissions(mode))), reply);
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
+        let node = NewNode { target, ..NewNode::new(Kind::Symlink, 0o777) };
+        self.make(request, dir, name, Ok(node), reply);
+    }
+
+    fn link(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        dir: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        let name = convert::name(name);
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.link(&caller, file(inode), file(dir), &name?).await
+        });
+    }
+
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = convert::name(name);
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.unlink(&caller, file(dir), &name?).await
+        });
+    }
+
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = convert::name(name);
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.remove_dir(&caller, file(dir), &name?).await
+        });
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        to_dir: INodeNo,
+        to_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (name, to_name) = (convert::name(name), convert::name(to_name));
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            let mode = convert::rename_mode(flags)?;
+            volume.client.rename(&caller, file(dir), &name?, file(to_dir), &to_name?, mode).await
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.open(&caller, file(inode), flags.0).await
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        _umask: u32,
+        flags: i32,
+        _kill_setuid: bool,
+        _: Owner,
+        reply: ReplyCreate,
+    ) {
+        let name = convert::name(name);
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.create(&caller, file(dir), &name?, permissions(mode), flags).await
+        });
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.0.serve(reply, |volume| async move {
+            volume.files.get(handle)?.file.read(offset, size as usize).await
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        bytes: &[u8],
+        origin: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        // A mapping's page is written back through any handle, whose flags are not about it.
+        let flags = if origin.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.0.serve(reply, |volume| async move {
+            volume.files.get(handle)?.write(offset, &bytes, flags).await
+        });
+    }
+
+    fn fallocate(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: i32,
+        reply: ReplyEmpty,
+    ) {
+        self.0.serve(reply, |volume| async move {
+            volume.files.get(handle)?.allocate(offset, length, mode).await
+        });
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.0.serve(reply, |volume| async move { volume.files.get(handle)?.file.sync().await });
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {
+        self.0.serve(reply, |volume| async move { volume.files.get(handle)?.flush(by.0).await });
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.0.serve(reply, |volume| async move { volume.files.remove(handle)?.release().await });
+    }
+
+    fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.client.access(&caller, file(dir), Rights::READ).await?;
+            let handle = volume.directories.insert(OpenDirectory::new(file(dir), caller).into());
+            Ok(Opened { handle, flags: FopenFlags::empty() })
+        });
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        position: u64,
+        mut page: ReplyDirectory,
+    ) {
+        let volume = self.0.volume.clone();
+        self.0.run(async move {
+            let filled = async {
+                let directory = volume.directories.get(handle)?;
+                directory.lock().await.read(&volume.client, position, &mut page).await
+            };
+            match filled.await {
+                Ok(()) => page.ok(),
+                Err(error) => page.error(errno(error)),
+            }
+        });
+    }
+
+    /// Every change to a directory was synced before it was acknowledged.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, it: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        reply.send(self.0.volume.directories.remove(it).map(drop));
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.0.serve(reply, |volume| async move { volume.client.space().await });
+    }
+
+    fn getxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        room: u32,
+        reply: ReplyXattr,
+    ) {
+        match xattrs::name(name) {
+            Ok(name) => self.0.serve_caller(request, reply, move |volume, caller| async move {
+                volume.xattr(&caller, file(inode), &name, room).await
+            }),
+            Err(error) => reply.send(Err(error)),
+        }
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
+        self.0.serve_caller(request, reply, move |volume, caller| async move {
+            volume.xattr_names(&caller, file(inode), room).await
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: i32,
+        _position: u32,
+        reply: ReplyEmpty,
+    ) {
+        self.change_xattr(request, inode, name, Some(Bytes::copy_from_slice(value)), flags, reply);
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.change_xattr(request, inode, name, None, libc::XATTR_REPLACE, reply);
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: i32,
+        pid: u32,
+        reply: ReplyLock,
+    ) {
+        let lock = range_lock(owner, first, last, lock_type, pid);
+        self.0.serve(reply, |volume| async move {
+            let conflict = volume.files.get(handle)?.file.test_lock(lock).await?;
+            Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: i32,
+        pid: u32,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.lock(request, handle, range_lock(owner, first, last, lock_type, pid), blocks, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: i32,
+        pid: u32,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        let whole = range_lock(owner, 0, locks::END, lock_type, pid);
+        self.lock(request, handle, FileLock { family: LockFamily::Flock, ..whole }, blocks, reply);
+    }
+}

@@ -1,0 +1,70 @@
+//! All that the daemon keeps beside its client.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use shoal_client::Client;
+use shoal_proto::{Errno, HashMap};
+
+use crate::caller::Callers;
+use crate::files::{OpenFile, Pages};
+use crate::listing::OpenDirectory;
+use crate::locks::Waits;
+use crate::walks::Walks;
+
+pub struct Volume {
+    pub client: Client,
+    pub kernel_cache: Duration,
+    pub pages: Pages,
+    pub callers: Callers,
+    pub walks: Walks,
+    pub files: Handles<OpenFile>,
+    pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
+    pub waits: Waits,
+}
+
+impl Volume {
+    pub fn new(client: Client, kernel_cache: Duration) -> Self {
+        Self {
+            client,
+            kernel_cache,
+            pages: Pages::Revalidated,
+            callers: Callers::default(),
+            walks: Walks::default(),
+            files: Handles::default(),
+            directories: Handles::default(),
+            waits: Waits::default(),
+        }
+    }
+}
+
+/// What the kernel has open, by the number that we gave it.
+pub struct Handles<T> {
+    last: AtomicU64,
+    open: Mutex<HashMap<FileHandle, Arc<T>>>,
+}
+
+impl<T> Default for Handles<T> {
+    fn default() -> Self {
+        Self { last: AtomicU64::new(0), open: Mutex::default() }
+    }
+}
+
+impl<T> Handles<T> {
+    pub fn insert(&self, item: T) -> FileHandle {
+        let handle = FileHandle(self.last.fetch_add(1, Ordering::Relaxed) + 1);
+        self.open.lock().insert(handle, Arc::new(item));
+        handle
+    }
+
+    pub fn get(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
+        self.open.lock().get(&handle).cloned().ok_or(Errno::BadHandle)
+    }
+
+    pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
+        self.open.lock().remove(&handle).ok_or(Errno::BadHandle)
+    }
+}

@@ -1,0 +1,54 @@
+//! Extended attributes, in the `user` and `trusted` namespaces.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use bytes::Bytes;
+use shoal_proto::{Caller, Errno, FileId};
+
+use crate::dispatch::Sized;
+use crate::volume::Volume;
+
+const USER: &[u8] = b"user.";
+/// The kernel lets only root get and set these, but leaves their listing to us.
+const TRUSTED: &[u8] = b"trusted.";
+
+/// Refuses ACLs, labels and capabilities, which nothing here would enforce. The kernel asks for
+/// the last before every write, so this must need no server.
+pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
+    let name = name.as_bytes();
+    let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED);
+    is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
+}
+
+impl Volume {
+    pub async fn xattr(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        name: &[u8],
+        room: u32,
+    ) -> Result<Sized, Errno> {
+        let all = self.client.xattrs(caller, file).await?;
+        fit(all.get(name).ok_or(Errno::NoAttribute)?.clone(), room)
+    }
+
+    pub async fn xattr_names(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        room: u32,
+    ) -> Result<Sized, Errno> {
+        let all = self.client.xattrs(caller, file).await?;
+        let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
+        fit(visible.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
+    }
+}
+
+fn fit(bytes: Bytes, room: u32) -> Result<Sized, Errno> {
+    match bytes.len() as u32 {
+        size if room == 0 => Ok(Sized::Size(size)),
+        size if size <= room => Ok(Sized::Data(bytes)),
+        _ => Err(Errno::Range),
+    }
+}
