@@ -21,8 +21,8 @@ macro_rules! commands {
 mod fsck;
 mod init;
 mod local;
-mod object;
 mod mount;
+mod object;
 
 commands! {
     Local => local,

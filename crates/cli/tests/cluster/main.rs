@@ -1,2 +1,9 @@
 //! Tests of real processes and real mounts. They are one program, so that they link once and
 //! share the machine's cores. Run one topic with `cargo test --test cluster TOPIC`.
+//!
+//! Every process that any test starts inherits this program's descriptors for a moment, and its
+//! closing them flushes them. So a test that pauses a mount, or counts on writes staying unflushed,
+//! holds its files open in a child process.
+
+mod local;
+mod posix;

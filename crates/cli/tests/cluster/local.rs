@@ -1,0 +1,91 @@
+//! `shoal local`, driven as a script would drive it.
+
+use std::collections::HashSet;
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
+
+use serde_json::Value;
+use shoal_testkit::{TestCluster, cluster, run};
+
+fn local(cluster: &TestCluster, arguments: &str) -> Command {
+    let mut command = Command::new(cluster.local().program());
+    command.arg("local").args(arguments.split(' ')).arg("--dir").arg(cluster.local().dir());
+    command
+}
+
+fn nodes(cluster: &TestCluster) -> Vec<Value> {
+    let status: Value = serde_json::from_str(&run(&mut local(cluster, "status --json"))).unwrap();
+    status["nodes"].as_array().unwrap().clone()
+}
+
+fn down(cluster: &TestCluster) -> Vec<Value> {
+    let down = nodes(cluster).into_iter().filter(|node| node["pid"].is_null());
+    down.map(|node| node["name"].clone()).collect()
+}
+
+/// What a command that must fail says.
+fn refusal(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn every_node_has_its_own_process_and_address_and_can_be_started_again() {
+    let cluster = cluster!(mounts: 2);
+    let nodes = nodes(&cluster);
+    let address = |node: &Value| node["address"].as_str().unwrap().parse::<SocketAddr>().unwrap();
+    assert_eq!(nodes.iter().map(|node| address(node).ip()).collect::<HashSet<_>>().len(), 11);
+    assert_eq!(nodes.iter().filter_map(|it| it["pid"].as_u64()).collect::<HashSet<_>>().len(), 11);
+    assert_eq!(nodes[10]["mountpoint"], cluster.mount(1).to_str().unwrap());
+    fs::write(cluster.mount(0).join("notes"), "kept").unwrap();
+    assert!(refusal(local(&cluster, "start meta0")).contains("already running"));
+
+    cluster.wipe("meta0");
+    run(Command::new("sh").args(["-c", &format!("kill -9 {}", nodes[10]["pid"])]));
+    assert_eq!(down(&cluster), ["meta0", "mount1"]);
+    run(&mut local(&cluster, "start meta0"));
+    run(&mut local(&cluster, "start mount1"));
+
+    cluster.wait_until_healthy();
+    assert_eq!(fs::read(cluster.mount(1).join("notes")).unwrap(), b"kept");
+}
+
+#[test]
+fn down_ends_paused_nodes_and_dead_mounts_and_up_brings_the_data_back() {
+    let cluster = cluster!(mounts: 3);
+    fs::write(cluster.mount(0).join("notes"), [7; 1 << 20]).unwrap();
+    cluster.pause("meta1");
+    cluster.pause("mount1");
+    cluster.kill("mount2");
+
+    run(&mut local(&cluster, "down"));
+    assert_eq!(down(&cluster).len(), 12);
+    (0..3).for_each(|mount| assert_eq!(fs::read_dir(cluster.mount(mount)).unwrap().count(), 0));
+
+    run(&mut local(&cluster, "up --meta 3 --object 4 --mounts 1"));
+    assert_eq!((nodes(&cluster).len(), down(&cluster).len()), (11, 0));
+    assert!(fs::read(cluster.mount(0).join("notes")).unwrap() == [7; 1 << 20]);
+    assert!(refusal(local(&cluster, "up --object 3")).contains("has 4 object servers"));
+}
+
+#[test]
+fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
+    let cluster = cluster!();
+    let node = cluster.node("object1");
+    cluster.kill("object1");
+
+    let squatter = TcpListener::bind(node.address).unwrap();
+    let said = refusal(local(&cluster, "up"));
+    assert!(said.contains(&format!("object1 cannot listen on {}", node.address)), "{said}");
+    drop(squatter);
+
+    let config = fs::read_to_string(&node.config).unwrap();
+    fs::write(&node.config, format!("colour = 3\n{config}")).unwrap();
+    let said = refusal(local(&cluster, "up"));
+    assert!(said.contains("object1 stopped by itself") && said.contains("colour"), "{said}");
+
+    fs::write(&node.config, config).unwrap();
+    cluster.up();
+}

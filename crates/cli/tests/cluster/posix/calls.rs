@@ -1,0 +1,192 @@
+//! The calls that pjdfstest and fsx leave out, or try on only one client.
+
+use std::fs::{self, File, FileTimes, Permissions};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use memmap2::{Mmap, MmapMut};
+use nix::dir::Dir;
+use nix::errno::Errno;
+use nix::fcntl::{AT_FDCWD, FallocateFlags, OFlag, RenameFlags, fallocate, renameat2};
+use nix::sys::stat::Mode;
+use nix::sys::statvfs::statvfs;
+use shoal_testkit::{cluster, eventually, run};
+
+use super::{errno, on_both};
+
+/// Whether `script` succeeds as user and group 1000, with these supplementary groups.
+fn user_may(groups: &str, script: &str, path: &Path) -> bool {
+    let mut user = Command::new("setpriv");
+    user.args(["--reuid=1000", "--regid=1000", "--groups", groups, "sh", "-c", script]).arg(path);
+    user.output().unwrap().status.success()
+}
+
+fn chmod(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn extended_attributes_are_shared_and_guarded() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    File::create(&here).unwrap();
+    assert_eq!(xattr::get(&there, "user.model").unwrap(), None);
+
+    xattr::set(&here, "user.model", b"ocean").unwrap();
+    xattr::set(&here, "trusted.tape", &[7; 3000]).unwrap();
+    assert_eq!(xattr::get(&there, "user.model").unwrap().unwrap(), b"ocean");
+    assert_eq!(xattr::list(&there).unwrap().collect::<Vec<_>>(), ["trusted.tape", "user.model"]);
+
+    assert!(user_may("1", r#"getfattr -n user.model "$0""#, &there));
+    assert!(!user_may("1", r#"getfattr -m - "$0" | grep trusted"#, &there));
+    assert!(!user_may("1", r#"setfattr -n user.model -v ice "$0""#, &there));
+    chmod(&here, 0o600);
+    assert!(!user_may("1", r#"getfattr -n user.model "$0""#, &there));
+
+    xattr::remove(&here, "user.model").unwrap();
+    assert_eq!(errno(xattr::remove(&there, "user.model")), libc::ENODATA);
+    assert_eq!(errno(xattr::set(&here, "security.label", b"x")), libc::EOPNOTSUPP);
+}
+
+#[test]
+fn supplementary_groups_grant_and_deny() {
+    let cluster = cluster!(mounts: 1);
+    let project = cluster.mount(0).join("project");
+    fs::create_dir(&project).unwrap();
+    chown(&project, None, Some(77)).unwrap();
+
+    chmod(&project, 0o2770);
+    assert!(!user_may("5", r#"touch "$0/notes""#, &project));
+    assert!(user_may("1,2,3,4,5,77", r#"touch "$0/notes""#, &project));
+    assert_eq!(fs::metadata(project.join("notes")).unwrap().gid(), 77);
+
+    chmod(&project, 0o705);
+    assert!(user_may("5", r#"ls "$0" && cat "$0/notes""#, &project));
+    assert!(!user_may("77", r#"ls "$0" || cat "$0/notes" || cd "$0""#, &project));
+}
+
+#[test]
+fn a_users_write_clears_setuid() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    File::create(&tool).unwrap();
+    for script in [r#"echo more >> "$0""#, r#": > "$0""#] {
+        chmod(&tool, 0o6777);
+        assert!(user_may("1", script, &tool));
+        assert_eq!(fs::metadata(&tool).unwrap().mode() & 0o7777, 0o777, "{script}");
+    }
+}
+
+#[test]
+fn a_program_runs_from_another_mount_if_its_mode_allows() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dash");
+    // By another process: a child that one of our threads forks would hold it open to write.
+    run(Command::new("cp").arg("/bin/dash").arg(&here));
+    assert_eq!(run(Command::new(&there).args(["-c", "echo hello"])), "hello\n");
+
+    chmod(&here, 0o711);
+    assert!(user_may("1", r#""$0" -c true && ! cat "$0""#, &there));
+    chmod(&here, 0o744);
+    assert!(!user_may("1", r#""$0" -c true"#, &there));
+}
+
+#[test]
+fn what_is_stored_through_a_mapping_is_read_and_mapped_on_another_mount() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "grid");
+    let file = File::options().read(true).write(true).create_new(true).open(here).unwrap();
+    file.set_len(3 << 20).unwrap();
+    // SAFETY: nobody else changes the file while it is mapped.
+    let mut grid = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    for version in 1..=3 {
+        grid.iter_mut().step_by(1000).for_each(|byte| *byte = version);
+        grid.flush().unwrap();
+        // SAFETY: this mapping ends before the next change.
+        let mapped = unsafe { Mmap::map(&File::open(&there).unwrap()) }.unwrap();
+        assert!(mapped[..] == grid[..] && fs::read(&there).unwrap() == grid[..]);
+    }
+}
+
+#[test]
+fn fallocate_extends_and_punches_and_refuses_the_rest() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "sparse");
+    let file = File::create(here).unwrap();
+    file.write_all_at(&[1; 2 << 20], 0).unwrap();
+    fallocate(&file, FallocateFlags::empty(), 2 << 20, 1 << 20).unwrap();
+    let punch = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+    fallocate(&file, punch, 10, 1 << 20).unwrap();
+    let collapse = FallocateFlags::FALLOC_FL_COLLAPSE_RANGE;
+    assert_eq!(fallocate(&file, collapse, 0, 4096), Err(Errno::EOPNOTSUPP));
+    drop(file);
+
+    let runs = [(1, 10), (0, 1 << 20), (1, (1 << 20) - 10), (0, 1 << 20)];
+    assert!(fs::read(&there).unwrap() == runs.map(|(byte, count)| vec![byte; count]).concat());
+    assert_eq!(fs::metadata(&there).unwrap().blocks() * 512, 1 << 20);
+}
+
+#[test]
+fn a_read_moves_the_access_time_only_as_relatime_does() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "input");
+    fs::write(&here, "data").unwrap();
+    let accessed = || fs::metadata(&here).unwrap().accessed().unwrap();
+    let last_week = SystemTime::now() - Duration::new(7 * 86_400, 123_456_789);
+    let times = FileTimes::new().set_accessed(last_week).set_modified(last_week);
+    File::options().write(true).open(&here).unwrap().set_times(times).unwrap();
+    assert_eq!(accessed(), last_week);
+
+    fs::read(&there).unwrap();
+    eventually("the read shows", Duration::from_secs(30), || accessed() > last_week);
+    let first_read = accessed();
+    fs::read(&there).unwrap();
+    fs::read(&here).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(accessed(), first_read);
+    assert_eq!(fs::metadata(&there).unwrap().modified().unwrap(), last_week);
+}
+
+#[test]
+fn rename_exchanges_or_declines_to_replace() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    let ([file, seen_file], [dir, seen_dir]) = (on_both(&cluster, "a"), on_both(&cluster, "b"));
+    fs::write(&file, "text").unwrap();
+    fs::create_dir(&dir).unwrap();
+    let rename = |flags| renameat2(AT_FDCWD, &file, AT_FDCWD, &dir, flags);
+
+    assert_eq!(rename(RenameFlags::RENAME_NOREPLACE), Err(Errno::EEXIST));
+    assert_eq!(rename(RenameFlags::RENAME_EXCHANGE), Ok(()));
+    assert!(seen_file.is_dir() && fs::read(seen_dir).unwrap() == b"text");
+}
+
+#[test]
+fn a_listing_is_a_snapshot_until_it_is_rewound() {
+    const NAMES: usize = 3000;
+    let cluster = cluster!(mounts: 2);
+    let name = |number: usize| cluster.mount(0).join(format!("{number:0>100}"));
+    (0..NAMES).for_each(|number| drop(File::create(name(number)).unwrap()));
+    let mut dir = Dir::open(&cluster.mount(1), OFlag::O_RDONLY, Mode::empty()).unwrap();
+
+    let mut names = dir.iter();
+    names.next().unwrap().unwrap();
+    (0..100).for_each(|number| fs::remove_file(name(number * 30)).unwrap());
+    assert_eq!(1 + names.map(Result::unwrap).count(), 2 + NAMES);
+    assert_eq!(dir.iter().map(Result::unwrap).count(), 2 + NAMES - 100);
+}
+
+#[test]
+fn statfs_tells_the_space_and_the_longest_name() {
+    let cluster = cluster!(mounts: 1);
+    let (ours, disk) =
+        (statvfs(&cluster.mount(0)).unwrap(), statvfs(&cluster.scratch("")).unwrap());
+    assert_eq!(ours.name_max(), 255);
+    assert!(0 < ours.blocks_available() && ours.blocks_available() < ours.blocks());
+    // Three object servers each count the one disk that they share.
+    let disks = (ours.blocks() * ours.fragment_size()) as f64
+        / (disk.blocks() * disk.fragment_size()) as f64;
+    assert_eq!(disks.round(), 3.0);
+    assert_eq!(errno(File::create(cluster.mount(0).join("x".repeat(256)))), libc::ENAMETOOLONG);
+}

@@ -1,0 +1,159 @@
+//! What one mount does, another sees at once, whatever it had cached.
+
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::sync::Barrier;
+use std::thread;
+
+use shoal_testkit::cluster;
+
+use super::{errno, on_both};
+
+#[test]
+fn a_chmod_unlink_or_create_is_seen_at_once_by_a_mount_that_had_the_name_cached() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    for round in 0..200 {
+        assert_eq!(errno(fs::metadata(&there)), libc::ENOENT);
+        fs::write(&here, round.to_string()).unwrap();
+        assert_eq!(fs::read_to_string(&there).unwrap(), round.to_string());
+        assert_eq!(fs::metadata(&there).unwrap().ino(), fs::metadata(&here).unwrap().ino());
+
+        fs::set_permissions(&here, Permissions::from_mode(round)).unwrap();
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o777, round);
+
+        fs::remove_file(&here).unwrap();
+        assert_eq!(errno(File::open(&there)), libc::ENOENT);
+    }
+}
+
+#[test]
+fn a_name_that_is_replaced_over_and_over_is_never_missing_or_half_written() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    let ([draft, _], [here, there]) = (on_both(&cluster, "draft"), on_both(&cluster, "latest"));
+    fs::write(&here, [0; 100]).unwrap();
+    thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for version in 1..=255 {
+                fs::write(&draft, [version; 100]).unwrap();
+                fs::rename(&draft, &here).unwrap();
+            }
+        });
+        let mut newest = 0;
+        while !writer.is_finished() {
+            assert_eq!(fs::metadata(&there).unwrap().nlink(), 1);
+            let bytes = fs::read(&there).unwrap();
+            assert!(bytes[0] >= newest && bytes == [bytes[0]; 100], "{bytes:?} after {newest}");
+            newest = bytes[0];
+        }
+    });
+}
+
+#[test]
+fn of_two_mounts_that_make_the_same_rename_only_one_succeeds() {
+    const ROUNDS: usize = 1000;
+    let cluster = cluster!(mounts: 2);
+    let barrier = Barrier::new(2);
+    let race = |mount: usize| {
+        let root = cluster.mount(mount);
+        let round = |round: usize| {
+            let [job, claimed] = ["job", "claimed"].map(|it| root.join(format!("{it}{round}")));
+            if mount == 0 {
+                File::create(&job).unwrap();
+            }
+            barrier.wait();
+            // Sweeps the second rename's lookups across the moment at which the first applies.
+            thread::sleep(std::time::Duration::from_micros((mount * round) as u64));
+            fs::rename(job, claimed).map_err(|error| error.kind())
+        };
+        (0..ROUNDS).map(round).collect::<Vec<_>>()
+    };
+    let (first, second) = thread::scope(|threads| {
+        let first = threads.spawn(|| race(0));
+        let second = race(1);
+        (first.join().unwrap(), second)
+    });
+    for mut outcomes in first.into_iter().zip(second).map(<[_; 2]>::from) {
+        outcomes.sort();
+        assert_eq!(outcomes, [Ok(()), Err(ErrorKind::NotFound)]);
+    }
+}
+
+#[test]
+fn racing_opens_that_may_create_all_get_the_same_file() {
+    let cluster = cluster!(mounts: 2);
+    for round in 0..100 {
+        let open = |path| File::options().append(true).create(true).open(path)?.metadata();
+        let [here, there] = thread::scope(|threads| {
+            let paths = on_both(&cluster, &round.to_string());
+            paths.map(|path| threads.spawn(move || open(path))).map(|it| it.join().unwrap())
+        });
+        assert_eq!(here.unwrap().ino(), there.unwrap().ino());
+    }
+}
+
+#[test]
+fn appends_from_two_mounts_never_overwrite_or_tear_each_other() {
+    const LINES: usize = 500;
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    let line = |writer, number| format!("{writer} {number} {}", "x".repeat(number * 7 % 900));
+    thread::scope(|threads| {
+        for writer in 0..4 {
+            let mut log =
+                File::options().append(true).create(true).open(&paths[writer % 2]).unwrap();
+            threads.spawn(move || {
+                for number in 0..LINES {
+                    log.write_all((line(writer, number) + "\n").as_bytes()).unwrap();
+                    if number % 50 == writer {
+                        log.sync_data().unwrap();
+                    }
+                }
+            });
+        }
+    });
+    let log = fs::read_to_string(&paths[0]).unwrap();
+    assert_eq!(log.lines().count(), 4 * LINES);
+    for writer in 0..4 {
+        let own = log.lines().filter(|line| line.starts_with(&format!("{writer} ")));
+        assert!(own.eq((0..LINES).map(|number| line(writer, number))), "writer {writer}");
+    }
+}
+
+#[test]
+fn a_reader_follows_a_file_that_another_mount_has_not_closed() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    let mut writer = File::create(here).unwrap();
+    let mut reader = File::open(there).unwrap();
+    for step in 1..=20 {
+        writer.write_all(&[step; 10]).unwrap();
+        // As `tail -f` does: look at the size, then read on.
+        assert_eq!(reader.metadata().unwrap().len(), u64::from(step) * 10);
+        let mut news = Vec::new();
+        reader.read_to_end(&mut news).unwrap();
+        assert_eq!(news, [step; 10]);
+    }
+}
+
+#[test]
+fn an_open_file_outlives_its_unlink_on_another_mount_under_no_name() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "scratch");
+    let bytes: Vec<u8> = (0..3_000_000_u32).map(|it| (it % 251) as u8).collect();
+    fs::write(&here, &bytes).unwrap();
+    let file = File::options().read(true).write(true).open(there).unwrap();
+
+    fs::remove_file(here).unwrap();
+    assert_eq!(fs::read_dir(cluster.mount(1)).unwrap().count(), 0);
+    assert_eq!(file.metadata().unwrap().nlink(), 0);
+    // Longer than the collector would leave the data of a file that nobody has open.
+    thread::sleep(shoal_proto::time::READER_GRACE + std::time::Duration::from_secs(15));
+
+    file.write_all_at(b"more", bytes.len() as u64).unwrap();
+    file.sync_all().unwrap();
+    let mut read = Vec::new();
+    (&file).read_to_end(&mut read).unwrap();
+    assert!(read == [&bytes[..], b"more"].concat());
+}
