@@ -1,0 +1,119 @@
+//! What a replica takes from a leader: heartbeats, entries and snapshots.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType, Snapshot};
+use shoal_proto::{NodeId, Time};
+
+use super::snapshot::Incoming;
+use super::{Consensus, conf_state, message, timing};
+use crate::disk::{Applied, Position};
+use crate::message::{Body, Echo, Heartbeat, Piece, Raft};
+
+impl Consensus {
+    pub(super) fn handle_heartbeat(&mut self, now: Time, from: NodeId, heartbeat: Heartbeat) {
+        let Heartbeat { term, committed, everyone_has, sent } = heartbeat;
+        if !self.hear_leader(now, from, term, committed) {
+            return;
+        }
+        self.everyone_has = everyone_has;
+        let applied = self.is_whole().then_some(self.applied.position.index);
+        // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
+        self.outbox.send(from, Body::Echo(Echo { term, sent, applied }));
+    }
+
+    pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {
+        if self.hear_leader(now, from, append.term, 0)
+            && self.agrees_with(append.positions())
+            && !self.raft.store().is_backlogged()
+        {
+            self.step(now, from, append.unpack());
+        }
+    }
+
+    pub(super) fn handle_piece(&mut self, now: Time, from: NodeId, piece: Piece) {
+        let (term, position) = (piece.term, piece.snapshot.position);
+        let membership = &piece.snapshot.membership;
+        let is_well_formed = (1..=term).contains(&position.term)
+            && membership.contains(self.me)
+            && !membership.voters.is_empty()
+            && membership.voters.is_disjoint(&membership.learners);
+        let is_installing = self.raft.snap().is_some();
+        if !is_well_formed
+            || !self.hear_leader(now, from, term, 0)
+            || !self.agrees_with([position].into_iter())
+            || is_installing
+        {
+            return;
+        }
+        let offer = snapshot(&piece.snapshot);
+        let log = &self.raft.raft_log;
+        if position.index > log.committed && !log.match_term(position.index, position.term) {
+            let table = self.table.as_mut();
+            let incoming = match self.incoming.take() {
+                Some(incoming) if incoming.snapshot == piece.snapshot => incoming,
+                _ if piece.from.is_empty() => Incoming::begin(piece.snapshot.clone(), table),
+                other => {
+                    self.incoming = other;
+                    return self.ask_for_piece(from, position, Bytes::new());
+                }
+            };
+            let incoming = self.incoming.insert(incoming);
+            incoming.accept(piece, table);
+            if let Some(wanted) = incoming.wanted.clone() {
+                return self.ask_for_piece(from, position, wanted);
+            }
+        }
+        // raft-rs takes the snapshot if the log lacks its position, and either way tells the leader.
+        let snapshot = Some(offer).into();
+        self.step(
+            now,
+            from,
+            eraftpb::Message { snapshot, ..message(MessageType::MsgSnapshot, term) },
+        );
+    }
+
+    fn ask_for_piece(&mut self, leader: NodeId, snapshot: Position, from: Bytes) {
+        self.outbox.send(leader, Body::NextPiece { snapshot, from });
+    }
+
+    /// Follows `from` unless its term is over, and promises it the time for a lease.
+    fn hear_leader(&mut self, now: Time, from: NodeId, term: u64, committed: u64) -> bool {
+        if !(1..u64::MAX / 2).contains(&term) || committed > self.raft.raft_log.last_index() {
+            return false;
+        }
+        let heartbeat = message(MessageType::MsgHeartbeat, term);
+        self.step(now, from, eraftpb::Message { commit: committed, ..heartbeat });
+        let is_current = term == self.raft.term && self.leadership.is_none();
+        if is_current {
+            self.promised_until = now + timing::PROMISE;
+            self.next_campaign = now + timing::draw(&mut self.rng, timing::ELECTION);
+            self.failed_elections = 0;
+        }
+        is_current
+    }
+
+    /// Whether a leader's log can hold what this replica has committed. It always can, unless an
+    /// operator vouched for disks that lacked it. The group has then gone on without those entries,
+    /// and this copy must go.
+    fn agrees_with(&mut self, mut positions: impl Iterator<Item = Position>) -> bool {
+        let (index, term) = self.raft.raft_log.commit_info();
+        let agrees = positions.all(|theirs| {
+            (theirs.index > index || theirs.term <= term)
+                && (theirs.index < index || theirs.term >= term)
+        });
+        if !agrees {
+            tracing::error!(group = %self.group, "the group has gone on without entries of ours");
+            self.retire(Default::default());
+        }
+        agrees
+    }
+}
+
+/// A snapshot as raft-rs sees one: a position and a membership.
+pub fn snapshot(applied: &Applied) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (applied.position.term, applied.position.index);
+    metadata.set_conf_state(conf_state(&applied.membership));
+    snapshot
+}

@@ -1,0 +1,268 @@
+//! A leader's duties: its lease, its followers' progress, and handing over.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raft::eraftpb::{EntryType, MessageType};
+use shoal_proto::{NodeId, Term, Time, codec};
+
+use super::reshape::{self, Step, View};
+use super::snapshot::Outgoing;
+use super::{Consensus, raft_id, timing};
+use crate::disk::{Entry, Membership, Position};
+use crate::group::quorum;
+use crate::message::{Body, Echo, Heartbeat};
+
+/// What a replica keeps for the one term in which raft-rs has it as leader.
+pub struct Leadership {
+    pub term: u64,
+    elected: Time,
+    /// Once set, it never again trusts its lease: the successor's election may come at any time.
+    leaving_by: Option<Time>,
+    pub next_heartbeat: Time,
+    followers: BTreeMap<NodeId, Follower>,
+    /// The commit index at the last two samples, the older first.
+    commits: [u64; 2],
+    next_sample: Time,
+    /// Of its own proposals.
+    pub unapplied_bytes: usize,
+}
+
+#[derive(Default)]
+struct Follower {
+    /// When the latest heartbeat that it has echoed was sent.
+    confirmed: Option<Time>,
+    applied: Option<u64>,
+    caught_up_since: Option<Time>,
+    snapshot: Option<Outgoing>,
+    /// Where its last snapshot left it, and until when the log is kept from there.
+    pin: Option<(u64, Time)>,
+}
+
+impl Follower {
+    fn is_answering(&self, now: Time) -> bool {
+        self.confirmed.is_some_and(|sent| now < sent + timing::LEASE)
+    }
+}
+
+impl Leadership {
+    pub fn new(now: Time, last: Position) -> Self {
+        Self {
+            term: last.term,
+            elected: now,
+            leaving_by: None,
+            next_heartbeat: now,
+            followers: BTreeMap::new(),
+            commits: [last.index; 2],
+            next_sample: now,
+            unapplied_bytes: 0,
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        if let Some(follower) = self.followers.get_mut(&node) {
+            *follower = Follower { confirmed: follower.confirmed, ..Follower::default() };
+        }
+    }
+
+    /// The latest time since which a majority has heard from this leader.
+    fn confirmed(&self, now: Time, me: NodeId, membership: &Membership) -> Option<Time> {
+        let heard = |node: &NodeId| match self.followers.get(node) {
+            Some(follower) => follower.confirmed,
+            None => (*node == me).then_some(now),
+        };
+        let voters = &membership.voters;
+        let is_majority = |time: &Time| {
+            voters.iter().filter(|node| heard(node) >= Some(*time)).count() >= quorum(voters.len())
+        };
+        voters.iter().filter_map(heard).filter(is_majority).max()
+    }
+
+    fn followers_where(&self, test: impl Fn(&Follower) -> bool) -> Vec<NodeId> {
+        self.followers.iter().filter(|(_, it)| test(it)).map(|(node, _)| *node).collect()
+    }
+
+    /// Keeps a record of each other member, and of nobody else.
+    fn review(&mut self, now: Time, me: NodeId, membership: &Membership, committed: u64) {
+        if now >= self.next_sample {
+            self.commits = [self.commits[1], committed.max(self.commits[1])];
+            self.next_sample = now + timing::ALLOWED_LAG;
+        }
+        self.followers.retain(|node, _| membership.contains(*node));
+        let expected = self.commits[0].max(membership.since.index);
+        for node in membership.members().filter(|node| *node != me) {
+            let follower = self.followers.entry(node).or_default();
+            let is_caught_up = follower.is_answering(now) && follower.applied >= Some(expected);
+            follower.caught_up_since =
+                follower.caught_up_since.or(Some(now)).filter(|_| is_caught_up);
+        }
+    }
+}
+
+impl Consensus {
+    /// The term in which the machine should lead, if it should.
+    pub fn office(&self) -> Option<Term> {
+        let leadership = self.leadership.as_ref()?;
+        let has_history = self.applied.position.term == leadership.term;
+        (has_history && leadership.leaving_by.is_none()).then_some(Term(leadership.term))
+    }
+
+    /// Whether it is in office, and a majority's promises rule out another leader at `now`.
+    pub fn is_confirmed(&self, now: Time) -> bool {
+        let leadership = self.leadership.as_ref().filter(|_| self.office().is_some());
+        let confirmed =
+            leadership.and_then(|it| it.confirmed(now, self.me, &self.applied.membership));
+        confirmed.is_some_and(|sent| now < sent + timing::LEASE)
+    }
+
+    /// Only while in office.
+    pub fn propose(&mut self, proposals: impl Iterator<Item = Vec<u8>>) {
+        self.append(proposals.map(|data| {
+            assert!(!data.is_empty(), "an empty entry is how raft-rs opens a term");
+            Entry { data: data.into(), ..Entry::default() }
+        }));
+    }
+
+    fn append(&mut self, entries: impl Iterator<Item = Entry>) {
+        let mut entries: Vec<_> = entries.collect();
+        let leadership = self.leadership.as_mut().expect("only a leader proposes");
+        leadership.unapplied_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        assert!(self.raft.append_entry(&mut entries), "raft-rs was given no limit");
+        self.raft.bcast_append();
+    }
+
+    pub(super) fn caught_up(&self) -> Vec<NodeId> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let mut nodes = leadership.followers_where(|it| it.caught_up_since.is_some());
+        nodes.push(self.me);
+        nodes
+    }
+
+    /// The log must be kept from here, for followers that are working through a snapshot.
+    pub(super) fn pinned(&self, now: Time) -> Option<u64> {
+        let pins = self.leadership.as_ref()?.followers.iter().filter_map(|(node, follower)| {
+            let (index, until) = follower.pin?;
+            (now < until).then(|| index.max(self.matched(*node)))
+        });
+        pins.min()
+    }
+
+    fn matched(&self, node: NodeId) -> u64 {
+        self.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn handle_echo(&mut self, now: Time, from: NodeId, echo: Echo) {
+        let Some(follower) = self.follower(from, echo.term) else { return };
+        let sent = Time(echo.sent);
+        if sent <= now && Some(sent) >= follower.confirmed {
+            (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
+        }
+        self.step(now, from, super::message(MessageType::MsgHeartbeatResponse, echo.term));
+    }
+
+    pub(super) fn handle_next_piece(&mut self, now: Time, from: NodeId, of: Position, at: Bytes) {
+        if let Some(follower) = self.follower(from, self.raft.term)
+            && follower.snapshot.as_mut().is_some_and(|outgoing| outgoing.want(of, at))
+        {
+            follower.pin = Some((of.index, now + timing::CATCH_UP));
+        }
+    }
+
+    fn follower(&mut self, node: NodeId, term: u64) -> Option<&mut Follower> {
+        self.leadership.as_mut().filter(|it| it.term == term)?.followers.get_mut(&node)
+    }
+
+    pub(super) fn tick_leader(&mut self, now: Time) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let membership = &self.applied.membership;
+        let confirmed = leadership.confirmed(now, self.me, membership);
+        let is_cut_off = now >= confirmed.unwrap_or(leadership.elected) + timing::ABDICATION;
+        if is_cut_off || leadership.leaving_by.is_some_and(|deadline| now >= deadline) {
+            tracing::warn!(group = %self.group, is_cut_off, "stepping down");
+            self.raft.become_follower(leadership.term, raft::INVALID_ID);
+            return self.note_role(now);
+        }
+        if now >= leadership.next_heartbeat {
+            leadership.next_heartbeat = now + timing::HEARTBEAT;
+            leadership.review(now, self.me, membership, self.raft.raft_log.committed);
+            self.send_heartbeats(now);
+            self.steer(now);
+        }
+        self.send_snapshots(now);
+    }
+
+    fn send_heartbeats(&mut self, now: Time) {
+        let members: Vec<_> = self.applied.membership.members().collect();
+        self.everyone_has = members.iter().map(|node| self.matched(*node)).min().unwrap_or(0);
+        for node in members {
+            if node != self.me {
+                let committed = self.raft.raft_log.committed.min(self.matched(node));
+                let (term, everyone_has) = (self.raft.term, self.everyone_has);
+                let heartbeat = Heartbeat { term, committed, everyone_has, sent: now.0 };
+                self.send_once_ballot_is_synced(node, Body::Heartbeat(heartbeat));
+            }
+        }
+    }
+
+    fn send_snapshots(&mut self, now: Time) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let base = self.raft.store().base().index;
+        for (&node, follower) in &mut leadership.followers {
+            let progress = self.raft.prs().get(raft_id(node));
+            let is_behind = progress.is_some_and(|progress| progress.next_idx <= base);
+            let is_away = follower.confirmed.is_none_or(|sent| now >= sent + timing::CATCH_UP);
+            follower.snapshot.take_if(|it| !is_behind || is_away || it.position().index < base);
+            if !is_behind || !follower.is_answering(now) {
+                continue;
+            }
+            let outgoing = follower.snapshot.get_or_insert_with(|| {
+                tracing::info!(group = %self.group, to = %node, "sending a snapshot");
+                follower.pin = Some((self.applied.position.index, now + timing::CATCH_UP));
+                Outgoing::new(self.applied.clone(), self.table.snapshot())
+            });
+            if let Some(piece) = outgoing.poll_piece(now, leadership.term, self.limits.piece_bytes)
+            {
+                self.outbox.send(node, Body::Piece(piece));
+            }
+        }
+    }
+
+    /// Takes the next step towards the placement, or away from a stalled disk.
+    fn steer(&mut self, now: Time) {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| it.leaving_by.is_none()) else {
+            return;
+        };
+        let membership = &self.applied.membership;
+        let step = if self.is_stalled(now) {
+            let ahead = leadership.followers_where(|follower| {
+                follower.caught_up_since.is_some()
+                    && follower.applied > Some(self.applied.position.index)
+            });
+            ahead.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
+        } else if self.is_confirmed(now) && !self.raft.has_pending_conf() {
+            let steady = leadership.followers_where(|follower| {
+                follower.caught_up_since.is_some_and(|since| now >= since + timing::PROBATION)
+            });
+            let caught_up = &self.caught_up();
+            let view = View { leader: self.me, membership, caught_up, steady: &steady };
+            self.placement.as_ref().and_then(|wanted| reshape::next_step(&view, &wanted.members))
+        } else {
+            None
+        };
+        let Some(step) = step else { return };
+        tracing::info!(group = %self.group, ?step, "reshaping");
+        match step {
+            Step::Change(change) => {
+                let (entry_type, data) =
+                    (EntryType::EntryConfChange, codec::encode(&change).into());
+                self.append([Entry { entry_type, data, ..Entry::default() }].into_iter());
+                self.raft.pending_conf_index = self.raft.raft_log.last_index();
+            }
+            Step::HandOver(successor) => {
+                let leadership = self.leadership.as_mut().expect("checked above");
+                leadership.leaving_by = Some(now + timing::HANDOVER);
+                self.step(now, successor, super::message(MessageType::MsgTransferLeader, 0));
+            }
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! The log as raft-rs sees it: the recent entries in memory, over a disk that syncs later.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use raft::eraftpb::{HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use shoal_proto::Time;
+
+use super::conf_state;
+use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
+
+/// Entries that are synced and applied stay in memory up to this, for followers a little behind.
+const CACHED_BYTES: usize = 2 << 20;
+/// Past this, entries leave memory once they are synced, and are read back to be applied.
+const MOST_CACHED_BYTES: usize = 16 << 20;
+
+pub struct CachedLog {
+    disk: Box<dyn Log>,
+    initial: RaftState,
+    /// As last written, but for its base, which moves first.
+    head: LogHead,
+    discard: Discard,
+    last: Position,
+    /// Invariant: it ends at `last`, and every entry before it is synced.
+    cache: VecDeque<Entry>,
+    cached_bytes: usize,
+    written: u64,
+    unsynced: VecDeque<Unsynced>,
+}
+
+/// A write on its way to the disk.
+#[derive(Clone, Copy)]
+pub struct Unsynced {
+    since: Time,
+    is_ballot: bool,
+    /// The entries from this index on are not yet on the disk as they are in memory.
+    first_index: Option<u64>,
+    /// Where the log was started afresh, if it was.
+    pub restart: Option<u64>,
+    pub last_entry: Option<Position>,
+}
+
+impl CachedLog {
+    /// A log that does not lead on from the table is dropped. Either a snapshot has just replaced
+    /// the table, or the disk is damaged, which is then no worse than its being old.
+    pub fn open(disk: Box<dyn Log>, applied: &Applied) -> Self {
+        let (head, stored) = disk.recover();
+        let mut log = Self {
+            disk,
+            initial: RaftState::default(),
+            head,
+            discard: Discard::Nothing,
+            last: head.base,
+            cache: VecDeque::new(),
+            cached_bytes: 0,
+            written: 0,
+            unsynced: VecDeque::new(),
+        };
+        let has_gap = !stored.is_empty() && !stored.contains(&(head.base.index + 1));
+        if !stored.is_empty() && !has_gap {
+            log.cache.extend(log.disk.read(stored.end - 1..stored.end, 0));
+            log.cached_bytes = weight(&log.cache[0]);
+            log.last = position(&log.cache[0]);
+        }
+        let mut committed = head.committed.min(log.last.index).max(applied.position.index);
+        if has_gap || log.term_at(applied.position.index) != Some(applied.position.term) {
+            log.restart_at(applied.position);
+            committed = applied.position.index;
+        }
+        let term = head.term.max(log.last.term);
+        let ballot = HardState { term, vote: head.vote, commit: committed, ..Default::default() };
+        log.initial.hard_state = ballot;
+        if !applied.is_empty() {
+            log.initial.conf_state = conf_state(&applied.membership);
+        }
+        log
+    }
+
+    pub fn base(&self) -> Position {
+        self.head.base
+    }
+
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        if index <= self.head.base.index || index > self.last.index {
+            (index == self.head.base.index).then_some(self.head.base.term)
+        } else if let Some(offset) = index.checked_sub(self.first_cached()) {
+            Some(self.cache[offset as usize].term)
+        } else {
+            Some(self.disk.read(index..index + 1, 0)[0].term)
+        }
+    }
+
+    /// Drops every entry, with the next write.
+    pub fn restart_at(&mut self, base: Position) {
+        (self.head.base, self.last, self.discard) = (base, base, Discard::Everything);
+        self.cache.clear();
+        self.cached_bytes = 0;
+    }
+
+    /// Drops the entries through `index`, with the next write.
+    pub fn compact(&mut self, index: u64) {
+        if let Some(term) = self.term_at(index).filter(|_| index > self.head.base.index) {
+            self.head.base = Position { term, index };
+            self.discard = self.discard.max(Discard::ThroughBase);
+        }
+    }
+
+    /// Writes whatever has changed. The commit index is only a hint, and alone is not worth a sync.
+    pub fn write(&mut self, now: Time, state: &HardState, entries: Vec<Entry>) {
+        let is_ballot = (state.term, state.vote) != (self.head.term, self.head.vote);
+        if !is_ballot && entries.is_empty() && self.discard == Discard::Nothing {
+            return;
+        }
+        let discard = std::mem::take(&mut self.discard);
+        let (term, vote, committed) = (state.term, state.vote, state.commit);
+        self.head = LogHead { term, vote, committed, base: self.head.base };
+        self.unsynced.push_back(Unsynced {
+            since: now,
+            is_ballot,
+            first_index: entries.first().map(|entry| entry.index),
+            restart: (discard == Discard::Everything).then_some(self.head.base.index),
+            last_entry: entries.last().map(position),
+        });
+        for entry in &entries {
+            while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
+                self.cached_bytes -= weight(&replaced);
+            }
+            self.cached_bytes += weight(entry);
+            self.cache.push_back(entry.clone());
+            self.last = position(entry);
+        }
+        self.written += 1;
+        self.disk.write(LogWrite { head: self.head, discard, entries });
+    }
+
+    /// Takes the oldest write that has been synced since the last call.
+    pub fn pop_synced(&mut self) -> Option<Unsynced> {
+        (self.synced() < self.disk.synced()).then(|| self.unsynced.pop_front())?
+    }
+
+    pub fn evict(&mut self, applied: u64) {
+        if self.cached_bytes <= CACHED_BYTES {
+            return;
+        }
+        let unsynced = self.unsynced.iter().filter_map(|write| write.first_index).min();
+        let keep_from = unsynced.unwrap_or(self.last.index);
+        while let Some(entry) = self.cache.pop_front_if(|entry| {
+            let room = if entry.index < applied { CACHED_BYTES } else { MOST_CACHED_BYTES };
+            entry.index < keep_from && self.cached_bytes > room
+        }) {
+            self.cached_bytes -= weight(&entry);
+        }
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.written - self.unsynced.len() as u64
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_empty() && self.discard == Discard::Nothing
+    }
+
+    pub fn is_ballot_synced(&self) -> bool {
+        !self.unsynced.iter().any(|write| write.is_ballot)
+    }
+
+    /// So much waits for the disk that a follower should take no more.
+    pub fn is_backlogged(&self) -> bool {
+        self.cached_bytes > 2 * MOST_CACHED_BYTES && !self.unsynced.is_empty()
+    }
+
+    /// How long the oldest unsynced write has waited.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |write| now - write.since)
+    }
+
+    fn first_cached(&self) -> u64 {
+        self.last.index + 1 - self.cache.len() as u64
+    }
+
+    /// Entries from the start of `range`: at least one, and no more once they fill `bytes`.
+    pub fn read(&self, range: Range<u64>, bytes: usize) -> Vec<Entry> {
+        let first_cached = self.first_cached();
+        if range.start < first_cached {
+            return self.disk.read(range.start..range.end.min(first_cached), bytes);
+        }
+        let offsets = (range.start - first_cached) as usize..(range.end - first_cached) as usize;
+        let mut taken = 0;
+        let has_room = |entry: &&Entry| {
+            let before = taken;
+            taken += weight(entry);
+            before <= bytes
+        };
+        self.cache.range(offsets).take_while(has_room).cloned().collect()
+    }
+}
+
+pub fn position(entry: &Entry) -> Position {
+    Position { term: entry.term, index: entry.index }
+}
+
+fn weight(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+impl raft::Storage for CachedLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.head.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let Some(bytes) = bytes.into() else {
+            // With no limit raft-rs wants them all, also across the start of the cache.
+            let mut entries = Vec::new();
+            while low + (entries.len() as u64) < high {
+                entries.extend(self.read(low + entries.len() as u64..high, usize::MAX));
+            }
+            return Ok(entries);
+        };
+        Ok(self.read(low..high, bytes as usize))
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.term_at(index).ok_or(StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.head.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last.index)
+    }
+
+    /// The leader notices who needs a snapshot, and streams it outside raft-rs.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+/// How far back the log is kept for a member that is away: a number of bytes, as an index.
+pub struct Horizon {
+    bytes_per_mark: usize,
+    bytes_since_mark: usize,
+    marks: VecDeque<u64>,
+}
+
+impl Horizon {
+    const MARKS: usize = 16;
+
+    pub fn new(bytes: usize) -> Self {
+        let marks = [0; Self::MARKS].into();
+        Self { bytes_per_mark: bytes / Self::MARKS, bytes_since_mark: 0, marks }
+    }
+
+    pub fn pass(&mut self, entry: &Entry) {
+        self.bytes_since_mark += weight(entry);
+        if self.bytes_since_mark >= self.bytes_per_mark {
+            self.bytes_since_mark = 0;
+            self.marks.pop_front();
+            self.marks.push_back(entry.index);
+        }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.marks[0]
+    }
+}

@@ -1,0 +1,125 @@
+//! Coming back after a restart, on a disk that may be old or empty.
+//!
+//! Raft assumes that a member never forgets a vote or an acknowledged entry. Nothing on a disk
+//! shows that it is current, so after *every* start a replica takes no part until it has heard from
+//! somebody else in every majority that it can have been in. What they know covers what it may
+//! have forgotten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shoal_proto::NodeId;
+
+use crate::group::{Membership, Placement, Position, quorum};
+use crate::message::Standing;
+use crate::status::Wait;
+
+/// The latest answer from each peer. Any that was given after this replica started will do.
+pub struct Inquiry {
+    me: NodeId,
+    answers: BTreeMap<NodeId, Standing>,
+    /// From the first verdict on: the lowest [`Verdict::floor`] so far. The replica goes on asking
+    /// until it has reached it, since the witness that set it may lose those entries in its turn.
+    pub floor: Option<Position>,
+}
+
+/// The terms on which a replica takes part again.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// It may have voted in any term up to this one.
+    pub term: u64,
+    /// It may have acknowledged entries up to here, so it helps no shorter log to be elected, its
+    /// own included.
+    pub floor: Position,
+    /// A leader may be counting on a promise made before the restart.
+    pub may_have_promised: bool,
+    pub membership: Membership,
+}
+
+impl Inquiry {
+    pub fn new(me: NodeId) -> Self {
+        Self { me, answers: BTreeMap::new(), floor: None }
+    }
+
+    pub fn record(&mut self, from: NodeId, answer: Standing) {
+        self.answers.insert(from, answer);
+    }
+
+    /// Every node that an answer has named.
+    pub fn leads(&self) -> impl Iterator<Item = NodeId> {
+        self.answers.values().flat_map(|answer| answer.membership.members())
+    }
+
+    /// With `is_vouched`, an operator has said that those who are silent know nothing more.
+    pub fn verdict(
+        &self,
+        own: &Standing,
+        placement: Option<&Placement>,
+        is_vouched: bool,
+    ) -> Result<Verdict, Wait> {
+        let known = self.answers.values().chain([own]).map(|standing| &standing.membership);
+        let newest = known.max_by_key(|membership| membership.since).expect("there is our own");
+        let membership =
+            if newest.voters.is_empty() { self.founding(own, placement)? } else { newest.clone() };
+
+        let mut witnesses = membership.voters.clone();
+        if !self.covers(&membership, &witnesses) {
+            witnesses.extend(&membership.learners);
+        }
+        if !is_vouched {
+            if !self.covers(&membership, &witnesses) {
+                return Err(Wait::Answers(self.silent(witnesses)));
+            }
+            // A sole voter has no witness. Only the placement can say that the group has grown.
+            if membership.voters.iter().eq([&self.me]) {
+                self.hear_all(placement)?;
+            }
+        }
+
+        let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
+        Ok(Verdict {
+            term: testimony().map(|answer| answer.term).fold(own.term.max(1), u64::max),
+            floor: testimony().map(|answer| answer.last).max().unwrap_or_default(),
+            may_have_promised: self.answers.values().any(|answer| answer.is_leader)
+                || !self.silent(membership.members()).is_empty(),
+            membership,
+        })
+    }
+
+    /// The first membership, if the group is shown never to have had one.
+    fn founding(&self, own: &Standing, placement: Option<&Placement>) -> Result<Membership, Wait> {
+        let placement = self.hear_all(placement)?;
+        let have_all_lost_disks = self.answers.values().chain([own]).all(|it| it.has_lost_a_disk);
+        if placement.is_new && !have_all_lost_disks {
+            Ok(Membership::founded_by(&placement.members))
+        } else {
+            Err(Wait::Lost)
+        }
+    }
+
+    fn hear_all<'a>(&self, placement: Option<&'a Placement>) -> Result<&'a Placement, Wait> {
+        let placement = placement.ok_or(Wait::Answers(Vec::new()))?;
+        let silent = self.silent(placement.members.iter().copied());
+        if silent.is_empty() { Ok(placement) } else { Err(Wait::Answers(silent)) }
+    }
+
+    /// Whether every majority has a witness that has answered.
+    ///
+    /// The group may be one change ahead of the newest membership that the witnesses report, so the
+    /// majorities of each possible successor count too. It cannot be two ahead: the second change
+    /// would have been acknowledged by a witness, which would then know that the first is
+    /// committed. Of three voters, this asks for both the others.
+    fn covers(&self, membership: &Membership, witnesses: &BTreeSet<NodeId>) -> bool {
+        let is_covered = |voters: BTreeSet<NodeId>| {
+            let is_heard = |node| witnesses.contains(node) && self.answers.contains_key(node);
+            let unheard = voters.iter().filter(|node| !is_heard(*node)).count();
+            unheard < quorum(voters.len()) || voters.iter().eq([&self.me])
+        };
+        let successors = membership.members().map(|node| &membership.voters ^ &[node].into());
+        successors.chain([membership.voters.clone()]).all(is_covered)
+    }
+
+    fn silent(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let is_silent = |node: &NodeId| *node != self.me && !self.answers.contains_key(node);
+        nodes.into_iter().filter(is_silent).collect()
+    }
+}

@@ -1,0 +1,174 @@
+//! Questions and answers: how a replica rejoins its group, and learns that it has been removed.
+
+use std::collections::BTreeSet;
+
+use shoal_proto::{NodeId, Time};
+
+use super::rejoin::Verdict;
+use super::snapshot::Incoming;
+use super::{Consensus, follower, raft_id, timing};
+use crate::Wait;
+use crate::disk::{Applied, Membership, Position};
+use crate::message::{Body, Standing};
+
+/// Members that an operator has written off may have held elections that nobody else heard of. A
+/// vouch leaps over any term that they can have reached, so that no term is used twice.
+const VOUCH_LEAP: u64 = 1 << 16;
+
+impl Consensus {
+    /// Stops waiting for members that have not answered, or for entries that no member has.
+    pub fn vouch(&mut self, now: Time) {
+        let Some(inquiry) = &self.inquiry else { return };
+        let Ok(mut verdict) = inquiry.verdict(&self.standing(), self.placement.as_ref(), true)
+        else {
+            return;
+        };
+        if inquiry.floor.is_some() {
+            let is_stuck = now >= self.promised_until + timing::STALL;
+            if !is_stuck {
+                return;
+            }
+            verdict.floor = Position::default();
+        }
+        tracing::warn!(group = %self.group, "rejoining on an operator's word");
+        self.rejoin(now, Verdict { term: verdict.term + VOUCH_LEAP, ..verdict });
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        Standing {
+            term: self.raft.term,
+            last: self.last(),
+            membership: self.applied.membership.clone(),
+            is_leader: self.leadership.is_some(),
+            has_lost_a_disk: self.has_lost_a_disk,
+        }
+    }
+
+    /// Whether it holds everything that it can have acknowledged before it restarted.
+    pub(super) fn is_whole(&self) -> bool {
+        self.inquiry.is_none()
+    }
+
+    /// Until it is not, it only asks and answers questions.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.floor.is_none())
+    }
+
+    /// Whether a log that ends at `last` is sure to hold all that this replica has acknowledged.
+    pub(super) fn reaches_floor(&self, last: Position) -> bool {
+        self.inquiry.as_ref().is_none_or(|inquiry| inquiry.floor.is_some_and(|floor| last >= floor))
+    }
+
+    pub(super) fn handle_question(&mut self, from: NodeId) {
+        self.questions.entry(from).or_insert(self.raft.raft_log.committed);
+    }
+
+    /// An answer waits until every change of membership known to be committed has been applied.
+    pub(super) fn answer_questions(&mut self) {
+        let applied = self.applied.position.index;
+        let askers: Vec<_> = self.questions.extract_if(.., |_, due| *due <= applied).collect();
+        for (asker, _) in askers {
+            self.outbox.send(asker, Body::Answer(self.standing()));
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, now: Time, from: NodeId, answer: Standing) {
+        if answer.term >= u64::MAX / 2 {
+            return;
+        }
+        self.retire_if_removed(now, &answer.membership);
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.record(from, answer);
+        }
+    }
+
+    pub(super) fn verdict(&self) -> Option<Result<Verdict, Wait>> {
+        Some(self.inquiry.as_ref()?.verdict(&self.standing(), self.placement.as_ref(), false))
+    }
+
+    pub(super) fn tick_standing(&mut self, now: Time) {
+        match self.verdict() {
+            Some(Ok(verdict)) if self.is_in_doubt() => self.rejoin(now, verdict),
+            Some(Ok(verdict)) => self.lower_floor(verdict.floor),
+            _ => {}
+        }
+        if self.reaches_floor(self.last()) {
+            self.inquiry = None;
+        }
+        if now < self.next_question {
+            return;
+        }
+        self.next_question = now + timing::QUESTION;
+        if self.inquiry.is_some() || self.may_be_removed(now) {
+            let mut nodes: BTreeSet<_> = self.applied.membership.members().collect();
+            nodes.extend(self.placement.iter().flat_map(|placement| &placement.members));
+            nodes.extend(self.inquiry.iter().flat_map(|inquiry| inquiry.leads()));
+            nodes.extend(self.outbox.peers());
+            nodes.remove(&self.me);
+            nodes.into_iter().for_each(|node| self.outbox.send(node, Body::Question));
+        }
+    }
+
+    fn rejoin(&mut self, now: Time, verdict: Verdict) {
+        tracing::info!(group = %self.group, ?verdict, last = ?self.last(), "rejoining");
+        self.raft.become_follower(verdict.term, raft::INVALID_ID);
+        self.raft.vote = raft_id(self.me);
+        self.ballot = (self.raft.term, self.raft.vote);
+        self.lower_floor(verdict.floor);
+        if !verdict.may_have_promised {
+            self.promised_until = now;
+        }
+
+        let membership = verdict.membership;
+        let preferred = self.placement.as_ref().and_then(|placement| placement.members.first());
+        self.next_campaign = if preferred == Some(&self.me) || membership.voters.len() == 1 {
+            now
+        } else {
+            now + timing::draw(&mut self.rng, timing::ELECTION)
+        };
+
+        // Every founder knows the founding snapshot: it is empty.
+        let is_founder = membership
+            == Membership::founded_by(&Vec::from_iter(membership.members()))
+            && membership.contains(self.me);
+        if is_founder && self.applied.is_empty() {
+            let founding = Applied { position: Position::FOUNDING, membership };
+            self.raft.restore(follower::snapshot(&founding));
+            self.incoming = Some(Incoming::begin(founding, self.table.as_mut()));
+        }
+    }
+
+    fn lower_floor(&mut self, floor: Position) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.floor = Some(inquiry.floor.map_or(floor, |earlier| earlier.min(floor)));
+        }
+    }
+
+    /// A leader stops writing to a member as it removes it, so the member has to ask.
+    fn may_be_removed(&self, now: Time) -> bool {
+        self.is_unwanted()
+            && !self.applied.is_empty()
+            && self.leadership.is_none()
+            && now >= self.promised_until
+            && self.applied.position.index == self.raft.raft_log.committed
+    }
+
+    pub(super) fn is_unwanted(&self) -> bool {
+        self.placement.as_ref().is_some_and(|placement| !placement.members.contains(&self.me))
+    }
+
+    fn retire_if_removed(&mut self, now: Time, membership: &Membership) {
+        let is_news = membership.since >= self.applied.membership.since;
+        if self.may_be_removed(now) && is_news && !membership.contains(self.me) {
+            tracing::info!(group = %self.group, "removed from the group; freeing its space");
+            self.retire(membership.clone());
+        }
+    }
+
+    /// Empties the table. The log goes when the replica is next opened, as it does not lead on.
+    pub(super) fn retire(&mut self, membership: Membership) {
+        self.table.unstage();
+        self.table.install(&Applied { position: Position::default(), membership });
+        self.is_retired = true;
+    }
+}

@@ -1,0 +1,46 @@
+//! The periods of a Raft group.
+
+use std::ops::Range;
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const HEARTBEAT: Duration = millis(100);
+/// How long a leader counts on an echo, from the *sending* of its heartbeat.
+pub const LEASE: Duration = millis(800);
+/// How long a follower elects nobody, from hearing its leader. It outlasts [`LEASE`] even if one
+/// clock is 5% slow and the other 5% fast.
+pub const PROMISE: Duration = millis(900);
+/// The silence after which a follower stands for election.
+pub const ELECTION: Range<Duration> = millis(1000)..millis(1500);
+/// How soon a pre-vote is repeated. It disturbs nobody, so it can be soon.
+pub const CANVASS: Range<Duration> = millis(100)..millis(200);
+/// How long a leader goes on without a majority. Its heartbeats may still be arriving, and keeping
+/// the others from electing one that can hear them.
+pub const ABDICATION: Duration = millis(2000);
+/// How long a successor has to take over.
+pub const HANDOVER: Duration = millis(1000);
+/// How long the preferred leader must have kept up before it is handed the group.
+pub const PROBATION: Duration = millis(3000);
+/// A follower is caught up while it has applied what was committed one to two of these ago.
+pub const ALLOWED_LAG: Duration = millis(500);
+/// How often a replica in doubt asks the others.
+pub const QUESTION: Duration = millis(200);
+/// How often the table is checkpointed and the log compacted.
+pub const HOUSEKEEPING: Duration = millis(1000);
+/// A log write that takes this long means that the disk has stalled.
+pub const STALL: Duration = millis(3000);
+/// How long a piece of a snapshot may go unanswered before it is sent again.
+pub const PIECE_RETRY: Duration = millis(1000);
+/// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
+pub const CATCH_UP: Duration = millis(60_000);
+/// A leading machine is promised a turn this often.
+pub const LEADER_TURN: Duration = millis(10);
+
+const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
+
+pub fn draw(rng: &mut fastrand::Rng, range: Range<Duration>) -> Duration {
+    Duration::from_micros(rng.u64(range.start.as_micros() as u64..range.end.as_micros() as u64))
+}

@@ -1,0 +1,325 @@
+//! A node's replicas, each with its queues and a thread of control of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+use std::vec::Drain;
+
+use parking_lot::{Mutex, RwLock};
+use shoal_machine::Machine;
+use shoal_proto::{NodeId, Time, Timestamp};
+
+use crate::disk::Disk;
+use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
+
+/// How many inputs of each priority may wait for a group.
+const QUEUED_INPUTS: usize = 1 << 16;
+/// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
+const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
+/// A turn takes no more inputs after this long, so that no load can delay a heartbeat.
+const TURN: Duration = Duration::from_millis(2);
+/// How old a [`Status`] may be, unless the leader has changed.
+const STATUS_AGE: Duration = Duration::from_millis(20);
+
+/// The process around the replicas. It is called from the groups' threads, and must not block.
+pub trait Owner: Send + Sync + 'static {
+    type Machine: Machine;
+
+    fn machine(&self, group: GroupId) -> Self::Machine;
+
+    /// Sends if it can. The other end passes the message to [`Replicas::deliver`].
+    fn send(&self, to: NodeId, message: Message);
+
+    /// Takes one turn's outputs.
+    fn emit(&self, group: GroupId, outputs: Drain<'_, <Self::Machine as Machine>::Output>);
+
+    /// A hint. It names this node only while its machine leads.
+    fn leader_changed(&self, _group: GroupId, _leader: Option<NodeId>) {}
+}
+
+/// Takes a turn, and says when the next is due, or that there will be none.
+pub type Work = Box<dyn FnMut(&Waker) -> Option<Time> + Send>;
+
+/// The clocks, the disk and the scheduler of a real machine or a simulated one.
+pub trait Platform: Send + Sync {
+    fn now(&self) -> Time;
+
+    fn wall(&self) -> Timestamp;
+
+    fn random(&self) -> u64;
+
+    fn disk(&self) -> Arc<dyn Disk>;
+
+    fn limits(&self) -> Limits {
+        Limits::default()
+    }
+
+    /// Calls `work` soon, then whenever it is due or the returned waker, which it is passed, wakes.
+    fn spawn(&self, group: GroupId, work: Work) -> Waker;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    Normal,
+    /// Goes first, and is taken even while the log is behind. For inputs that others wait on.
+    Urgent,
+}
+
+/// An input that was not taken.
+#[derive(Debug)]
+pub enum Rejected<Input> {
+    /// This node has no replica of the group.
+    Absent(Input),
+    Full(Input),
+}
+
+/// The replicas on one node. Dropping it stops them.
+pub struct Replicas<M: Machine> {
+    node: NodeId,
+    platform: Arc<dyn Platform>,
+    owner: Arc<dyn Owner<Machine = M>>,
+    directory: RwLock<Directory<M::Input>>,
+}
+
+struct Directory<Input> {
+    running: BTreeMap<GroupId, Handle<Input>>,
+    placements: BTreeMap<GroupId, Placement>,
+}
+
+struct Handle<Input> {
+    mailbox: Arc<Mutex<Mailbox<Input>>>,
+    waker: Waker,
+}
+
+/// What passes between a replica and the rest of the process.
+struct Mailbox<Input> {
+    messages: Vec<(NodeId, Message)>,
+    message_bytes: usize,
+    urgent: VecDeque<Input>,
+    normal: VecDeque<Input>,
+    placement: Option<Placement>,
+    is_vouched: bool,
+    is_stopped: bool,
+    status: Option<Status>,
+}
+
+impl<M: Machine> Replicas<M> {
+    /// Starts every replica that the disk holds.
+    pub fn start(
+        node: NodeId,
+        platform: Arc<dyn Platform>,
+        owner: impl Owner<Machine = M>,
+    ) -> Self {
+        let directory = Directory { running: BTreeMap::new(), placements: BTreeMap::new() };
+        let replicas = Self { node, platform, owner: Arc::new(owner), directory: directory.into() };
+        replicas.platform.disk().groups().into_iter().for_each(|group| replicas.run(group));
+        replicas
+    }
+
+    /// Says where a group should be, whether or not that is here. This creates a replica that is
+    /// wanted, and lets one that is not free its space once the group has removed it.
+    pub fn place(&self, group: GroupId, placement: Placement) {
+        let is_wanted = placement.members.contains(&self.node);
+        let earlier = self.directory.write().placements.insert(group, placement.clone());
+        if earlier.as_ref() != Some(&placement) {
+            self.post(group, |mailbox| mailbox.placement = Some(placement));
+            if is_wanted {
+                self.run(group);
+            }
+        }
+    }
+
+    /// A message for a group that is not here starts an empty replica: it may have been here before
+    /// the disk was emptied, and the others cannot rejoin until it answers.
+    pub fn deliver(&self, from: NodeId, message: Message) {
+        let group = message.group;
+        if !self.directory.read().running.contains_key(&group) {
+            self.run(group);
+        }
+        self.post(group, |mailbox| {
+            if mailbox.message_bytes < QUEUED_MESSAGE_BYTES {
+                mailbox.message_bytes += message.weight();
+                mailbox.messages.push((from, message));
+            }
+        });
+    }
+
+    pub fn submit(
+        &self,
+        group: GroupId,
+        priority: Priority,
+        input: M::Input,
+    ) -> Result<(), Rejected<M::Input>> {
+        let directory = self.directory.read();
+        let Some(handle) = directory.running.get(&group) else {
+            return Err(Rejected::Absent(input));
+        };
+        let mut mailbox = handle.mailbox.lock();
+        let queue = match priority {
+            Priority::Normal => &mut mailbox.normal,
+            Priority::Urgent => &mut mailbox.urgent,
+        };
+        if queue.len() >= QUEUED_INPUTS {
+            return Err(Rejected::Full(input));
+        }
+        queue.push_back(input);
+        let is_first = queue.len() == 1;
+        drop(mailbox);
+        if is_first {
+            handle.waker.wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Passes on an operator's word that the members a restarted replica waits for are gone, and
+    /// that the remaining disks are current. If they are not, acknowledged changes are lost.
+    pub fn vouch(&self, group: GroupId) {
+        self.post(group, |mailbox| mailbox.is_vouched = true);
+    }
+
+    pub fn statuses(&self) -> Vec<Status> {
+        let directory = self.directory.read();
+        directory.running.values().filter_map(|it| it.mailbox.lock().status.clone()).collect()
+    }
+
+    /// Whether some group's queue is half full.
+    pub fn is_overloaded(&self) -> bool {
+        let directory = self.directory.read();
+        directory.running.values().any(|it| it.mailbox.lock().normal.len() >= QUEUED_INPUTS / 2)
+    }
+
+    fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox<M::Input>)) {
+        if let Some(handle) = self.directory.read().running.get(&group) {
+            write(&mut handle.mailbox.lock());
+            handle.waker.wake_by_ref();
+        }
+    }
+
+    fn run(&self, group: GroupId) {
+        let mut directory = self.directory.write();
+        if directory.running.contains_key(&group) {
+            return;
+        }
+        let mailbox = Arc::new(Mutex::new(Mailbox {
+            messages: Vec::new(),
+            message_bytes: 0,
+            urgent: VecDeque::new(),
+            normal: VecDeque::new(),
+            placement: directory.placements.get(&group).cloned(),
+            is_vouched: false,
+            is_stopped: false,
+            status: None,
+        }));
+        let mut worker = Worker {
+            group,
+            node: self.node,
+            platform: self.platform.clone(),
+            owner: self.owner.clone(),
+            mailbox: mailbox.clone(),
+            replica: None,
+            urgent: VecDeque::new(),
+            normal: VecDeque::new(),
+            leader: None,
+            reported: Time::default(),
+        };
+        let waker = self.platform.spawn(group, Box::new(move |waker| worker.turn(waker)));
+        directory.running.insert(group, Handle { mailbox, waker });
+    }
+}
+
+impl<M: Machine> Drop for Replicas<M> {
+    fn drop(&mut self) {
+        for handle in self.directory.get_mut().running.values() {
+            handle.mailbox.lock().is_stopped = true;
+            handle.waker.wake_by_ref();
+        }
+    }
+}
+
+/// Carries between one replica, its mailbox and the owner.
+struct Worker<M: Machine> {
+    group: GroupId,
+    node: NodeId,
+    platform: Arc<dyn Platform>,
+    owner: Arc<dyn Owner<Machine = M>>,
+    mailbox: Arc<Mutex<Mailbox<M::Input>>>,
+    /// Opened by the first turn, so that a node's replicas load side by side.
+    replica: Option<Replica<M>>,
+    /// Taken from the mailbox, and not yet handled.
+    urgent: VecDeque<M::Input>,
+    normal: VecDeque<M::Input>,
+    leader: Option<NodeId>,
+    reported: Time,
+}
+
+impl<M: Machine> Worker<M> {
+    /// How many inputs of each priority are taken from the mailbox ahead of a turn.
+    const BATCH: usize = 1024;
+
+    fn turn(&mut self, waker: &Waker) -> Option<Time> {
+        let (group, platform) = (self.group, self.platform.as_ref());
+        let replica = self.replica.get_or_insert_with(|| {
+            let (disk, limits) = (platform.disk(), platform.limits());
+            let setup = Setup { group, node: self.node, disk, waker: waker.clone(), limits };
+            Replica::open(platform.now(), setup, platform.random(), self.owner.machine(group))
+        });
+
+        let mut mailbox = self.mailbox.lock();
+        if mailbox.is_stopped {
+            return None;
+        }
+        let messages = std::mem::take(&mut mailbox.messages);
+        mailbox.message_bytes = 0;
+        let (placement, is_vouched) =
+            (mailbox.placement.take(), std::mem::take(&mut mailbox.is_vouched));
+        let is_urgent_left = Self::refill(&mut self.urgent, &mut mailbox.urgent);
+        let is_normal_left = Self::refill(&mut self.normal, &mut mailbox.normal);
+        drop(mailbox);
+
+        // Only now, when nothing more can arrive for this turn, may the clock be read.
+        let now = platform.now();
+        placement.into_iter().for_each(|placement| replica.place(placement));
+        messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
+        if is_vouched {
+            replica.vouch(now);
+        }
+        let has_room = replica.has_room();
+        let mut end = None;
+        let inputs = std::iter::from_fn(|| {
+            let is_idle = self.urgent.is_empty() && (self.normal.is_empty() || !has_room);
+            if is_idle || platform.now() >= *end.get_or_insert_with(|| platform.now() + TURN) {
+                return None;
+            }
+            self.urgent.pop_front().or_else(|| self.normal.pop_front())
+        });
+        let deadline = replica.turn(now, platform.wall(), inputs);
+
+        replica.drain_messages().for_each(|(to, message)| self.owner.send(to, message));
+        let has_leader_changed =
+            std::mem::replace(&mut self.leader, replica.leader()) != self.leader;
+        if has_leader_changed {
+            self.owner.leader_changed(group, self.leader);
+        }
+        let outputs = replica.drain_outputs();
+        if outputs.len() > 0 {
+            self.owner.emit(group, outputs);
+        } else {
+            drop(outputs);
+        }
+        if has_leader_changed || now >= self.reported + STATUS_AGE || deadline >= now + STATUS_AGE {
+            self.mailbox.lock().status = replica.status(now);
+            self.reported = now;
+        }
+
+        let has_urgent = is_urgent_left || !self.urgent.is_empty();
+        let has_normal = is_normal_left || !self.normal.is_empty();
+        Some(if has_urgent || (has_normal && replica.has_room()) { now } else { deadline })
+    }
+
+    /// Says whether any are left waiting.
+    fn refill(batch: &mut VecDeque<M::Input>, waiting: &mut VecDeque<M::Input>) -> bool {
+        batch.extend(waiting.drain(..waiting.len().min(Self::BATCH - batch.len())));
+        !waiting.is_empty()
+    }
+}

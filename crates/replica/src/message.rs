@@ -1,0 +1,209 @@
+//! What the replicas of a group say to each other.
+//!
+//! Raft's messages travel in our own encoding. That keeps protobuf's decoder off the network, and
+//! leaves a peer no way to express the messages that raft-rs takes to be local.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, EntryType, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+use crate::disk::{Applied, Entry, Membership, Position, Row};
+
+/// From one replica to another. It may be lost, repeated, delayed or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) group: GroupId,
+    pub(crate) sender: Incarnation,
+    /// As the sender knew it.
+    pub(crate) receiver: Option<Incarnation>,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// Whether it belongs in the queue for large messages, which heartbeats should not wait in.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Body::Raft(Raft { kind: Kind::Append, .. }) | Body::Piece(_))
+    }
+
+    /// About how much memory it holds.
+    pub(crate) fn weight(&self) -> usize {
+        let load = match &self.body {
+            Body::Raft(raft) => raft.entries.iter().map(|entry| entry.data.len()).sum(),
+            Body::Piece(piece) => piece.rows.iter().map(|row| row.0.len() + row.1.len()).sum(),
+            _ => 0,
+        };
+        size_of::<Self>() + load
+    }
+}
+
+/// One run of a replica, from a start to a crash; drawn at random, since its disk may be old.
+/// What a leader has learned of one incarnation says nothing about the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Asks for a [`Standing`].
+    Question,
+    Answer(Standing),
+    Heartbeat(Heartbeat),
+    Echo(Echo),
+    Raft(Raft),
+    Piece(Piece),
+    /// Asks for the piece of a snapshot that starts at a key.
+    NextPiece {
+        snapshot: Position,
+        from: Bytes,
+    },
+}
+
+/// What a replica knows of its group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub term: u64,
+    pub last: Position,
+    pub membership: Membership,
+    pub is_leader: bool,
+    /// Its node has had to set a damaged disk aside, so being empty does not show that it is new.
+    pub has_lost_a_disk: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub term: u64,
+    pub committed: u64,
+    /// No member needs the log up to here.
+    pub everyone_has: u64,
+    /// By the leader's clock, for it to read back.
+    pub sent: Duration,
+}
+
+/// Answers a heartbeat, and promises to elect nobody else for a while.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub term: u64,
+    pub sent: Duration,
+    /// Absent until the follower has made up for whatever a restart may have cost it.
+    pub applied: Option<u64>,
+}
+
+/// The rows of a snapshot from one key up to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub term: u64,
+    pub snapshot: Applied,
+    pub from: Bytes,
+    /// Absent from the last piece.
+    pub until: Option<Bytes>,
+    pub rows: Vec<Row>,
+}
+
+/// The fields of raft-rs's message that its elections and appends use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Raft {
+    pub kind: Kind,
+    pub term: u64,
+    pub position: Position,
+    pub committed: Position,
+    /// If this is a refusal: a hint of how much of the log matches.
+    pub refusal: Option<u64>,
+    /// They follow `position`.
+    entries: Vec<WireEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Append,
+    AppendReply,
+    PreVote,
+    PreVoteReply,
+    Vote,
+    VoteReply,
+    /// The leader has given up its lease, and asks the receiver to stand at once.
+    TakeOver,
+    /// A request for a vote that follows from [`Self::TakeOver`], and so overrides a promise.
+    HandoverVote,
+}
+
+const KINDS: [(Kind, MessageType); 8] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::AppendReply, MessageType::MsgAppendResponse),
+    (Kind::PreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVoteReply, MessageType::MsgRequestPreVoteResponse),
+    (Kind::Vote, MessageType::MsgRequestVote),
+    (Kind::VoteReply, MessageType::MsgRequestVoteResponse),
+    (Kind::TakeOver, MessageType::MsgTimeoutNow),
+    (Kind::HandoverVote, MessageType::MsgRequestVote),
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WireEntry {
+    term: u64,
+    is_membership: bool,
+    data: Bytes,
+}
+
+impl Raft {
+    /// `None` for the kinds that we have our own messages for.
+    pub fn pack(message: eraftpb::Message) -> Option<Self> {
+        let (kind, _) = *KINDS.iter().find(|(_, kind)| *kind == message.msg_type)?;
+        let is_handover = message.context == raft::CAMPAIGN_TRANSFER;
+        let entries = message.entries.into_iter().map(|entry| WireEntry {
+            term: entry.term,
+            is_membership: entry.entry_type != EntryType::EntryNormal,
+            data: entry.data,
+        });
+        Some(Self {
+            kind: if is_handover { Kind::HandoverVote } else { kind },
+            term: message.term,
+            position: Position { term: message.log_term, index: message.index },
+            committed: Position { term: message.commit_term, index: message.commit },
+            refusal: message.reject.then_some(message.reject_hint),
+            entries: entries.collect(),
+        })
+    }
+
+    pub fn unpack(self) -> eraftpb::Message {
+        let (_, msg_type) = KINDS[self.kind as usize];
+        let entries = self.entries.into_iter().zip(self.position.index + 1..);
+        let entries = entries.map(|(WireEntry { term, is_membership, data }, index)| {
+            let entry_type =
+                if is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
+            Entry { term, index, entry_type, data, ..Entry::default() }
+        });
+        eraftpb::Message {
+            msg_type,
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            commit_term: self.committed.term,
+            commit: self.committed.index,
+            reject: self.refusal.is_some(),
+            reject_hint: self.refusal.unwrap_or_default(),
+            entries: entries.collect(),
+            ..eraftpb::Message::default()
+        }
+    }
+
+    /// The places in the sender's log that an append shows.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        let entries = self.entries.iter().zip(self.position.index + 1..);
+        let entries = entries.map(|(entry, index)| Position { term: entry.term, index });
+        std::iter::once(self.position).chain(entries)
+    }
+
+    /// Whether some replica could have sent it. raft-rs panics at several that none could.
+    pub fn is_well_formed(&self) -> bool {
+        const FAR: u64 = u64::MAX / 2;
+        let has_ordered_terms = || {
+            let terms = self.positions().map(|position| position.term);
+            [1].into_iter().chain(terms).chain([self.term]).is_sorted()
+        };
+        (1..FAR).contains(&self.term)
+            && self.position.index.max(self.refusal.unwrap_or_default()) < FAR
+            && (self.kind != Kind::Append || has_ordered_terms())
+    }
+}

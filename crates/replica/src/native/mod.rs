@@ -1,0 +1,150 @@
+//! The platform of a real server: raft-engine, RocksDB and threads.
+//!
+//! Each group has a thread. One more syncs the shared log, and one tidies the disk.
+
+mod folder;
+mod log;
+mod overlay;
+mod table;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::task::{Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use shoal_proto::{NodeId, Time, Timestamp};
+use shoal_rpc::Env;
+
+use self::folder::Folder;
+pub use self::folder::OpenError;
+use self::log::SharedLog;
+use self::table::SharedTable;
+use crate::disk::{Disk, Log, Table};
+use crate::{GroupId, Platform, Work};
+
+const TIDY_PERIOD: Duration = Duration::from_millis(250);
+/// The table is flushed after this long or this much log, whichever comes first. That bounds the
+/// log's size, and the part of it that a restart has to apply again.
+const FLUSH_PERIOD: Duration = Duration::from_secs(20);
+const FLUSH_LOG_BYTES: u64 = 128 << 20;
+
+/// This machine, and a folder on its disk.
+pub struct Native {
+    env: Env,
+    disk: Arc<NativeDisk>,
+}
+
+struct NativeDisk {
+    log: Arc<SharedLog>,
+    table: Arc<SharedTable>,
+    folder: Arc<Folder>,
+}
+
+impl Native {
+    /// Opens the folder, or sets it up. A damaged log or table is set aside, and the node starts
+    /// empty. If damage shows later, the process starts itself again to the same end.
+    pub fn open(path: &Path, cluster: &str, node: NodeId) -> Result<Self, OpenError> {
+        let folder = Arc::new(Folder::open(path, cluster, node)?);
+        let disk = Arc::new(match NativeDisk::open(&folder) {
+            Err(OpenError::Damaged(reason)) => {
+                folder.set_aside(&reason)?;
+                NativeDisk::open(&folder)?
+            }
+            other => other?,
+        });
+        let env = Env::system(None);
+        let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
+        spawn("tidy".into(), move || tidy(&clock, &weak));
+        Ok(Self { env, disk })
+    }
+}
+
+impl Platform for Native {
+    fn now(&self) -> Time {
+        self.env.now()
+    }
+
+    fn wall(&self) -> Timestamp {
+        self.env.wall()
+    }
+
+    fn random(&self) -> u64 {
+        self.env.random()
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    fn spawn(&self, group: GroupId, mut work: Work) -> Waker {
+        let clock = self.env.clone();
+        let waker = |thread| Waker::from(Arc::new(Unpark(thread)));
+        waker(spawn(format!("group-{group}"), move || {
+            let waker = waker(thread::current());
+            while let Some(due) = work(&waker) {
+                thread::park_timeout(due - clock.now());
+            }
+        }))
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Thread {
+    let handle = thread::Builder::new().name(name).spawn(run).expect("a server needs its threads");
+    handle.thread().clone()
+}
+
+impl NativeDisk {
+    fn open(folder: &Arc<Folder>) -> Result<Self, OpenError> {
+        let table = Arc::new(SharedTable::open(folder.clone())?);
+        Ok(Self { log: Arc::new(SharedLog::open(folder.clone())?), table, folder: folder.clone() })
+    }
+}
+
+impl Disk for NativeDisk {
+    fn groups(&self) -> Vec<GroupId> {
+        let groups: BTreeSet<_> = self.log.groups().chain(self.table.groups()).collect();
+        groups.into_iter().collect()
+    }
+
+    fn log(&self, group: GroupId, waker: Waker) -> Box<dyn Log> {
+        Box::new(self.log.group(group, waker))
+    }
+
+    fn table(&self, group: GroupId) -> Box<dyn Table> {
+        Box::new(self.table.group(group))
+    }
+
+    fn is_short_of_space(&self) -> bool {
+        self.folder.is_short_of_space()
+    }
+
+    fn has_replaced_damage(&self) -> bool {
+        self.folder.has_replaced_damage()
+    }
+}
+
+/// Watches the free space, flushes the table and frees the log behind it, until the disk is closed.
+fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
+    let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
+    while let Some(disk) = disk.upgrade() {
+        disk.folder.check_space();
+        let (now, bytes) = (clock.now(), disk.log.bytes_written());
+        if now >= flushed_at + FLUSH_PERIOD || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
+            disk.table.start_flush();
+            (flushed_at, flushed_bytes) = (now, bytes);
+        }
+        disk.log.purge();
+        drop(disk);
+        thread::sleep(TIDY_PERIOD);
+    }
+}

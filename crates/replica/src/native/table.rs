@@ -1,0 +1,356 @@
+//! All groups' tables in one RocksDB, whose own write-ahead log is off: the Raft log is that.
+//!
+//! With one column family, a crash keeps a prefix of the batches written. Each batch says how much
+//! of the log it reflects, so that is never in doubt.
+//!
+//! | key | value |
+//! |---|---|
+//! | group, 0 or 1, a machine's key | its value, on the side that is live or the one being staged |
+//! | group, 2 | which side is live, and what has been applied to it |
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rocksdb::{
+    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, FlushOptions, LogLevel, Options,
+    ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
+};
+use serde::{Deserialize, Serialize};
+use shoal_machine::{Read, Store, Visitor};
+use shoal_proto::codec;
+
+use super::folder::{Folder, OpenError};
+use super::overlay::{Key, Overlay};
+use crate::GroupId;
+use crate::disk::{Applied, Position, Row, Table};
+
+/// An overlay goes to RocksDB at this size. Writing it takes a few milliseconds.
+const BATCH_BYTES: usize = 1 << 20;
+/// While RocksDB takes no writes, a group stops applying at this size.
+const BACKLOG_BYTES: usize = 32 << 20;
+const RECORD: u8 = 2;
+
+pub struct SharedTable {
+    db: DB,
+    folder: Arc<Folder>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    side: bool,
+    applied: Applied,
+}
+
+fn key(group: GroupId, part: u8, rest: &[u8]) -> Key {
+    let mut key = Key::from_slice(&group.0.to_be_bytes());
+    key.push(part);
+    key.extend_from_slice(rest);
+    key
+}
+
+/// Memory is bounded by the memtables and the cache, 768 MiB together, and about two bytes of
+/// filter and index for each key.
+fn options(disk_bytes: u64) -> Options {
+    let memtable_bytes = (disk_bytes / 32).clamp(1 << 20, 64 << 20);
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(&Cache::new_lru_cache(512 << 20));
+    // Most reads are of a name that is about to be created, and should touch no block.
+    blocks.set_bloom_filter(10.0, false);
+
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&blocks);
+    options.set_write_buffer_size(memtable_bytes as usize);
+    options.set_max_write_buffer_number(4);
+    options.set_memtable_prefix_bloom_ratio(0.03);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_target_file_size_base(memtable_bytes);
+    options.set_max_bytes_for_level_base(8 * memtable_bytes);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_max_background_jobs(4);
+    // Compaction should follow a burst, not slow it.
+    options.set_level_zero_slowdown_writes_trigger(48);
+    options.set_level_zero_stop_writes_trigger(64);
+    // A scan of what has been deleted should not wade through tombstones for long.
+    options.add_compact_on_deletion_collector_factory(1 << 16, 1 << 15, 0.5);
+    // A flush written out all at once would hold up the log's sync behind it.
+    options.set_bytes_per_sync(1 << 20);
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_manifest_preallocation_size(64 << 10);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options
+}
+
+impl SharedTable {
+    pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+        match DB::open(&options(folder.space().0), folder.table()) {
+            Ok(db) => Ok(Self { db, folder }),
+            // A file that the others name and that is not there is damage too.
+            Err(error)
+                if error.kind() == ErrorKind::IOError && !error.as_ref().contains("No such") =>
+            {
+                Err(std::io::Error::other(error).into())
+            }
+            Err(error) => Err(OpenError::Damaged(error.into_string())),
+        }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let mut rows = self.db.raw_iterator();
+        let mut next = Some(0u32);
+        std::iter::from_fn(move || {
+            rows.seek(next?.to_be_bytes());
+            let group = u32::from_be_bytes(*rows.key()?.first_chunk()?);
+            next = group.checked_add(1);
+            Some(GroupId(group))
+        })
+    }
+
+    pub fn group(self: &Arc<Self>, group: GroupId) -> impl Table + use<> {
+        let record = self.record(group, ReadTier::All);
+        let view = View {
+            shared: self.clone(),
+            group,
+            side: record.side,
+            overlay: Overlay::default(),
+            reads: ReadOptions::default(),
+            pin: None,
+        };
+        GroupTable { view, applied: record.applied, is_saved: true, refused_bytes: 0 }
+    }
+
+    pub fn start_flush(&self) {
+        let mut options = FlushOptions::default();
+        options.set_wait(false);
+        self.succeeded(self.db.flush_opt(&options));
+    }
+
+    fn record(&self, group: GroupId, tier: ReadTier) -> Record {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(tier);
+        let bytes = self.trust(self.db.get_opt(key(group, RECORD, &[]), &options));
+        bytes.map_or_else(Record::default, |bytes| self.trust(codec::decode(&bytes)))
+    }
+
+    /// Refuses instead of waiting while RocksDB is behind: the caller has heartbeats to send.
+    fn try_write(&self, batch: WriteBatch) -> bool {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        options.set_no_slowdown(true);
+        self.succeeded(self.db.write_opt(batch, &options))
+    }
+
+    fn write(&self, batch: &WriteBatch) {
+        while !self.try_write(WriteBatch::from_data(batch.data())) {
+            self.folder.wait_for_space("the table is stalled");
+        }
+    }
+
+    fn succeeded(&self, result: Result<(), rocksdb::Error>) -> bool {
+        match result {
+            Err(error) if error.kind() == ErrorKind::Corruption => self.folder.condemn(error),
+            result => result.inspect_err(|error| tracing::debug!(%error, "table refused")).is_ok(),
+        }
+    }
+
+    fn trust<T>(&self, read: Result<T, impl std::fmt::Display>) -> T {
+        read.unwrap_or_else(|error| self.folder.condemn(error))
+    }
+}
+
+self_cell::self_cell! {
+    /// Keeps RocksDB's rows as they were.
+    struct Pin {
+        owner: Arc<SharedTable>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+}
+
+/// One group's rows: as they are, or with a pin as they were.
+struct View {
+    shared: Arc<SharedTable>,
+    group: GroupId,
+    side: bool,
+    overlay: Overlay,
+    reads: ReadOptions,
+    pin: Option<Pin>,
+}
+
+impl View {
+    fn key(&self, rest: &[u8]) -> Key {
+        key(self.group, self.side.into(), rest)
+    }
+
+    fn read_options(pin: Option<&Pin>) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        pin.into_iter().for_each(|pin| options.set_snapshot(pin.borrow_dependent()));
+        options
+    }
+
+    fn scan_stored(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> ControlFlow<()> {
+        let mut options = Self::read_options(self.pin.as_ref());
+        options.set_iterate_upper_bound(self.key(until).to_vec());
+        let mut rows = self.shared.db.raw_iterator_opt(options);
+        let prefix = self.key(&[]).len();
+        rows.seek(self.key(from));
+        while let Some((key, value)) = rows.item() {
+            visit(&key[prefix..], value)?;
+            rows.next();
+        }
+        self.shared.trust(rows.status());
+        ControlFlow::Continue(())
+    }
+}
+
+impl Read for View {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.overlay.get(key).cloned().unwrap_or_else(|| {
+            let value =
+                self.shared.trust(self.shared.db.get_pinned_opt(self.key(key), &self.reads));
+            value.map(|value| Bytes::copy_from_slice(&value))
+        })
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
+        if from < until {
+            let _ = self.overlay.scan(
+                (from, until),
+                |visit| self.scan_stored(from, until, visit),
+                visit,
+            );
+        }
+    }
+}
+
+struct GroupTable {
+    view: View,
+    applied: Applied,
+    /// RocksDB has been given everything through `applied`.
+    is_saved: bool,
+    /// The size of the overlay when RocksDB last refused it. Each try costs a pass over it.
+    refused_bytes: usize,
+}
+
+impl GroupTable {
+    fn save(&mut self) {
+        let mut batch = WriteBatch::with_capacity_bytes(self.view.overlay.bytes());
+        for (key, value) in self.view.overlay.iter() {
+            match value {
+                Some(value) => batch.put(self.view.key(key), value),
+                None => batch.delete(self.view.key(key)),
+            }
+        }
+        self.put_record(&mut batch);
+        if self.view.shared.try_write(batch) {
+            (self.view.overlay, self.is_saved) = (Overlay::default(), true);
+        }
+        self.refused_bytes = self.view.overlay.bytes();
+    }
+
+    fn put_record(&self, batch: &mut WriteBatch) {
+        let record = Record { side: self.view.side, applied: self.applied.clone() };
+        batch.put(key(self.view.group, RECORD, &[]), codec::encode(&record));
+    }
+
+    fn staged_key(&self, rest: &[u8]) -> Key {
+        key(self.view.group, (!self.view.side).into(), rest)
+    }
+
+    /// Every read pays for a range deletion, so none is written for nothing.
+    fn delete_staged(&self, batch: &mut WriteBatch) {
+        let (from, until) =
+            (self.staged_key(&[]), key(self.view.group, u8::from(!self.view.side) + 1, &[]));
+        let mut rows = self.view.shared.db.raw_iterator();
+        rows.seek(&from);
+        self.view.shared.trust(rows.status());
+        if rows.key().is_some_and(|first| *first < *until) {
+            batch.delete_range(from, until);
+        }
+    }
+}
+
+impl Read for GroupTable {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.view.get(key)
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
+        self.view.scan(from, until, visit);
+    }
+}
+
+impl Store for GroupTable {
+    fn put(&mut self, key: &[u8], value: Bytes) {
+        self.view.overlay.write(key, Some(value));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.view.overlay.write(key, None);
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Read + Send> {
+        let View { shared, group, side, overlay, .. } = &self.view;
+        let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
+        let (shared, overlay, reads) =
+            (shared.clone(), overlay.clone(), View::read_options(pin.as_ref()));
+        Box::new(View { shared, group: *group, side: *side, overlay, reads, pin })
+    }
+}
+
+impl Table for GroupTable {
+    fn recover(&self) -> Applied {
+        self.applied.clone()
+    }
+
+    fn advance(&mut self, applied: &Applied) {
+        self.applied.position = applied.position;
+        if self.applied.membership.since != applied.membership.since {
+            self.applied.membership = applied.membership.clone();
+        }
+        self.is_saved = false;
+        if self.view.overlay.bytes() >= self.refused_bytes + BATCH_BYTES {
+            self.save();
+        }
+    }
+
+    fn checkpoint(&mut self) -> Position {
+        if !self.is_saved {
+            self.save();
+        }
+        self.view.shared.record(self.view.group, ReadTier::Persisted).applied.position
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.view.overlay.bytes() >= BACKLOG_BYTES
+    }
+
+    fn stage(&mut self, rows: &[Row]) {
+        let mut batch = WriteBatch::default();
+        rows.iter().for_each(|(key, value)| batch.put(self.staged_key(key), value));
+        self.view.shared.write(&batch);
+    }
+
+    fn unstage(&mut self) {
+        let mut batch = WriteBatch::default();
+        self.delete_staged(&mut batch);
+        self.view.shared.write(&batch);
+    }
+
+    fn install(&mut self, applied: &Applied) {
+        (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
+        (self.applied, self.is_saved, self.refused_bytes) = (applied.clone(), true, 0);
+        let mut batch = WriteBatch::default();
+        self.delete_staged(&mut batch);
+        self.put_record(&mut batch);
+        let shared = &self.view.shared;
+        shared.write(&batch);
+        while !shared.succeeded(shared.db.flush()) {
+            shared.folder.wait_for_space("the table cannot be flushed");
+        }
+    }
+}

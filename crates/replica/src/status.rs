@@ -1,0 +1,54 @@
+//! What a replica can tell an operator.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::{NodeId, Term};
+
+use crate::GroupId;
+
+/// One replica's view of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub group: GroupId,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    /// This replica's machine leads, and a majority has confirmed it lately.
+    pub is_leading: bool,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// The members that answer, and are at most a second behind. Only a leader knows.
+    pub caught_up: Vec<NodeId>,
+    pub committed: u64,
+    pub applied: u64,
+    pub wait: Option<Wait>,
+}
+
+/// Why a replica is not taking its full part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// It has restarted, and cannot tell whether its disk is current until these have answered.
+    Answers(Vec<NodeId>),
+    /// The group has been used, and yet all its members are empty.
+    Lost,
+    /// Another member has reported entries that it lacks.
+    CatchingUp,
+    /// Its disk has stopped taking writes.
+    Disk,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Answers(nodes) if nodes.is_empty() => write!(f, "waits for the cluster map"),
+            Self::Answers(nodes) => {
+                let nodes: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+                let nodes = nodes.join(", ");
+                write!(f, "has restarted, and waits to hear from node {nodes}, or for a vouch")
+            }
+            Self::Lost => write!(f, "is empty, as are all the other members"),
+            Self::CatchingUp => write!(f, "is catching up"),
+            Self::Disk => write!(f, "waits for its disk"),
+        }
+    }
+}

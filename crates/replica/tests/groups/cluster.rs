@@ -1,0 +1,241 @@
+//! One group on a few simulated nodes, under constant appends and reads whose answers are checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_proto::{NodeId, Term, Time, Timestamp, codec};
+use shoal_replica::memory::MemoryDisk;
+use shoal_replica::{GroupId, Limits, Placement, Replica, Setup, Status};
+
+use crate::ledger::{self, Input, Ledger, Output};
+
+const GROUP: GroupId = GroupId(7);
+const STEP: Duration = Duration::from_millis(5);
+
+/// A promise that was not kept.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Breach {
+    LostEntry { line: u64 },
+    StaleRead { answered: u64, acknowledged: u64 },
+    TwoLeaders(Term),
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: MemoryDisk,
+    replica: Option<Replica<Ledger>>,
+    pub is_paused: bool,
+    pub is_disk_stalled: bool,
+    clock_rate: f64,
+}
+
+pub struct Cluster {
+    pub rng: Rng,
+    pub now: Duration,
+    pub nodes: Vec<Node>,
+    /// Pairs of a sender and a receiver between which everything is lost.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// The chance that a message is lost, and again that it is repeated or much delayed.
+    pub mischief: f64,
+    /// Each with when it arrives, its sender and its receiver.
+    in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
+    placement: Placement,
+    /// Every line that any replica has applied.
+    history: BTreeMap<u64, Vec<u8>>,
+    pub acknowledged: u64,
+    pub reads: u64,
+    pub terms: BTreeSet<Term>,
+    pub breach: Option<Breach>,
+}
+
+pub fn ids(nodes: &[usize]) -> Vec<NodeId> {
+    nodes.iter().map(|&node| NodeId(node as u32)).collect()
+}
+
+impl Cluster {
+    /// Returns once the group has been founded on `members`, and all have caught up.
+    pub fn found(seed: u64, nodes: usize, members: &[usize]) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let node = |_| Node { clock_rate: 0.95 + rng.f64() / 10.0, ..Node::default() };
+        let mut cluster = Self {
+            nodes: (0..nodes).map(node).collect(),
+            rng,
+            now: Duration::ZERO,
+            cuts: BTreeSet::new(),
+            mischief: 0.0,
+            in_flight: Vec::new(),
+            placement: Placement { members: ids(members), is_new: true },
+            history: BTreeMap::new(),
+            acknowledged: 0,
+            reads: 0,
+            terms: BTreeSet::new(),
+            breach: None,
+        };
+        (0..nodes).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster.place(members);
+        cluster
+    }
+
+    pub fn place(&mut self, members: &[usize]) {
+        self.placement = Placement { members: ids(members), is_new: false };
+        for replica in self.nodes.iter_mut().filter_map(|node| node.replica.as_mut()) {
+            replica.place(self.placement.clone());
+        }
+    }
+
+    fn clock(&self, node: usize) -> Time {
+        Time(self.now.mul_f64(self.nodes[node].clock_rate))
+    }
+
+    pub fn is_up(&self, node: usize) -> bool {
+        self.nodes[node].replica.is_some()
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let setup = Setup {
+            group: GROUP,
+            node: NodeId(node as u32),
+            disk: Arc::new(self.nodes[node].disk.clone()),
+            waker: Waker::noop().clone(),
+            limits: Limits { piece_bytes: 512, spare_log_bytes: 8 << 10 },
+        };
+        let mut replica =
+            Replica::open(self.clock(node), setup, self.rng.u64(..), Ledger::default());
+        replica.place(self.placement.clone());
+        self.nodes[node].replica = Some(replica);
+    }
+
+    pub fn crash(&mut self, node: usize) {
+        self.nodes[node].replica = None;
+        self.nodes[node].disk = self.copy_disk(node);
+    }
+
+    pub fn restart_on(&mut self, node: usize, disk: MemoryDisk) {
+        self.nodes[node].disk = disk;
+        self.start(node);
+    }
+
+    pub fn copy_disk(&mut self, node: usize) -> MemoryDisk {
+        self.nodes[node].disk.after_power_loss(&mut self.rng)
+    }
+
+    pub fn isolate(&mut self, node: usize) {
+        self.cuts.extend((0..self.nodes.len()).flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    pub fn vouch(&mut self, node: usize) {
+        let now = self.clock(node);
+        self.nodes[node].replica.as_mut().expect("it is up").vouch(now);
+    }
+
+    pub fn status(&self, node: usize) -> Option<Status> {
+        self.nodes[node].replica.as_ref()?.status(self.clock(node))
+    }
+
+    pub fn leader(&self) -> Option<(usize, Status)> {
+        let mut statuses =
+            (0..self.nodes.len()).filter_map(|node| Some((node, self.status(node)?)));
+        statuses.find(|(_, status)| status.is_leading)
+    }
+
+    pub fn saved_lines(&self, node: usize) -> usize {
+        ledger::lines(&self.nodes[node].disk.saved(GROUP).1).len()
+    }
+
+    /// Runs for a while, and says how many more lines were acknowledged.
+    pub fn run(&mut self, millis: u64) -> u64 {
+        let (end, before) = (self.now + Duration::from_millis(millis), self.acknowledged);
+        while self.now < end && self.breach.is_none() {
+            self.now += STEP;
+            (0..self.nodes.len()).for_each(|node| self.turn(node));
+        }
+        self.acknowledged - before
+    }
+
+    /// Runs until the group is as it was placed, and then checks every member's table.
+    pub fn settle(&mut self) {
+        let wanted = self.placement.members.clone();
+        let is_settled = |(leader, status): (usize, Status)| {
+            let has_all =
+                |nodes: &[NodeId]| BTreeSet::from_iter(nodes) == BTreeSet::from_iter(&wanted);
+            NodeId(leader as u32) == wanted[0]
+                && has_all(&status.voters)
+                && has_all(&status.caught_up)
+        };
+        let deadline = self.now + Duration::from_secs(60);
+        while self.run(100) == 0 || !self.leader().is_some_and(is_settled) {
+            assert_eq!(self.breach, None);
+            let statuses: Vec<_> = (0..self.nodes.len()).map(|node| self.status(node)).collect();
+            assert!(self.now < deadline, "not settled on {wanted:?}: {statuses:?}");
+        }
+        for member in wanted {
+            let saved = ledger::lines(&self.nodes[member.0 as usize].disk.saved(GROUP).1);
+            let mut lines = (0..).zip(&saved);
+            assert!(lines.all(|(line, text)| self.history.get(&line).is_none_or(|it| it == text)));
+        }
+    }
+
+    fn turn(&mut self, index: usize) {
+        let now = self.clock(index);
+        let node = &mut self.nodes[index];
+        if node.is_paused {
+            return;
+        }
+        let arrived =
+            self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
+        let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };
+        for (_, from, _, bytes) in arrived {
+            replica.receive(now, NodeId(from as u32), codec::decode(&bytes).unwrap());
+        }
+        if !node.is_disk_stalled && self.rng.bool() {
+            node.disk.sync();
+        }
+        let text = self.rng.u64(..).to_le_bytes().to_vec();
+        let append = (self.rng.u8(..6) == 0).then_some(Input::Append(text));
+        replica.turn(now, Timestamp::default(), append.into_iter().chain([Input::Length]));
+
+        for (to, message) in replica.drain_messages() {
+            let (to, mut is_unlucky) = (to.0 as usize, || self.rng.f64() < self.mischief);
+            let (is_lost, is_repeated, is_late) = (is_unlucky(), is_unlucky(), is_unlucky());
+            if !is_lost && !self.cuts.contains(&(index, to)) {
+                for _ in 0..=u8::from(is_repeated) {
+                    let delay =
+                        Duration::from_millis(self.rng.u64(..if is_late { 3000 } else { 8 }));
+                    self.in_flight.push((self.now + delay, index, to, codec::encode(&message)));
+                }
+            }
+        }
+        let outputs: Vec<_> = replica.drain_outputs().collect();
+        for output in outputs {
+            self.breach = self.check(output).or(self.breach.take());
+        }
+    }
+
+    fn check(&mut self, output: Output) -> Option<Breach> {
+        match output {
+            Output::Leading(term) => (!self.terms.insert(term)).then_some(Breach::TwoLeaders(term)),
+            Output::Applied { line, text, is_acknowledged } => {
+                if is_acknowledged {
+                    self.acknowledged = self.acknowledged.max(line + 1);
+                }
+                let first = self.history.entry(line).or_insert_with(|| text.clone());
+                (*first != text).then_some(Breach::LostEntry { line })
+            }
+            Output::Length(answered) => {
+                self.reads += 1;
+                let acknowledged = self.acknowledged;
+                (answered < acknowledged).then_some(Breach::StaleRead { answered, acknowledged })
+            }
+        }
+    }
+
+    /// Accepts that lines have been lost, and checks only what happens from now on.
+    pub fn write_off(&mut self) {
+        self.history.clear();
+        (self.acknowledged, self.breach) = (0, None);
+    }
+}

@@ -1,0 +1,85 @@
+//! Random faults. `SHOAL_SEEDS` sets how many schedules are tried.
+
+use shoal_replica::memory::MemoryDisk;
+
+use crate::cluster::Cluster;
+
+const NODES: usize = 5;
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SHOAL_SEEDS").map_or(150, |count| count.parse().unwrap())
+}
+
+/// Crashes, pauses, cuts and moves at will. Only one disk at a time is old or empty, since that is
+/// what three copies can survive.
+fn torment(cluster: &mut Cluster) {
+    let mut old_disks: Vec<Vec<MemoryDisk>> = vec![vec![MemoryDisk::default()]; NODES];
+    let mut may_damage = true;
+    cluster.mischief = cluster.rng.f64() / 20.0;
+    for _ in 0..40 {
+        let leader = cluster.leader().map(|(leader, _)| leader);
+        let node =
+            leader.filter(|_| cluster.rng.u8(..3) == 0).unwrap_or(cluster.rng.usize(..NODES));
+        match cluster.rng.u8(..13) {
+            0 => cluster.crash(node),
+            1 => {
+                (0..NODES).filter(|_| node % 2 == 0).for_each(|node| cluster.crash(node));
+                cluster.crash(node);
+                start_all(cluster);
+            }
+            2 | 3 if std::mem::take(&mut may_damage) => {
+                let disk = cluster.rng.choice(&old_disks[node]).unwrap();
+                let disk = disk.after_power_loss(&mut cluster.rng);
+                cluster.restart_on(node, disk);
+            }
+            4 => old_disks[node].push(cluster.copy_disk(node)),
+            5 => cluster.isolate(node),
+            6 => _ = cluster.cuts.insert((node, cluster.rng.usize(..NODES))),
+            7 => cluster.nodes[node].is_paused ^= true,
+            8 => cluster.nodes[node].is_disk_stalled ^= true,
+            9 => {
+                let mut members = Vec::from_iter(0..NODES);
+                cluster.rng.shuffle(&mut members);
+                cluster.place(&members[..3]);
+            }
+            10 => {
+                heal(cluster);
+                cluster.run(1500);
+                cluster.settle();
+                may_damage = true;
+            }
+            11 => cluster.cuts.clear(),
+            _ => heal(cluster),
+        }
+        let millis =
+            if cluster.rng.bool() { cluster.rng.u64(..100) } else { cluster.rng.u64(..3000) };
+        cluster.run(millis);
+    }
+    heal(cluster);
+}
+
+fn start_all(cluster: &mut Cluster) {
+    for node in 0..NODES {
+        if !cluster.is_up(node) {
+            cluster.start(node);
+        }
+    }
+}
+
+fn heal(cluster: &mut Cluster) {
+    cluster.cuts.clear();
+    for node in &mut cluster.nodes {
+        (node.is_paused, node.is_disk_stalled) = (false, false);
+    }
+    start_all(cluster);
+}
+
+#[test]
+fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        torment(&mut cluster);
+        cluster.settle();
+    }
+}

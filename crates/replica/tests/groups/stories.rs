@@ -1,0 +1,169 @@
+//! One fault at a time.
+
+use shoal_replica::Wait;
+use shoal_replica::memory::MemoryDisk;
+
+use crate::cluster::{Cluster, ids};
+
+fn three() -> Cluster {
+    Cluster::found(1, 3, &[0, 1, 2])
+}
+
+#[test]
+fn the_preferred_founder_leads_without_waiting_for_a_timeout() {
+    let cluster = three();
+    assert_eq!(cluster.terms.len(), 1);
+    assert!(cluster.now.as_millis() < 1000, "{:?}", cluster.now);
+}
+
+#[test]
+fn groups_of_one_and_two_survive_a_restart_and_can_grow() {
+    for founders in [&[0][..], &[0, 1]] {
+        let mut cluster = Cluster::found(1, 3, founders);
+        for &node in founders {
+            cluster.crash(node);
+            cluster.start(node);
+        }
+        cluster.settle();
+        cluster.place(&[2, 1, 0]);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_dead_leader_is_replaced_and_leads_again_when_it_returns() {
+    let mut cluster = three();
+    cluster.crash(0);
+    assert!(cluster.run(2000) > 0);
+    cluster.start(0);
+    cluster.settle();
+    assert_eq!(cluster.terms.len(), 3);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_makes_way() {
+    let mut cluster = three();
+    cluster.cuts.extend([(1, 0), (2, 0)]);
+    cluster.run(4500);
+    assert!(cluster.run(500) > 0);
+}
+
+#[test]
+fn a_follower_that_was_cut_off_does_not_depose_the_leader() {
+    let mut cluster = three();
+    cluster.cuts.insert((0, 2));
+    cluster.run(10_000);
+    cluster.cuts.clear();
+    cluster.settle();
+    assert_eq!(cluster.terms.len(), 1);
+}
+
+#[test]
+fn stalled_disks_stop_neither_reads_nor_heartbeats() {
+    let mut cluster = three();
+    cluster.nodes.iter_mut().for_each(|node| node.is_disk_stalled = true);
+    cluster.run(5000);
+    let reads = cluster.reads;
+    assert_eq!(cluster.run(1000), 0);
+    assert_eq!(cluster.reads - reads, 200);
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Disk));
+    assert_eq!(cluster.terms.len(), 1);
+}
+
+#[test]
+fn a_leader_whose_own_disk_has_stalled_hands_over() {
+    let mut cluster = three();
+    cluster.nodes[0].is_disk_stalled = true;
+    cluster.run(5000);
+    assert!(cluster.run(500) > 0);
+}
+
+/// Nodes 0 and 1 acknowledge lines that 2 never sees. Then 1 goes back to before them, and 0 dies.
+fn with_the_only_copy_down() -> Cluster {
+    let mut cluster = three();
+    cluster.isolate(2);
+    cluster.run(200);
+    let old = cluster.copy_disk(1);
+    assert!(cluster.run(2000) > 0);
+    cluster.crash(0);
+    cluster.cuts.clear();
+    cluster.restart_on(1, old);
+    cluster
+}
+
+#[test]
+fn a_member_with_an_old_disk_waits_for_the_one_that_knows_better() {
+    let mut cluster = with_the_only_copy_down();
+    assert_eq!(cluster.run(20_000), 0);
+    assert_eq!(cluster.status(1).unwrap().wait, Some(Wait::Answers(ids(&[0]))));
+    cluster.start(0);
+    cluster.settle();
+}
+
+/// A vouch skips the rule, so this is what Raft alone would do.
+#[test]
+fn without_the_rule_an_old_disk_loses_acknowledged_lines() {
+    let mut cluster = with_the_only_copy_down();
+    cluster.vouch(1);
+    cluster.run(5000);
+    assert!(cluster.breach.is_some());
+}
+
+#[test]
+fn a_member_that_returns_after_a_mistaken_vouch_gives_up_its_copy() {
+    let mut cluster = with_the_only_copy_down();
+    cluster.write_off();
+    cluster.vouch(1);
+    assert!(cluster.run(5000) > 0);
+    // It first applies its own log, which only it ever shows.
+    cluster.isolate(0);
+    cluster.start(0);
+    cluster.run(100);
+    cluster.write_off();
+    cluster.run(100);
+    cluster.cuts.clear();
+    cluster.run(3000);
+    cluster.settle();
+}
+
+#[test]
+fn a_vouch_lets_two_go_on_and_replace_the_third() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    cluster.crash(2);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run(100);
+    assert_eq!(cluster.run(5000), 0);
+    cluster.vouch(1);
+    cluster.place(&[0, 1, 3]);
+    cluster.settle();
+}
+
+#[test]
+fn a_member_that_is_gone_is_replaced_without_an_operator() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    cluster.crash(0);
+    cluster.place(&[3, 1, 2]);
+    cluster.settle();
+}
+
+#[test]
+fn a_group_moves_to_new_nodes_and_the_old_free_their_space() {
+    let mut cluster = Cluster::found(1, 6, &[0, 1, 2]);
+    cluster.run(5000);
+    assert!(cluster.saved_lines(0) > 100);
+    cluster.place(&[3, 4, 5]);
+    cluster.settle();
+    cluster.run(3000);
+    for node in 0..3 {
+        assert_eq!((cluster.status(node), cluster.saved_lines(node)), (None, 0));
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_every_disk_is_not_founded_again() {
+    let mut cluster = three();
+    (0..3).for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    assert_eq!(cluster.run(10_000), 0);
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Lost));
+}
