@@ -7,6 +7,7 @@ mod cluster;
 mod health;
 mod machine;
 mod review;
+mod server;
 mod shards;
 mod state;
 mod survey;
@@ -15,3 +16,4 @@ mod tests;
 mod watch;
 
 pub use machine::{Call, Config, Manager};
+pub use server::{run, serve};

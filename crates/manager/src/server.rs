@@ -1,0 +1,114 @@
+//! A manager's process: one replica of the [`Manager`], and the calls that come for it.
+
+use std::sync::Arc;
+use std::vec::Drain;
+
+use bytes::Bytes;
+use shoal_config::{Founder, NodeConfig};
+use shoal_node::{Error, Peers, Reporter};
+use shoal_proto::NodeId;
+use shoal_proto::manager::{Identity, Refusal, ReplicaState, Reply, Report, Request, Space};
+use shoal_proto::map::Role;
+use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
+use shoal_rpc::{Endpoint, Lane};
+use tokio::sync::oneshot;
+
+use crate::{Call, Config, Manager};
+
+const GROUP: GroupId = GroupId(0);
+const NETWORK_THREADS: usize = 4;
+
+type Ticket = oneshot::Sender<Reply>;
+
+/// Runs a manager on this machine's disk and network, until the process ends.
+pub fn run(config: &NodeConfig) -> Result<(), Error> {
+    let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
+    let space = || shoal_node::space(&config.data_dir);
+    shoal_node::runtime(NETWORK_THREADS)?.block_on(serve(endpoint, config, Arc::new(disk), space))
+}
+
+/// Runs a manager in any world. Dropping the future is a crash.
+pub async fn serve(
+    endpoint: Endpoint,
+    config: &NodeConfig,
+    platform: Arc<dyn Platform>,
+    space: impl Fn() -> Space,
+) -> Result<(), Error> {
+    let listener = endpoint.listen(config.listen)?;
+    let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
+    let peers = Peers::new(&endpoint);
+    peers.set(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
+    let host = Host { config: machine_config(&endpoint, config), peers };
+    let replicas = Arc::new(Replicas::start(config.id, platform, host));
+    // Nobody can tell the managers whether they are new. If they only seem so, the servers find
+    // out: see `Seen::formation`.
+    let members = managers.map(|manager| manager.id).collect();
+    replicas.place(GROUP, Placement { members, is_new: true });
+    tracing::info!(address = config.address(), "serving");
+
+    let called = replicas.clone();
+    let calls = listener.open(Lane::Manager).serve(move |asker, request, _| {
+        let reply = ask(&called, asker, request);
+        async { (reply.await.unwrap_or(Err(Refusal::NotLeader)), Bytes::new()) }
+    });
+    let heartbeats = async {
+        let mut reporter = Reporter::new(&endpoint, config, None);
+        loop {
+            let state = replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
+            reporter.report(space(), Report::Manager(state)).await;
+            reporter.pause().await;
+        }
+    };
+    tokio::join!(biased; Peers::receive(&listener, &replicas), calls, heartbeats).2
+}
+
+/// A call that the queue has no room for is dropped, and its caller tries again.
+fn ask(
+    replicas: &Replicas<Manager<Ticket>>,
+    asker: shoal_rpc::Identity,
+    request: Request,
+) -> oneshot::Receiver<Reply> {
+    let priority = match request {
+        Request::Heartbeat(_) | Request::KeepAlive => Priority::Urgent,
+        _ => Priority::Normal,
+    };
+    let (ticket, reply) = oneshot::channel();
+    let _ = replicas.submit(GROUP, priority, Call { ticket, asker, request });
+    reply
+}
+
+fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
+    let founder = |Founder { id, name, role, address, domain }| {
+        (id, Identity { name, role, address, domain })
+    };
+    Config {
+        name_key: config.cluster.name_key(),
+        keys: endpoint.server_keys().expect("the endpoint is a server's"),
+        founders: config.founders.iter().cloned().map(founder).collect(),
+        shards_per_server: config.shards_per_server,
+        seed: endpoint.env().random(),
+    }
+}
+
+struct Host {
+    config: Config,
+    peers: Peers,
+}
+
+impl Owner for Host {
+    type Machine = Manager<Ticket>;
+
+    fn machine(&self, _: GroupId) -> Self::Machine {
+        Manager::new(self.config.clone())
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        self.peers.send(to, &message);
+    }
+
+    fn emit(&self, _: GroupId, replies: Drain<'_, (Ticket, Reply)>) {
+        for (ticket, reply) in replies {
+            let _ = ticket.send(reply);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The metadata server. It decides nothing itself, and only joins the parts that do:
+//!
+//! ```text
+//! clients, other servers ── Relay ──(Intake)──▶ Replicas of Shards ──(Host)──▶ Relay, Peers
+//!                             ▲                        ▲
+//!                             └──────── Steward ───────┘── heartbeats ──▶ managers
+//! ```
+
+mod host;
+mod home;
+mod steward;
+
+use std::sync::Arc;
+
+use home::Directory;
+pub use home::{Home, Memo};
+use host::{Host, Intake};
+use shoal_config::NodeConfig;
+use shoal_node::{Error, Peers};
+use shoal_relay::Relay;
+use shoal_replica::{Platform, Replicas};
+use shoal_rpc::Endpoint;
+use steward::Steward;
+
+/// Each replica has a thread besides.
+const NETWORK_THREADS: usize = 4;
+
+/// Runs a metadata server on this machine's disk and network, until the process ends.
+pub fn run(config: &NodeConfig) -> Result<(), Error> {
+    let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
+    shoal_node::runtime(NETWORK_THREADS)?.block_on(async {
+        serve(endpoint, config, Arc::new(disk), Directory::new(config.data_dir.clone())).await
+    })
+}
+
+/// Runs a metadata server in any world. Dropping the future is a crash.
+pub async fn serve(
+    endpoint: Endpoint,
+    config: &NodeConfig,
+    platform: Arc<dyn Platform>,
+    home: impl Home,
+) -> Result<(), Error> {
+    let listener = endpoint.listen(config.listen)?;
+    let intake = Arc::new(Intake::default());
+    let relay = Relay::start(&endpoint, &listener, intake.clone());
+    let host = Host::new(&endpoint, config, relay);
+    let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));
+    intake.connect(&replicas);
+    tracing::info!(address = config.address(), "serving");
+
+    let steward = Steward::new(&endpoint, config, &host, &replicas, home);
+    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run());
+    Ok(())
+}

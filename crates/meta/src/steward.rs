@@ -1,0 +1,144 @@
+//! Tells the managers how this server stands, and carries out their orders.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use shoal_config::NodeConfig;
+use shoal_node::Reporter;
+use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
+use shoal_proto::map::{ClusterMap, Fences, Role};
+use shoal_proto::{NodeId, SessionId, ShardId};
+use shoal_replica::{Placement, Priority, Replicas, Wait};
+use shoal_rpc::Endpoint;
+use shoal_shard::{Input, Shard};
+
+use crate::host::{Host, group_of, shard_of};
+use crate::{Home, Memo};
+
+pub struct Steward<'a, H> {
+    host: &'a Host,
+    replicas: &'a Replicas<Shard>,
+    home: H,
+    reporter: Reporter,
+    kept: Option<Memo>,
+    fences: Arc<Fences>,
+    /// How many shards names may be spread over.
+    shards: u16,
+    vouched: Vec<NodeId>,
+    /// Sessions that have been heard from, as far as the managers do not know it yet.
+    heard: BTreeSet<SessionId>,
+}
+
+impl<'a, H: Home> Steward<'a, H> {
+    pub fn new(
+        endpoint: &Endpoint,
+        config: &NodeConfig,
+        host: &'a Host,
+        replicas: &'a Replicas<Shard>,
+        home: H,
+    ) -> Self {
+        let kept = home.recall();
+        let formation = kept.as_ref().and_then(|memo| memo.formation);
+        Self {
+            host,
+            replicas,
+            home,
+            reporter: Reporter::new(endpoint, config, formation),
+            kept,
+            fences: Arc::default(),
+            shards: 1,
+            vouched: Vec::new(),
+            heard: BTreeSet::new(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        // A kept map finds peers, but places no replica: it may be from an old disk, and a leader
+        // that went by it would move its group back.
+        if let Some(Memo { map, .. }) = self.kept.clone() {
+            self.learn(map);
+        }
+        loop {
+            self.brief_replicas();
+            let report = Report::Meta(self.report());
+            if let Some(orders) = self.reporter.report(self.home.space(), report).await {
+                self.heard.clear();
+                self.obey(orders);
+                self.brief_replicas();
+            }
+            self.reporter.pause().await;
+        }
+    }
+
+    fn report(&mut self) -> MetaReport {
+        self.heard.extend(self.host.relay.take_heartbeats());
+        let replicas = self.replicas.statuses().into_iter().map(|status| {
+            let shard = shard_of(status.group);
+            let (fences, state) = (self.host.fenced(shard), shoal_node::standing(status));
+            ReplicaReport { shard, state, fences }
+        });
+        MetaReport { sessions: self.heard.iter().copied().collect(), replicas: replicas.collect() }
+    }
+
+    fn obey(&mut self, Orders { seen, map, fences, duties }: Orders) {
+        if let Some(map) = map {
+            // Most new maps differ only in what concerns object servers.
+            let is_kept = |kept: &Memo| (&kept.map.nodes, &kept.map.shards) == (&map.nodes, &map.shards);
+            if !self.kept.as_ref().is_some_and(is_kept) {
+                let memo = Memo { formation: seen.formation, map: map.clone() };
+                self.home.keep(self.kept.insert(memo).clone());
+            }
+            self.learn(map);
+        }
+        if let Some(duties) = duties {
+            self.place(duties);
+        }
+        if let Some(fences) = fences {
+            self.fences = fences;
+        }
+        self.host.relay.manager_answered(self.fences.clone());
+        self.pass_on_vouchers();
+    }
+
+    fn learn(&mut self, map: Arc<ClusterMap>) {
+        let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
+        self.host.peers.set(servers.map(|(&id, node)| (id, node.address.as_str())));
+        self.shards = self.shards.max(map.shards.len() as u16);
+        self.host.relay.set_map(map);
+    }
+
+    fn place(&mut self, Duties { members, born, vouched }: Duties) {
+        // The first shards are born together, and no client comes before that.
+        if born == 0 {
+            self.shards = members.len() as u16;
+        }
+        for (shard, members) in (0..).zip(members) {
+            let placement = Placement { members, is_new: shard >= born };
+            self.replicas.place(group_of(ShardId(shard)), placement);
+        }
+        self.vouched = vouched;
+    }
+
+    fn pass_on_vouchers(&self) {
+        for status in self.replicas.statuses() {
+            if let Some(Wait::Answers(awaited)) = status.wait
+                && !awaited.is_empty()
+                && awaited.iter().all(|server| self.vouched.contains(server))
+            {
+                tracing::warn!(shard = status.group.0, "rejoining on an operator's word");
+                self.replicas.vouch(status.group);
+            }
+        }
+    }
+
+    /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
+    fn brief_replicas(&self) {
+        for status in self.replicas.statuses() {
+            let brief = |input| drop(self.replicas.submit(status.group, Priority::Urgent, input));
+            brief(Input::Shards(self.shards));
+            if status.is_leading && self.host.fenced(shard_of(status.group)) < self.fences.version {
+                brief(Input::Fences(self.fences.clone()));
+            }
+        }
+    }
+}

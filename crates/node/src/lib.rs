@@ -1,0 +1,49 @@
+//! What servers of different roles have in common.
+
+mod peers;
+mod reporter;
+mod standing;
+
+use std::io;
+use std::path::Path;
+
+pub use peers::Peers;
+pub use reporter::Reporter;
+use shoal_config::NodeConfig;
+use shoal_proto::manager::Space;
+use shoal_replica::Native;
+pub use standing::standing;
+use tokio::runtime::Runtime;
+
+/// Why a server that hosts replicas could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] shoal_config::Error),
+    #[error(transparent)]
+    Listen(#[from] shoal_rpc::ListenError),
+    #[error(transparent)]
+    Disk(#[from] shoal_replica::OpenError),
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+}
+
+/// Threads for the network: one for each core, up to `most`.
+pub fn runtime(most: usize) -> Result<Runtime, Error> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.min(most)).thread_name("network").enable_all();
+    builder.build().map_err(Error::Threads)
+}
+
+pub fn open_disk(config: &NodeConfig) -> Result<Native, Error> {
+    Ok(Native::open(&config.data_dir, &config.cluster.to_string(), config.id)?)
+}
+
+/// The size of the file system that `dir` is on, or zeros if it will not tell.
+pub fn space(dir: &Path) -> Space {
+    nix::sys::statvfs::statvfs(dir).map_or(Space::default(), |disk| Space {
+        total_bytes: disk.blocks() * disk.fragment_size(),
+        free_bytes: disk.blocks_available() * disk.fragment_size(),
+    })
+}

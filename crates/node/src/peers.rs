@@ -1,0 +1,70 @@
+//! The links that carry Raft's messages between servers of one role.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use shoal_machine::Machine;
+use shoal_proto::NodeId;
+use shoal_replica::{Message, Replicas};
+use shoal_rpc::{Endpoint, Identity, Lane, Link, Listener, Target};
+
+/// What may wait on one link. Raft sends again what does not fit.
+const LINK_BYTES: usize = 64 << 20;
+
+pub struct Peers {
+    endpoint: Endpoint,
+    peers: RwLock<BTreeMap<NodeId, Peer>>,
+}
+
+/// Two links, so that no heartbeat waits behind entries or a snapshot.
+struct Peer {
+    address: String,
+    prompt: Link,
+    bulk: Link,
+}
+
+impl Peers {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self { endpoint: endpoint.clone(), peers: RwLock::default() }
+    }
+
+    /// Keeps links to these servers, and to no others.
+    pub fn set<'a>(&self, servers: impl Iterator<Item = (NodeId, &'a str)>) {
+        let others = servers.filter(|&(id, _)| Identity::Server(id) != self.endpoint.identity());
+        let wanted: BTreeMap<_, _> = others.collect();
+        let mut peers = self.peers.write();
+        peers.retain(|id, peer| wanted.get(id) == Some(&peer.address.as_str()));
+        for (id, address) in wanted {
+            let link = |lane| Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES);
+            peers.entry(id).or_insert_with(|| Peer {
+                address: address.to_owned(),
+                prompt: link(Lane::Consensus),
+                bulk: link(Lane::Snapshot),
+            });
+        }
+    }
+
+    /// Drops the message if it cannot be queued.
+    pub fn send(&self, to: NodeId, message: &Message) {
+        if let Some(peer) = self.peers.read().get(&to) {
+            let link = if message.is_bulk() { &peer.bulk } else { &peer.prompt };
+            let _ = link.send(message, Bytes::new());
+        }
+    }
+
+    /// Passes on what peers send, until the future is dropped.
+    pub async fn receive<M: Machine>(listener: &Listener, replicas: &Arc<Replicas<M>>) {
+        let receive = |lane| {
+            let replicas = replicas.clone();
+            listener.open(lane).receive(move |from, message, _| {
+                if let Identity::Server(from) = from {
+                    replicas.deliver(from, message);
+                }
+                std::future::ready(())
+            })
+        };
+        tokio::join!(biased; receive(Lane::Consensus), receive(Lane::Snapshot));
+    }
+}

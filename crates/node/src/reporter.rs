@@ -1,0 +1,67 @@
+//! A server's heartbeats to the managers.
+
+use std::time::Duration;
+
+use shoal_config::NodeConfig;
+use shoal_proto::NodeId;
+use shoal_proto::manager::{
+    Answer, Heartbeat, Identity, Orders, REPORT_PERIOD, Report, Request, Seen, Space,
+};
+use shoal_rpc::Endpoint;
+use shoal_session::{ManagerError, Managers};
+
+/// How long one heartbeat is tried before a fresher one takes its place.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Each heartbeat tells the managers that the orders before it were acted on. So its owner must
+/// act on one's orders *before* it looks at its state for the next.
+pub struct Reporter {
+    managers: Managers,
+    id: NodeId,
+    identity: Identity,
+    seen: Seen,
+    /// The last complaint in the log, so that a lasting trouble is logged once.
+    complaint: Option<String>,
+}
+
+impl Reporter {
+    /// `formation` is that of the file system which the server's disk is from, if it is known.
+    pub fn new(endpoint: &Endpoint, config: &NodeConfig, formation: Option<u64>) -> Self {
+        let (name, domain) = (config.name.clone(), config.domain.clone());
+        Self {
+            managers: Managers::new(endpoint, &config.managers),
+            id: config.id,
+            identity: Identity { name, role: config.role, address: config.address(), domain },
+            seen: Seen { formation, ..Seen::default() },
+            complaint: None,
+        }
+    }
+
+    /// Waits until the next heartbeat is due.
+    pub async fn pause(&self) {
+        tokio::time::sleep(REPORT_PERIOD).await;
+    }
+
+    /// Returns `None` if no manager took it.
+    pub async fn report(&mut self, space: Space, report: Report) -> Option<Orders> {
+        let (id, identity, seen) = (self.id, self.identity.clone(), self.seen);
+        let request = Request::Heartbeat(Box::new(Heartbeat { id, identity, seen, space, report }));
+        let error = match self.managers.call_within(PATIENCE, &request).await {
+            Ok(Answer::Orders(orders)) => {
+                if self.complaint.take().is_some() {
+                    tracing::info!("in touch with the managers");
+                }
+                self.seen = orders.seen;
+                return Some(*orders);
+            }
+            Ok(_) => ManagerError::Unexpected,
+            Err(error) => error,
+        };
+        let is_refused = matches!(error, ManagerError::Refused(_));
+        let before = self.complaint.replace(error.to_string());
+        if before.is_none() || (is_refused && before != self.complaint) {
+            tracing::warn!(%error, "out of touch with the managers");
+        }
+        None
+    }
+}

@@ -1,0 +1,20 @@
+//! A replica's status, as the managers want it.
+
+use shoal_proto::manager::ReplicaState;
+use shoal_replica::{Status, Wait};
+
+pub fn standing(status: Status) -> ReplicaState {
+    let Status { term, leader, is_leading, voters, learners, caught_up, wait, .. } = status;
+    match wait {
+        Some(Wait::Answers(awaited)) if !awaited.is_empty() => ReplicaState::Rejoining { awaited },
+        Some(Wait::Answers(_) | Wait::CatchingUp) => ReplicaState::Behind,
+        Some(Wait::Lost) => ReplicaState::Lost,
+        Some(Wait::Disk) => ReplicaState::DiskFull,
+        None if is_leading => {
+            let lagging = voters.iter().chain(&learners).filter(|id| !caught_up.contains(id));
+            ReplicaState::Leading { term, lagging: lagging.copied().collect(), voters }
+        }
+        None if leader.is_some() => ReplicaState::Following,
+        None => ReplicaState::Behind,
+    }
+}
