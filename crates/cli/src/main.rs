@@ -3,6 +3,8 @@
 mod command;
 mod logs;
 mod output;
+mod reach;
+mod serve;
 
 use std::process::ExitCode;
 

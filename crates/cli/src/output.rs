@@ -18,3 +18,14 @@ impl Output {
         Ok(writeln!(stdout(), "{}", text.trim_end())?)
     }
 }
+
+/// Columns under a heading, without rules, so that `awk` can read them too.
+pub fn table<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(heading).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}

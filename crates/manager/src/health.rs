@@ -73,7 +73,7 @@ impl Doctor<'_> {
             let trouble = match group.0.get(member) {
                 Some(ReplicaState::Following | ReplicaState::Leading { .. }) if !lags => continue,
                 Some(ReplicaState::Rejoining { awaited }) => format!(
-                    "has restarted, and waits for {}; if that is lost for good, see `shoal vouch`",
+                    "has restarted, and waits for {}; if that is lost for good, see `shoal server vouch`",
                     self.names(awaited)
                 ),
                 Some(ReplicaState::Lost) => {

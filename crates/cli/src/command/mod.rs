@@ -19,6 +19,11 @@ macro_rules! commands {
 }
 
 mod fsck;
+mod status;
+mod server;
+mod evict;
+mod manager;
+mod meta;
 mod init;
 mod local;
 mod mount;
@@ -27,6 +32,11 @@ mod object;
 commands! {
     Local => local,
     Mount => mount,
+    Status => status,
+    Server => server,
+    Evict => evict,
+    Manager => manager,
+    Meta => meta,
     Init => init,
     Fsck => fsck,
     Object => object,

@@ -1,0 +1,70 @@
+use std::io::{IsTerminal, stderr};
+
+use anyhow::Context;
+use shoal_proto::manager::{self, Request};
+
+use crate::reach::{self, Reach};
+
+/// Take a server out of the cluster. To add one, see `shoal init`: it joins when it starts.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal server drain object-oss3 --wait
+  shoal server forget object-oss3
+  shoal server vouch meta-mds2";
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Move everything off a server, be it up or dead, while the file system is in use.
+    Drain {
+        name: String,
+        /// Return only when it is empty. That takes other servers enough to hold every copy.
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Undo a drain.
+    Resume { name: String },
+    /// Strike an empty server from the cluster, for good.
+    Forget { name: String },
+    /// Declare a dead server lost, so that restarted servers stop waiting to hear from it.
+    ///
+    /// You vouch that the other servers have the disks that they had when it died. If one was
+    /// emptied or rolled back, changes that were acknowledged can be lost.
+    Vouch { name: String },
+}
+
+pub fn run(Args { verb, reach }: Args) -> anyhow::Result<()> {
+    let (name, order) = match &verb {
+        Verb::Drain { name, .. } => (name, manager::Verb::Drain),
+        Verb::Resume { name } => (name, manager::Verb::Resume),
+        Verb::Forget { name } => (name, manager::Verb::Forget),
+        Verb::Vouch { name } => (name, manager::Verb::Vouch),
+    };
+    reach.operate(&Request::Operate { server: name.clone(), verb: order })?;
+    match verb {
+        Verb::Drain { wait: true, .. } => reach::block_on(wait_until_empty(&reach, name)),
+        _ => Ok(()),
+    }
+}
+
+/// Each status waits for a round of heartbeats, which paces the loop.
+async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
+    let (config, mut shown) = (reach.load()?, None);
+    while shown != Some(0) {
+        let status = reach::status(&config).await?;
+        let server = status.servers.iter().find(|server| server.node.name == name);
+        let holds = server.context("the server has been forgotten")?.holds;
+        if shown.replace(holds) != Some(holds) && stderr().is_terminal() {
+            eprintln!("{name} has {holds} replicas or placement groups left");
+        }
+    }
+    Ok(())
+}

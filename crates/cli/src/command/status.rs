@@ -1,0 +1,176 @@
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use serde::Serialize;
+use shoal_config::ClientConfig;
+use shoal_proto::manager::{Answer, Request, ServerStatus, Status};
+use shoal_proto::map::{Node, Role};
+use shoal_proto::{NodeId, SessionId, ShardId};
+use shoal_session::Session;
+use tokio::time::timeout;
+
+use crate::output::{Output, table};
+use crate::reach::{self, Reach};
+
+/// Say whether the cluster is healthy and, if not, which server, shard or client is the cause.
+///
+/// Healthy means that every shard has its leader, and that every shard and object has all its
+/// copies, caught up, according to what the servers report after the question is asked.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Wait up to this long for the cluster to be healthy, and fail if it is not.
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u64>,
+    #[command(flatten)]
+    reach: Reach,
+    #[command(flatten)]
+    output: Output,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal status
+  systemctl restart shoal-meta@meta-mds1 && shoal status --wait 300";
+
+/// The search for lock holders is given up after this long, so that a sick cluster gets its verdict.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default, Serialize)]
+struct Verdict {
+    healthy: bool,
+    problems: Vec<String>,
+    /// Clients whose locks others wait for. They do not make the cluster unhealthy.
+    blockers: Vec<Blocker>,
+    sessions: u64,
+    servers: Vec<Server>,
+    shards: Vec<Shard>,
+}
+
+#[derive(Serialize)]
+struct Blocker {
+    session: SessionId,
+    host: Option<String>,
+    waiting: u64,
+}
+
+#[derive(Serialize)]
+struct Server {
+    name: String,
+    role: Role,
+    address: String,
+    domain: String,
+    state: &'static str,
+    leads: usize,
+    holds: u64,
+    free_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Shard {
+    shard: ShardId,
+    leader: Option<String>,
+    members: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.reach.load()?;
+    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0));
+    let verdict = loop {
+        let verdict = reach::block_on(examine(&config));
+        if verdict.as_ref().is_ok_and(|verdict| verdict.healthy) || Instant::now() >= deadline {
+            break verdict;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    };
+    let verdict = verdict.or_else(|error| {
+        args.output.print(&Verdict { problems: vec![error.to_string()], ..Verdict::default() })?;
+        Err(error)
+    })?;
+    args.output.print(&verdict)?;
+    anyhow::ensure!(verdict.healthy || args.wait.is_none(), "the cluster is still not healthy");
+    Ok(())
+}
+
+async fn examine(config: &ClientConfig) -> anyhow::Result<Verdict> {
+    let (status, blockers) =
+        tokio::join!(reach::status(config), timeout(SEARCH_PATIENCE, find_blockers(config)));
+    Ok(Verdict::new(status?, blockers.ok().flatten().unwrap_or_default()))
+}
+
+async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
+    let (session, _recalls) = Session::connect(config).await.ok()?;
+    let mut waiting = BTreeMap::<SessionId, u64>::new();
+    for (_, report) in reach::shard_reports(&session).await {
+        report.blockers.iter().for_each(|(holder, n)| *waiting.entry(*holder).or_default() += n);
+    }
+    let hosts = session.managers().call(&Request::Hosts(waiting.keys().copied().collect())).await;
+    session.close().await;
+    let Ok(Answer::Sessions(hosts)) = hosts else { return None };
+    let mut hosts = BTreeMap::from_iter(hosts);
+    let blocker = |(session, waiting)| Blocker { session, host: hosts.remove(&session), waiting };
+    let mut blockers: Vec<_> = waiting.into_iter().map(blocker).collect();
+    blockers.sort_by_key(|blocker| std::cmp::Reverse(blocker.waiting));
+    Some(blockers)
+}
+
+impl Verdict {
+    fn new(status: Status, blockers: Vec<Blocker>) -> Self {
+        let Status { sessions, servers, shards, problems, .. } = status;
+        let names: BTreeMap<_, _> = servers.iter().map(|it| (it.id, it.node.name.clone())).collect();
+        let name = |id: &NodeId| names.get(id).cloned();
+        let server = |ServerStatus { id, node, has_answered, space, holds }| Server {
+            state: state(&node, has_answered, holds),
+            name: node.name,
+            role: node.role,
+            address: node.address,
+            domain: node.domain,
+            leads: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
+            holds,
+            free_bytes: space.free_bytes,
+        };
+        let servers = servers.into_iter().map(server).collect();
+        let shards = (0..).zip(&shards).map(|(number, shard)| Shard {
+            shard: ShardId(number),
+            leader: shard.leader.as_ref().and_then(name),
+            members: shard.members.iter().filter_map(name).collect(),
+        });
+        let healthy = problems.is_empty();
+        Self { healthy, problems, blockers, sessions, servers, shards: shards.collect() }
+    }
+}
+
+fn state(node: &Node, has_answered: bool, holds: u64) -> &'static str {
+    match node {
+        Node { gone: true, .. } => "gone",
+        Node { up: false, .. } => "down",
+        _ if !has_answered => "silent",
+        Node { draining: true, .. } if holds == 0 => "drained",
+        Node { draining: true, .. } => "draining",
+        _ => "up",
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.servers.is_empty() {
+            let heading = ["SERVER", "ADDRESS", "DOMAIN", "STATE", "LEADS", "HOLDS", "FREE"];
+            let rows = self.servers.iter().map(|server| {
+                let Server { name, address, domain, state, leads, holds, .. } = server;
+                let free = ByteSize(server.free_bytes);
+                [name as &dyn fmt::Display, address, domain, state, leads, holds, &free]
+                    .map(ToString::to_string)
+            });
+            writeln!(f, "{}\n", table(heading, rows))?;
+            writeln!(f, "{} shards, {} sessions", self.shards.len(), self.sessions)?;
+        }
+        for Blocker { session, host, waiting } in &self.blockers {
+            let host = host.as_deref().unwrap_or("an evicted client");
+            writeln!(f, "{waiting} wait for a lock of session {session} on {host}")?;
+        }
+        writeln!(f, "{}", if self.healthy { "healthy" } else { "NOT healthy:" })?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "  {problem}"))
+    }
+}
