@@ -5,7 +5,8 @@ use std::vec::Drain;
 
 use bytes::Bytes;
 use shoal_config::{Founder, NodeConfig};
-use shoal_node::{Error, Peers, Reporter};
+use shoal_node::{Error, Peers};
+use shoal_session::Reporter;
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Identity, Refusal, ReplicaState, Reply, Report, Request, Space};
 use shoal_proto::map::Role;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::NodeId;
+use shoal_proto::{NodeId, ShardId};
 use shoal_proto::map::{Node, Role};
 
 /// The size of a shard's Raft group, given as many servers.
@@ -66,7 +66,7 @@ impl Planner<'_> {
             self.lay_out_ring(per_server);
         }
         let wanted = self.staying().count() * usize::from(per_server);
-        while self.is_calm() && self.shards.len() < wanted.min(u16::MAX.into()) {
+        while self.is_calm() && self.shards.len() < wanted.min(ShardId::LIMIT.into()) {
             let led = self.led();
             let leader =
                 self.staying().min_by_key(|server| led[server]).expect("`wanted` is not 0");

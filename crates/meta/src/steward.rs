@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_config::NodeConfig;
-use shoal_node::Reporter;
+use shoal_session::Reporter;
 use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
 use shoal_proto::map::{ClusterMap, Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};

@@ -1,14 +1,12 @@
-//! What servers of different roles have in common.
+//! What managers and metadata servers both need to host replicas.
 
 mod peers;
-mod reporter;
 mod standing;
 
 use std::io;
 use std::path::Path;
 
 pub use peers::Peers;
-pub use reporter::Reporter;
 use shoal_config::NodeConfig;
 use shoal_proto::manager::Space;
 use shoal_replica::Native;
