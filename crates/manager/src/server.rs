@@ -6,12 +6,12 @@ use std::vec::Drain;
 use bytes::Bytes;
 use shoal_config::{Founder, NodeConfig};
 use shoal_node::{Error, Peers};
-use shoal_session::Reporter;
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Identity, Refusal, ReplicaState, Reply, Report, Request, Space};
 use shoal_proto::map::Role;
 use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
 use shoal_rpc::{Endpoint, Lane};
+use shoal_session::Reporter;
 use tokio::sync::oneshot;
 
 use crate::{Call, Config, Manager};
@@ -55,7 +55,8 @@ pub async fn serve(
     let heartbeats = async {
         let mut reporter = Reporter::new(&endpoint, config, None);
         loop {
-            let state = replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
+            let state =
+                replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
             reporter.report(space(), Report::Manager(state)).await;
             reporter.pause().await;
         }

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::{NodeId, ShardId};
 use shoal_proto::map::{Node, Role};
+use shoal_proto::{NodeId, ShardId};
 
 /// The size of a shard's Raft group, given as many servers.
 const REPLICAS: usize = 3;

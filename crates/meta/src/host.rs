@@ -40,7 +40,9 @@ impl Shards for Intake {
             Inbound::Client(session, request @ ToShard::Request(_)) => {
                 (Priority::Normal, Input::Client(session, request))
             }
-            Inbound::Client(session, release) => (Priority::Urgent, Input::Client(session, release)),
+            Inbound::Client(session, release) => {
+                (Priority::Urgent, Input::Client(session, release))
+            }
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
                 (Priority::Urgent, Input::Peer(from, message))

@@ -6,8 +6,8 @@
 //!                             └──────── Steward ───────┘── heartbeats ──▶ managers
 //! ```
 
-mod host;
 mod home;
+mod host;
 mod steward;
 
 use std::sync::Arc;

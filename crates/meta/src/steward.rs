@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_config::NodeConfig;
-use shoal_session::Reporter;
 use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
 use shoal_proto::map::{ClusterMap, Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_replica::{Placement, Priority, Replicas, Wait};
 use shoal_rpc::Endpoint;
+use shoal_session::Reporter;
 use shoal_shard::{Input, Shard};
 
 use crate::host::{Host, group_of, shard_of};
@@ -83,7 +83,8 @@ impl<'a, H: Home> Steward<'a, H> {
     fn obey(&mut self, Orders { seen, map, fences, duties }: Orders) {
         if let Some(map) = map {
             // Most new maps differ only in what concerns object servers.
-            let is_kept = |kept: &Memo| (&kept.map.nodes, &kept.map.shards) == (&map.nodes, &map.shards);
+            let is_kept =
+                |kept: &Memo| (&kept.map.nodes, &kept.map.shards) == (&map.nodes, &map.shards);
             if !self.kept.as_ref().is_some_and(is_kept) {
                 let memo = Memo { formation: seen.formation, map: map.clone() };
                 self.home.keep(self.kept.insert(memo).clone());

@@ -37,7 +37,8 @@ impl Peers {
         let mut peers = self.peers.write();
         peers.retain(|id, peer| wanted.get(id) == Some(&peer.address.as_str()));
         for (id, address) in wanted {
-            let link = |lane| Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES);
+            let link =
+                |lane| Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES);
             peers.entry(id).or_insert_with(|| Peer {
                 address: address.to_owned(),
                 prompt: link(Lane::Consensus),

@@ -18,16 +18,16 @@ macro_rules! commands {
     };
 }
 
-mod fsck;
-mod status;
-mod server;
 mod evict;
-mod manager;
-mod meta;
+mod fsck;
 mod init;
 mod local;
+mod manager;
+mod meta;
 mod mount;
 mod object;
+mod server;
+mod status;
 
 commands! {
     Local => local,

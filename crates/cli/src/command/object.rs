@@ -1,20 +1,13 @@
-use std::path::PathBuf;
-
-use shoal_config::NodeConfig;
+use crate::serve::Serve;
 
 /// Run an object server, which stores file data on one disk.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = "Examples:\n  shoal object --config /etc/shoal/object-oss1.toml")]
 pub struct Args {
-    /// This server's configuration, as `shoal init` wrote it.
-    #[arg(long)]
-    config: PathBuf,
+    #[command(flatten)]
+    serve: Serve,
 }
 
-const EXAMPLES: &str = "\
-Examples:
-  shoal object --config /etc/shoal/object0.toml";
-
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(shoal_object::run(&NodeConfig::load(&args.config)?)?)
+    Ok(shoal_object::run(&args.serve.prepare(shoal_proto::map::Role::Object)?)?)
 }

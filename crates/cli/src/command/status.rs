@@ -119,7 +119,8 @@ async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
 impl Verdict {
     fn new(status: Status, blockers: Vec<Blocker>) -> Self {
         let Status { sessions, servers, shards, problems, .. } = status;
-        let names: BTreeMap<_, _> = servers.iter().map(|it| (it.id, it.node.name.clone())).collect();
+        let names: BTreeMap<_, _> =
+            servers.iter().map(|it| (it.id, it.node.name.clone())).collect();
         let name = |id: &NodeId| names.get(id).cloned();
         let server = |ServerStatus { id, node, has_answered, space, holds }| Server {
             state: state(&node, has_answered, holds),
