@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shoal_locks::{LockTable, Round, Scope};
+use shoal_locks::{LockTable, Scope};
 use shoal_machine::Context;
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::lock::{LockKey, Stamp};
@@ -16,9 +16,8 @@ use shoal_proto::time::LEASE_WITH_DRIFT;
 use shoal_proto::{Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time};
 
 use crate::change::{ChangeOp, Deliveries};
-use crate::claims::{Age, ClaimSet, Claims};
+use crate::claims::Claims;
 use crate::collector::Collector;
-use crate::footprint::Scopes;
 use crate::heat::Heat;
 use crate::listing::Listings;
 use crate::log::Log;
@@ -50,16 +49,6 @@ pub struct Blocked;
 pub struct Asker {
     pub session: SessionId,
     pub seq: RequestSeq,
-}
-
-/// What an operation keeps from others. It must all be given back, with [`Turn::let_go`].
-#[derive(Default)]
-pub struct Holdings {
-    /// Cache locks that are not granted, and the round in which they were recalled.
-    withheld: (Scopes, Round),
-    /// The file whose writers were asked to commit.
-    flushing: Option<(FileId, Round)>,
-    pub claimed: Option<(Age, ClaimSet)>,
 }
 
 pub struct Leader {
@@ -346,51 +335,6 @@ impl Turn<'_, '_> {
         self.cx.is_confirmed && self.namespace.is_formatted()
     }
 
-    /// Waits until no client trusts a lock in `scopes`, and grants none until the holdings are
-    /// let go. Locks of `spared` stay.
-    pub fn revoke(
-        &mut self,
-        id: OpId,
-        holdings: &mut Holdings,
-        scopes: &Scopes,
-        spared: Option<SessionId>,
-    ) -> Result<(), Blocked> {
-        let locks = &mut self.leader.locks;
-        let (withheld, round) = &mut holdings.withheld;
-        if withheld != scopes {
-            for scope in scopes {
-                locks.withhold(*scope);
-                *round = locks.recall(self.cx.now, *scope, spared);
-            }
-            std::mem::replace(withheld, scopes.clone())
-                .into_iter()
-                .for_each(|old| locks.allow(old));
-        }
-        match scopes.iter().find(|scope| !locks.is_clear(**scope, *round)) {
-            Some(scope) => Err(self.block_on(id, Event::Cleared(*scope))),
-            None => Ok(()),
-        }
-    }
-
-    /// Waits until other sessions have committed what they had written to `file`, or their
-    /// leases are over.
-    pub fn await_writers(
-        &mut self,
-        id: OpId,
-        holdings: &mut Holdings,
-        file: FileId,
-        session: SessionId,
-    ) -> Result<(), Blocked> {
-        let scope = Scope::One(LockKey::Write(file));
-        holdings.flushing.take_if(|(flushing, _)| *flushing != file);
-        let recall = || (file, self.leader.locks.recall(self.cx.now, scope, Some(session)));
-        let (_, round) = *holdings.flushing.get_or_insert_with(recall);
-        if self.leader.locks.is_clear(scope, round) {
-            return Ok(());
-        }
-        Err(self.block_on(id, Event::Cleared(scope)))
-    }
-
     /// Waits for the outcome of any transaction that would change `key` and had been prepared by
     /// ticket `horizon`: its client may have been answered before our reader began. One that was
     /// prepared later is decided later, so the reader can go before it.
@@ -404,20 +348,6 @@ impl Turn<'_, '_> {
             Some(_) => Err(self.block_on(id, Event::Resolved(key))),
             None => Ok(()),
         }
-    }
-
-    pub fn unclaim(&mut self, holdings: &mut Holdings) {
-        let Some((age, claims)) = holdings.claimed.take() else { return };
-        self.leader.txns.remove(&age.txn);
-        for (subject, _) in claims {
-            self.leader.claims.remove(age, subject);
-            self.leader.waits.signal(Event::Unclaimed(subject));
-        }
-    }
-
-    pub fn let_go(&mut self, holdings: &mut Holdings) {
-        self.unclaim(holdings);
-        holdings.withheld.0.drain(..).for_each(|scope| self.leader.locks.allow(scope));
     }
 
     pub fn report(&self) -> Report {

@@ -10,7 +10,7 @@
 //! | `query`, `listing` | answer from the store, with locks |
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `participant` | plays a part in another shard's transaction |
-//! | `footprint`, `claims` | what steps touch, and who may touch it next |
+//! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat` | the leader's own errands: reclaiming space, and splitting |
 
 mod change;
@@ -18,6 +18,7 @@ mod claims;
 mod collector;
 mod footprint;
 mod heat;
+mod holdings;
 mod leader;
 mod listing;
 mod log;

@@ -13,7 +13,8 @@ use shoal_proto::{ShardId, Time, Timestamp};
 
 use crate::claims::Age;
 use crate::footprint::Footprint;
-use crate::leader::{Blocked, Holdings, Op, Turn};
+use crate::holdings::Holdings;
+use crate::leader::{Blocked, Op, Turn};
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 

@@ -12,7 +12,8 @@ use shoal_proto::{
 };
 use smallvec::{SmallVec, smallvec};
 
-use crate::leader::{Asker, Blocked, Holdings, Turn};
+use crate::holdings::Holdings;
+use crate::leader::{Asker, Blocked, Turn};
 use crate::waits::{Event, OpId};
 
 /// The largest first segment that comes with an open.

@@ -1,0 +1,81 @@
+//! The locks and claims that an operation gathers on its way.
+
+use shoal_locks::{Round, Scope};
+use shoal_proto::lock::LockKey;
+use shoal_proto::{FileId, SessionId};
+
+use crate::claims::{Age, ClaimSet};
+use crate::footprint::Scopes;
+use crate::leader::{Blocked, Turn};
+use crate::waits::{Event, OpId};
+
+/// What an operation keeps from others. It must all be given back, with [`Turn::let_go`].
+#[derive(Default)]
+pub struct Holdings {
+    /// Cache locks that are not granted, and the round in which they were recalled.
+    withheld: (Scopes, Round),
+    /// The file whose writers were asked to commit.
+    flushing: Option<(FileId, Round)>,
+    pub claimed: Option<(Age, ClaimSet)>,
+}
+
+impl Turn<'_, '_> {
+    /// Waits until no client trusts a lock in `scopes`, and grants none until the holdings are
+    /// let go. Locks of `spared` stay.
+    pub fn revoke(
+        &mut self,
+        id: OpId,
+        holdings: &mut Holdings,
+        scopes: &Scopes,
+        spared: Option<SessionId>,
+    ) -> Result<(), Blocked> {
+        let locks = &mut self.leader.locks;
+        let (withheld, round) = &mut holdings.withheld;
+        if withheld != scopes {
+            for scope in scopes {
+                locks.withhold(*scope);
+                *round = locks.recall(self.cx.now, *scope, spared);
+            }
+            std::mem::replace(withheld, scopes.clone())
+                .into_iter()
+                .for_each(|old| locks.allow(old));
+        }
+        match scopes.iter().find(|scope| !locks.is_clear(**scope, *round)) {
+            Some(scope) => Err(self.block_on(id, Event::Cleared(*scope))),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until other sessions have committed what they had written to `file`, or their
+    /// leases are over.
+    pub fn await_writers(
+        &mut self,
+        id: OpId,
+        holdings: &mut Holdings,
+        file: FileId,
+        session: SessionId,
+    ) -> Result<(), Blocked> {
+        let scope = Scope::One(LockKey::Write(file));
+        holdings.flushing.take_if(|(flushing, _)| *flushing != file);
+        let recall = || (file, self.leader.locks.recall(self.cx.now, scope, Some(session)));
+        let (_, round) = *holdings.flushing.get_or_insert_with(recall);
+        if self.leader.locks.is_clear(scope, round) {
+            return Ok(());
+        }
+        Err(self.block_on(id, Event::Cleared(scope)))
+    }
+
+    pub fn unclaim(&mut self, holdings: &mut Holdings) {
+        let Some((age, claims)) = holdings.claimed.take() else { return };
+        self.leader.txns.remove(&age.txn);
+        for (subject, _) in claims {
+            self.leader.claims.remove(age, subject);
+            self.leader.waits.signal(Event::Unclaimed(subject));
+        }
+    }
+
+    pub fn let_go(&mut self, holdings: &mut Holdings) {
+        self.unclaim(holdings);
+        holdings.withheld.0.drain(..).for_each(|scope| self.leader.locks.allow(scope));
+    }
+}
