@@ -18,6 +18,7 @@ macro_rules! commands {
     };
 }
 
+mod bench;
 mod evict;
 mod fsck;
 mod init;
@@ -37,6 +38,7 @@ commands! {
     Evict => evict,
     Manager => manager,
     Meta => meta,
+    Bench => bench,
     Init => init,
     Fsck => fsck,
     Object => object,

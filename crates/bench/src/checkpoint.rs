@@ -1,0 +1,178 @@
+//! The main job: at a barrier, every rank creates, writes and closes a file in one directory.
+
+mod report;
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant, SystemTime};
+
+pub use self::report::{Report, Round};
+use crate::batch::{Batch, Files, Verb};
+use crate::crew::Task;
+use crate::door::Calls;
+use crate::servers::{Census, Meter};
+use crate::tally::Tally;
+use crate::{Crew, Error, analysis};
+
+/// The step of [`Round::creates_over_time`].
+const SERIES_STEP: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Where the new directories are made.
+    pub parent: String,
+    pub bytes: u64,
+    pub rounds: u32,
+    /// The time before each round.
+    pub pause: Duration,
+    /// All rounds use one directory, which every client has just looked at. Otherwise each has a
+    /// new one that no client has heard of.
+    pub is_cached: bool,
+    /// How many clients delete the last round's files during a round.
+    pub cleaners: u32,
+    pub analysis: Option<analysis::Options>,
+    pub meter: Meter,
+}
+
+impl Options {
+    pub async fn conduct(&self, crew: &mut Crew) -> Result<Report, Error> {
+        let mut other_errors = 0;
+        if let Some(analysis) = self.analysis {
+            other_errors += analysis.start(crew, &self.parent).await?;
+        }
+        let (mut rounds, mut laps, mut last) = (Vec::new(), Vec::new(), None::<Files>);
+        for _ in 0..self.rounds {
+            let directory = match &last {
+                Some(last) if self.is_cached => last.root.clone(),
+                _ => crew.outsider.make_new_directory(&self.parent, "checkpoint").await?,
+            };
+            let files = Files::flat(directory, crew.shape.ranks, self.bytes);
+            let quiet = self.rest(crew).await?;
+            let (round, lap) = self.write(crew, &files, last.as_ref()).await?;
+            rounds.push(verify(crew, &files, round).await?);
+            laps.push((quiet, lap));
+            last = Some(files);
+        }
+        if self.analysis.is_some() {
+            let tallies = crew.stop_analysis().await?;
+            other_errors += tallies.iter().map(Tally::errors).sum::<u64>();
+            for (round, ((quiet, requests), busy)) in rounds.iter_mut().zip(laps) {
+                round.analysis_before = Some(analysis::Report::new(&tallies[quiet], requests));
+                round.analysis_during = Some(analysis::Report::new(&tallies[busy], None));
+            }
+        }
+        Ok(Report::new(crew.shape, self.bytes, rounds, other_errors))
+    }
+
+    /// Returns the lap of the pause, and the servers' requests a second in it.
+    async fn rest(&self, crew: &mut Crew) -> Result<(usize, f64), Error> {
+        let lap = crew.lap().await?;
+        let requests = analysis::pause(crew, self.pause).await;
+        crew.lap().await?;
+        Ok((lap, requests))
+    }
+
+    /// The checkpoint itself. Also returns its lap.
+    async fn write(
+        &self,
+        crew: &mut Crew,
+        files: &Files,
+        old: Option<&Files>,
+    ) -> Result<(Round, usize), Error> {
+        let mut untimed = Tally::default();
+        if self.is_cached {
+            untimed = crew.run("looking", Batch::new(files, Verb::StatRoot)).await?;
+        }
+        let old = old.filter(|_| self.cleaners > 0);
+        if let Some(old) = old {
+            let batch = Batch { clients: self.cleaners, ..Batch::new(old, Verb::Unlink) };
+            crew.prepare(Task::Batch(batch)).await?;
+        }
+        crew.prepare(Task::Batch(Batch::new(files, Verb::Create))).await?;
+
+        let (before, cpu) = (Census::take(&crew.outsider).await, self.meter.start());
+        let release = crew.release().await?;
+        tracing::debug!(directory = files.root, "releasing the barrier");
+        let barrier = SystemTime::now() + (release.instant - Instant::now());
+        let written = crew.finish("checkpoint", files.count).await?;
+        crew.lap().await?;
+        let requests_per_rank = crew.messages_per_rank().await?;
+        let server_cpu_us_per_create = cpu.micros_each(files.count).await;
+        let servers = before.work_since(&crew.outsider).await;
+
+        let mut delete_s = None;
+        if let Some(old) = old {
+            let deleted = crew.finish("deleting", old.count).await?;
+            delete_s = Some(deleted.span.as_secs_f64());
+            untimed = untimed.merge(deleted);
+        }
+        let round = Round {
+            directory: files.root.clone(),
+            barrier_unix_s: barrier
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs_f64(),
+            clock_doubt_ms: release.doubt.as_secs_f64() * 1e3,
+            create_s: written.opened.longest().as_secs_f64(),
+            total_s: written.ended.longest().as_secs_f64(),
+            create: written.opened.percentiles(),
+            close: written.ended.percentiles(),
+            series_step_ms: SERIES_STEP.as_millis() as u64,
+            creates_over_time: written.opened.series(SERIES_STEP),
+            closes_over_time: written.ended.series(SERIES_STEP),
+            requests_per_rank,
+            server_cpu_us_per_create,
+            servers,
+            delete_s,
+            failed: written.merge(untimed).wrong,
+            ..Round::default()
+        };
+        Ok((round, release.lap))
+    }
+}
+
+/// Has every file read by a client that did not write it, and the directory listed by another.
+async fn verify(crew: &mut Crew, files: &Files, mut round: Round) -> Result<Round, Error> {
+    let reading = Batch { shift: 1, ..Batch::new(files, Verb::Read) };
+    let read = match crew.shape.clients {
+        1 => crew.run_on_outsider(reading).await,
+        _ => crew.run("reading back", reading).await?,
+    };
+    round.verified = read.right;
+    round.read_s = read.span.as_secs_f64();
+    round
+        .failed
+        .extend(read.wrong.into_iter().map(|(what, count)| (format!("read: {what}"), count)));
+
+    let began = Instant::now();
+    let listing = crew.outsider.list(&files.root).await;
+    round.list_s = began.elapsed().as_secs_f64();
+    let (what, count) = match listing {
+        Ok(names) => ("names missing, doubled or strange".into(), misfits(files, names)),
+        Err(errno) => (format!("{errno:?}"), 1),
+    };
+    round.failed.extend((count > 0).then(|| (format!("list: {what}"), count)));
+    Ok(round)
+}
+
+/// By how many names a listing differs from the files, those of other rounds aside.
+fn misfits(files: &Files, names: Vec<String>) -> u64 {
+    let mut balance: HashMap<_, i64> =
+        (0..files.count).map(|index| (files.name(index), 1)).collect();
+    let prefix = files.prefix();
+    for name in names.into_iter().filter(|name| name.starts_with(&prefix)) {
+        *balance.entry(name).or_default() -= 1;
+    }
+    balance.values().map(|count| count.unsigned_abs()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_doubled_name_does_not_make_up_for_a_missing_one() {
+        let files = Files::flat("/run".into(), 3, 0);
+        assert_eq!(misfits(&files, [2, 0, 1].map(|index| files.name(index)).into()), 0);
+        assert_eq!(misfits(&files, [0, 1, 1].map(|index| files.name(index)).into()), 2);
+    }
+}

@@ -1,0 +1,125 @@
+//! The result of `shoal bench checkpoint`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::analysis;
+use crate::crew::Shape;
+use crate::servers::Work;
+use crate::tally::Percentiles;
+
+/// Each time is that of the round in which it was worst. Counts are over all rounds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub clients: u32,
+    pub ranks: u64,
+    pub bytes: u64,
+    /// The last round's.
+    pub directory: String,
+    pub create_s: f64,
+    pub total_s: f64,
+    pub create_p50_ms: f64,
+    pub create_p99_ms: f64,
+    pub read_s: f64,
+    pub requests_per_rank: f64,
+    /// Failed operations and wrong answers of every kind.
+    pub errors: u64,
+    pub verified: u64,
+    pub rounds: Vec<Round>,
+}
+
+/// One checkpoint. Times count from its barrier.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Round {
+    pub directory: String,
+    /// On part 0's clock, for lining the series up with faults.
+    pub barrier_unix_s: f64,
+    /// The times may be too long by this much. They are never too short.
+    pub clock_doubt_ms: f64,
+    /// To the last acknowledged create.
+    pub create_s: f64,
+    /// To the last acknowledged close.
+    pub total_s: f64,
+    pub create: Percentiles,
+    pub close: Percentiles,
+    pub series_step_ms: u64,
+    pub creates_over_time: Vec<u64>,
+    pub closes_over_time: Vec<u64>,
+    /// All that the library clients sent, for any analysis and deleting too.
+    pub requests_per_rank: f64,
+    pub server_cpu_us_per_create: Option<f64>,
+    pub servers: Work,
+    /// To the last unlink of the round before's files.
+    pub delete_s: Option<f64>,
+    /// How long other clients took to read it all back, from a barrier of their own.
+    pub read_s: f64,
+    pub list_s: f64,
+    /// Files that another client found with the right bytes.
+    pub verified: u64,
+    pub failed: BTreeMap<String, u64>,
+    pub analysis_before: Option<analysis::Report>,
+    pub analysis_during: Option<analysis::Report>,
+}
+
+impl Report {
+    pub(super) fn new(shape: Shape, bytes: u64, rounds: Vec<Round>, other_errors: u64) -> Self {
+        let worst = |figure: fn(&Round) -> f64| rounds.iter().map(figure).fold(0.0, f64::max);
+        Self {
+            clients: shape.clients,
+            ranks: shape.ranks,
+            bytes,
+            directory: rounds.last().map(|round| round.directory.clone()).unwrap_or_default(),
+            create_s: worst(|round| round.create_s),
+            total_s: worst(|round| round.total_s),
+            create_p50_ms: worst(|round| round.create.p50_ms),
+            create_p99_ms: worst(|round| round.create.p99_ms),
+            read_s: worst(|round| round.read_s),
+            requests_per_rank: worst(|round| round.requests_per_rank),
+            errors: other_errors
+                + rounds.iter().flat_map(|round| round.failed.values()).sum::<u64>(),
+            verified: rounds.iter().map(|round| round.verified).sum(),
+            rounds,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { clients, ranks, bytes, create_s, total_s, verified, errors, .. } = self;
+        writeln!(f, "{ranks} ranks on {clients} clients, {bytes} bytes each")?;
+        self.rounds.iter().try_for_each(|round| write!(f, "\n{round}"))?;
+        writeln!(f, "\nslowest create {create_s:.3} s, slowest close {total_s:.3} s")?;
+        writeln!(f, "{verified} files verified by other clients, {errors} errors")
+    }
+}
+
+impl fmt::Display for Round {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.directory)?;
+        for (name, times) in [("create", self.create), ("close", self.close)] {
+            let Percentiles { p50_ms, p99_ms, max_ms, .. } = times;
+            writeln!(
+                f,
+                "  {name:10} p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, slowest {max_ms:.0} ms"
+            )?;
+        }
+        writeln!(f, "  read back  {:.3} s, listed in {:.3} s", self.read_s, self.list_s)?;
+        writeln!(f, "  requests   {:.2} a rank", self.requests_per_rank)?;
+        write!(f, "  names     ")?;
+        let creates = &self.servers.creates;
+        creates.iter().try_for_each(|(server, count)| write!(f, " {server}: {count} "))?;
+        writeln!(f)?;
+        if let Some(micros) = self.server_cpu_us_per_create {
+            writeln!(f, "  server CPU {micros:.1} µs a create")?;
+        }
+        if let Some(seconds) = self.delete_s {
+            writeln!(f, "  old files  deleted in {seconds:.3} s")?;
+        }
+        if let (Some(before), Some(during)) = (&self.analysis_before, &self.analysis_during) {
+            writeln!(f, "  analysis   before: {before}\n             during: {during}")?;
+        }
+        self.failed.iter().try_for_each(|(what, count)| writeln!(f, "  FAILED     {what}: {count}"))
+    }
+}

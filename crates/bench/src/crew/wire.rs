@@ -1,0 +1,104 @@
+//! What the processes of one run say to each other. None of it touches the file system.
+
+use std::io;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_proto::codec;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use super::barrier::{Barrier, Reading};
+use super::{Part, Shape};
+use crate::analysis::Analysis;
+use crate::batch::Batch;
+use crate::tally::Tally;
+
+const MAX_MESSAGE_BYTES: u32 = 64 << 20;
+
+/// The first message on a connection to the conductor.
+#[derive(Serialize, Deserialize)]
+pub enum Hello {
+    /// Another machine's `shoal bench`. It hears nothing more until the result.
+    Part { part: Part, shape: Shape, workers: usize },
+    /// A worker whose clients are all connected.
+    Worker,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Order {
+    /// Reply: `Clock`.
+    Clock,
+    /// Sets a task up to start at the next barrier. Reply: `Ready`.
+    Prepare(Task),
+    /// No reply.
+    Release(Barrier),
+    /// Waits for the latest unfinished task. Replies: any number of `Progress`, then `Done`.
+    Finish,
+    /// Reply: `Sent`.
+    Count,
+    /// No reply.
+    Analyse(Analysis),
+    /// Operations of the analysis that are due from now on count in a new lap. No reply.
+    Lap,
+    /// Reply: `Laps`.
+    StopAnalysis,
+    /// Closes the clients' sessions. Reply: `Ready`.
+    Dismiss,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    Batch(Batch),
+    /// A phase of the workload, by its number.
+    Phase(usize),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Clock(Reading),
+    Ready,
+    /// How many of the task's operations have ended.
+    Progress(u64),
+    Done(Box<Tally>),
+    /// The messages sent since the last barrier, and the ranks of the clients that counted them.
+    Sent {
+        messages: u64,
+        ranks: u64,
+    },
+    Laps(Vec<Tally>),
+}
+
+/// Messages, each after its length.
+pub struct Wire(BufReader<TcpStream>);
+
+impl Wire {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self(BufReader::new(stream)))
+    }
+
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let body = codec::encode(message);
+        self.0.write_all(&[&(body.len() as u32).to_be_bytes(), &body[..]].concat()).await
+    }
+
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let len = self.0.read_u32().await?;
+        if len > MAX_MESSAGE_BYTES {
+            return Err(out_of_turn());
+        }
+        let mut body = vec![0; len as usize];
+        self.0.read_exact(&mut body).await?;
+        codec::decode(&body).map_err(io::Error::other)
+    }
+
+    pub async fn ask(&mut self, order: &Order) -> io::Result<Reply> {
+        self.send(order).await?;
+        self.receive().await
+    }
+}
+
+pub fn out_of_turn() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "not the message that was due")
+}

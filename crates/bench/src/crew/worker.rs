@@ -1,0 +1,158 @@
+//! A worker process: some clients on one thread, doing what the conductor orders.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::timeout;
+
+use super::barrier::{Gate, Reading};
+use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
+use super::{Shape, muster};
+use crate::Error;
+use crate::analysis::Running;
+use crate::door::{Door, Library, Mount};
+use crate::replay::{Paths, Script};
+use crate::tally::Tally;
+
+const SESSIONS_AT_ONCE: usize = 32;
+const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
+
+/// All that a worker is told when it starts.
+#[derive(Serialize, Deserialize)]
+pub struct Assignment {
+    pub(super) config: PathBuf,
+    pub(super) conductor: String,
+    pub(super) shape: Shape,
+    /// The numbers of its clients, each with its mount point if it is a mount.
+    pub(super) clients: Vec<(u32, Option<PathBuf>)>,
+    pub(super) replay: Option<Paths>,
+}
+
+/// The clients of one process, by their numbers in the whole run.
+pub struct Cast {
+    pub shape: Shape,
+    pub doors: BTreeMap<u32, Rc<Door>>,
+}
+
+impl Cast {
+    /// The messages sent so far, and the ranks of the clients that can tell.
+    fn sent(&self) -> (u64, u64) {
+        let counted = self.doors.iter().filter_map(|(&client, door)| {
+            Some((door.messages_sent()?, self.shape.ranks_of(client).count() as u64))
+        });
+        counted.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
+    }
+}
+
+struct Worker {
+    wire: Wire,
+    cast: Cast,
+    script: Option<Script>,
+    gate: Gate,
+    unfinished: Vec<(JoinSet<()>, Rc<RefCell<Tally>>)>,
+    sent_at_barrier: u64,
+    analysis: Option<Running>,
+}
+
+/// Serves the conductor until it dismisses us or goes away.
+pub async fn work(assignment: Assignment) -> Result<(), Error> {
+    let Assignment { config, conductor, shape, clients, replay } = assignment;
+    let mut wire = muster::dial(&conductor).await?;
+    let connect = async |(client, mount)| {
+        let door = match mount {
+            Some(mount) => Door::Mount(Arc::new(Mount(mount))),
+            None => Door::Library(Library::connect(&config).await?),
+        };
+        Ok::<_, Error>((client, Rc::new(door)))
+    };
+    let doors = stream::iter(clients).map(connect).buffer_unordered(SESSIONS_AT_ONCE);
+    let cast = Cast { shape, doors: doors.try_collect().await? };
+    let script = replay.map(|paths| Script::load(&paths, &cast)).transpose()?;
+    wire.send(&Hello::Worker).await?;
+
+    let (gate, unfinished) = Default::default();
+    Worker { wire, cast, script, gate, unfinished, sent_at_barrier: 0, analysis: None }
+        .serve()
+        .await
+}
+
+impl Worker {
+    async fn serve(mut self) -> Result<(), Error> {
+        loop {
+            let reply = match self.wire.receive().await? {
+                Order::Clock => Reply::Clock(Reading::now()),
+                Order::Prepare(task) => self.prepare(task)?,
+                Order::Release(barrier) => {
+                    self.sent_at_barrier = self.cast.sent().0;
+                    self.lap(barrier.release.instant());
+                    spawn_local(std::mem::take(&mut self.gate).open(barrier));
+                    continue;
+                }
+                Order::Finish => self.finish().await?,
+                Order::Count => {
+                    let (sent, ranks) = self.cast.sent();
+                    Reply::Sent { messages: sent - self.sent_at_barrier, ranks }
+                }
+                Order::Analyse(analysis) => {
+                    self.analysis = Some(analysis.start(&self.cast));
+                    continue;
+                }
+                Order::Lap => {
+                    self.lap(Instant::now());
+                    continue;
+                }
+                Order::StopAnalysis => {
+                    Reply::Laps(self.analysis.take().ok_or_else(out_of_turn)?.stop().await)
+                }
+                Order::Dismiss => return self.dismiss().await,
+            };
+            self.wire.send(&reply).await?;
+        }
+    }
+
+    fn lap(&self, begins: Instant) {
+        self.analysis.iter().for_each(|analysis| analysis.lap(begins));
+    }
+
+    fn prepare(&mut self, task: Task) -> Result<Reply, Error> {
+        let tally = Rc::default();
+        let tasks = match task {
+            Task::Batch(batch) => batch.prepare(&self.cast, &self.gate, &tally),
+            Task::Phase(phase) => {
+                let script = self.script.as_mut().ok_or_else(out_of_turn)?;
+                script.prepare(phase, &self.cast, &self.gate, &tally)
+            }
+        };
+        self.unfinished.push((tasks, tally));
+        Ok(Reply::Ready)
+    }
+
+    async fn finish(&mut self) -> Result<Reply, Error> {
+        let (tasks, tally) = self.unfinished.pop().ok_or_else(out_of_turn)?;
+        let mut ended = std::pin::pin!(tasks.join_all());
+        while timeout(PROGRESS_PERIOD, &mut ended).await.is_err() {
+            let done = tally.borrow().done();
+            self.wire.send(&Reply::Progress(done)).await?;
+            self.script.iter().try_for_each(Script::flush)?;
+        }
+        self.script.iter().try_for_each(Script::flush)?;
+        Ok(Reply::Done(Box::new(tally.take())))
+    }
+
+    async fn dismiss(mut self) -> Result<(), Error> {
+        let close = async |door: &Rc<Door>| {
+            if let Door::Library(library) = &**door {
+                library.disconnect().await;
+            }
+        };
+        stream::iter(self.cast.doors.values()).for_each_concurrent(SESSIONS_AT_ONCE, close).await;
+        Ok(self.wire.send(&Reply::Ready).await?)
+    }
+}

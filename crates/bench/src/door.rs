@@ -1,0 +1,113 @@
+//! The two ways into the file system: the client library, and system calls on a mount.
+
+mod library;
+mod mount;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nix::errno::Errno;
+
+pub use self::library::Library;
+pub use self::mount::Mount;
+use crate::op::{Kind, Op, Seen};
+use crate::pattern::CHUNK_BYTES;
+
+/// The calls that operations are made of. Paths are from the file system's root.
+#[expect(async_fn_in_trait, reason = "loads run on one thread, and need no `Send` futures")]
+pub trait Calls {
+    type File;
+
+    async fn mkdir(&self, path: &str) -> Result<(), Errno>;
+    async fn rmdir(&self, path: &str) -> Result<(), Errno>;
+    async fn unlink(&self, path: &str) -> Result<(), Errno>;
+    async fn rename(&self, path: &str, to: &str) -> Result<(), Errno>;
+    async fn link(&self, path: &str, to: &str) -> Result<(), Errno>;
+    async fn chmod(&self, path: &str, mode: u16) -> Result<(), Errno>;
+    async fn truncate(&self, path: &str, size: u64) -> Result<(), Errno>;
+    async fn stat(&self, path: &str) -> Result<Status, Errno>;
+    async fn list(&self, path: &str) -> Result<Vec<String>, Errno>;
+    async fn open(&self, path: &str, opening: Opening) -> Result<Self::File, Errno>;
+    fn inode_number(&self, file: &Self::File) -> Result<u64, Errno>;
+    /// Fewer than `len` bytes only at the end of the file.
+    async fn read(&self, file: &Self::File, offset: u64, len: u32) -> Result<Bytes, Errno>;
+    async fn write(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> Result<(), Errno>;
+    async fn append(&self, file: &Self::File, bytes: &[u8]) -> Result<(), Errno>;
+    async fn sync(&self, file: &Self::File) -> Result<(), Errno>;
+    /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
+    async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
+    async fn close(&self, file: Self::File) -> Result<(), Errno>;
+
+    /// Opens a file, uses it and closes it. The result is the first error.
+    async fn with_file(
+        &self,
+        path: &str,
+        opening: Opening,
+        work: impl AsyncFnOnce(&Self::File) -> Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        let file = self.open(path, opening).await?;
+        work(&file).await.and(self.close(file).await)
+    }
+
+    async fn read_all(&self, file: &Self::File, mut take: impl FnMut(&[u8])) -> Result<(), Errno> {
+        for offset in (0..).step_by(CHUNK_BYTES as usize) {
+            let chunk = self.read(file, offset, CHUNK_BYTES as u32).await?;
+            take(&chunk);
+            if (chunk.len() as u64) < CHUNK_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    /// Exclusively, to write.
+    Create,
+    Write,
+    /// Creates the file if it is absent.
+    Append,
+    Read,
+}
+
+/// What `lstat` tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub ino: u64,
+    pub kind: Kind,
+    pub size: u64,
+    pub mode: u16,
+    pub links: u64,
+}
+
+const FILE_MODE: u16 = 0o644;
+const DIRECTORY_MODE: u16 = 0o755;
+
+/// One client of the file system.
+pub enum Door {
+    Library(Library),
+    Mount(Arc<Mount>),
+}
+
+impl Door {
+    /// On a mount the operation gets a thread of its own, as a rank has.
+    pub async fn perform(&self, op: &Op) -> Seen {
+        match self {
+            Self::Library(library) => op.perform(library).await,
+            Self::Mount(mount) => {
+                let (mount, op) = (mount.clone(), op.clone());
+                let perform = move || Mount::block(op.perform(&*mount));
+                tokio::task::spawn_blocking(perform).await.expect("system calls do not panic")
+            }
+        }
+    }
+
+    /// The messages that this client has sent. A mount's daemon does not tell.
+    pub fn messages_sent(&self) -> Option<u64> {
+        match self {
+            Self::Library(library) => Some(library.messages_sent()),
+            Self::Mount(_) => None,
+        }
+    }
+}

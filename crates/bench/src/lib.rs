@@ -1,0 +1,50 @@
+//! The load generator behind `shoal bench`.
+//!
+//! Every simulated client is a real one, with its own session, cache, locks and sockets. A
+//! [`Crew`] of worker processes, on any number of machines, hosts them; the benchmarks tell the
+//! crew what to do between which barriers, and check every answer.
+
+pub mod analysis;
+mod batch;
+pub mod checkpoint;
+pub mod crew;
+pub mod door;
+pub mod op;
+pub mod ops;
+pub mod pattern;
+pub mod replay;
+pub mod servers;
+mod tally;
+
+use std::path::PathBuf;
+
+pub use crate::crew::Crew;
+pub use crate::tally::Percentiles;
+
+/// Why a benchmark could not be run. A wrong answer is a result, not one of these.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] shoal_config::Error),
+    #[error("could not connect a client")]
+    Connect(#[from] shoal_client::OpenError),
+    #[error("could not make {path}: {errno}")]
+    Directory { path: String, errno: nix::errno::Errno },
+    #[error("{}", path.display())]
+    File { path: PathBuf, source: std::io::Error },
+    #[error("line {line} of the workload: {why}")]
+    Workload { line: usize, why: String },
+    #[error("could not meet the other parts at {address}")]
+    Barrier { address: String, source: std::io::Error },
+    #[error("part {0} joined twice, or with another number of parts, clients or ranks")]
+    Mismatch(u32),
+    #[error("could not start a worker process")]
+    Spawn(#[source] std::io::Error),
+    #[error("lost another process of this run; its own output says why")]
+    Lost(#[from] std::io::Error),
+}
+
+/// Differs from run to run, so that names and data do.
+fn fresh_seed() -> u64 {
+    rand::random::<u64>() >> 16
+}

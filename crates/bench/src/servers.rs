@@ -1,0 +1,124 @@
+//! What a load cost, as seen from the servers' side.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
+use shoal_proto::meta::{Answer, Query, Report};
+use shoal_proto::{Caller, ShardId, manager};
+use tokio::time::{sleep, timeout};
+
+use crate::door::Library;
+
+/// A shard or manager that takes longer to answer is left out.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Long enough for followers to apply what their leaders have acknowledged.
+const SETTLING: Duration = Duration::from_millis(500);
+
+/// What the shards' leaders did between two censuses. A leader counts only its own term, so after a
+/// failover the figures are too low.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// By the server that led at the end.
+    pub creates: BTreeMap<String, u64>,
+    /// By verb.
+    pub requests: BTreeMap<String, u64>,
+    /// By the server that led at the end.
+    pub requests_by_server: BTreeMap<String, u64>,
+    pub recalls: u64,
+}
+
+/// Every shard's counters at one moment.
+pub struct Census(BTreeMap<ShardId, Report>);
+
+impl Census {
+    pub async fn take(library: &Library) -> Self {
+        let session = library.client.session();
+        let ask = async |shard| {
+            let asked = session.query(shard, Caller::root(), Vec::new(), Query::Report);
+            match timeout(PATIENCE, asked).await.ok()?.result {
+                Ok(Answer::Report(report)) => Some((shard, *report)),
+                _ => None,
+            }
+        };
+        let shards = (0..session.map().shards.len() as u16).map(ShardId);
+        Self(join_all(shards.map(ask)).await.into_iter().flatten().collect())
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = (ShardId, &Report)> {
+        self.0.iter().map(|(shard, report)| (*shard, report))
+    }
+
+    /// Requests of clients, by verb. Those of the collector and of censuses do not count.
+    fn requests(report: &Report) -> impl Iterator<Item = (&String, u64)> {
+        let all = report.requests.iter().map(|(verb, count)| (verb, *count));
+        all.filter(|(verb, _)| !["inspect", "collect"].contains(&verb.as_str()))
+    }
+
+    pub fn all_requests(&self) -> u64 {
+        self.0.values().flat_map(Self::requests).map(|(_, count)| count).sum()
+    }
+
+    /// Takes another census, and tells what has been done since this one.
+    pub async fn work_since(self, library: &Library) -> Work {
+        let (now, leaders) = (Self::take(library).await, leaders(library).await);
+        let (mut work, nothing) = (Work::default(), Report::default());
+        for (shard, report) in now.reports() {
+            let before = self.0.get(&shard).unwrap_or(&nothing);
+            let server = leaders.get(&shard).cloned().unwrap_or_else(|| format!("shard {shard}"));
+            for (verb, count) in Self::requests(report) {
+                let count = count.saturating_sub(before.requests.get(verb).copied().unwrap_or(0));
+                *work.requests.entry(verb.clone()).or_default() += count;
+                *work.requests_by_server.entry(server.clone()).or_default() += count;
+            }
+            *work.creates.entry(server).or_default() +=
+                report.creates.saturating_sub(before.creates);
+            work.recalls += report.recalls.saturating_sub(before.recalls);
+        }
+        work.requests.retain(|_, count| *count > 0);
+        work
+    }
+}
+
+/// The name of each shard's leader, as far as the managers know.
+pub async fn leaders(library: &Library) -> BTreeMap<ShardId, String> {
+    let session = library.client.session();
+    let asked = session.managers().call_within(PATIENCE, &manager::Request::Status).await;
+    let Ok(manager::Answer::Status(status)) = asked else { return BTreeMap::new() };
+    let name = |id| Some(status.servers.iter().find(|server| server.id == id)?.node.name.clone());
+    let shards = (0..).map(ShardId).zip(&status.shards);
+    shards.filter_map(|(id, shard)| Some((id, name(shard.leader?)?))).collect()
+}
+
+/// Server processes on the conductor's machine, whose CPU time is counted.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(pub Vec<i32>);
+
+pub(crate) struct Metering<'a> {
+    meter: &'a Meter,
+    at_start: Option<Duration>,
+}
+
+impl Meter {
+    pub(crate) fn start(&self) -> Metering<'_> {
+        Metering { meter: self, at_start: self.read().filter(|_| !self.0.is_empty()) }
+    }
+
+    fn read(&self) -> Option<Duration> {
+        let used =
+            |&pid| clock_getcpuclockid(Pid::from_raw(pid)).ok()?.now().ok().map(Duration::from);
+        self.0.iter().map(used).sum()
+    }
+}
+
+impl Metering<'_> {
+    /// Waits for the followers, and shares out the CPU time used since the start.
+    pub async fn micros_each(self, operations: u64) -> Option<f64> {
+        let at_start = self.at_start?;
+        sleep(SETTLING).await;
+        Some(self.meter.read()?.checked_sub(at_start)?.as_secs_f64() * 1e6 / operations as f64)
+    }
+}

@@ -1,0 +1,247 @@
+use std::fmt::Display;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Serialize;
+use shoal_bench::crew::{self, Part, Plan, Shape};
+use shoal_bench::replay::{Paths, Workload};
+use shoal_bench::servers::Meter;
+use shoal_bench::{analysis, checkpoint, ops};
+use shoal_proto::data::INLINE_BYTES;
+
+use crate::output::Output;
+
+/// Put a load on a cluster with many real clients, and check every answer.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    load: Load,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal bench checkpoint --config client.toml --clients 200 --ranks 20000 --bytes 4096
+  shoal bench checkpoint --config client.toml --clients 19200 --ranks 403200 --bytes 4096 \\
+      --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7100
+  shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
+  shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
+
+#[derive(clap::Subcommand)]
+enum Load {
+    /// At a barrier, every rank creates, writes and closes a file in one new directory.
+    Checkpoint {
+        #[command(flatten)]
+        job: Job,
+        /// The size of each rank's file.
+        #[arg(long, default_value_t = 4096)]
+        bytes: u64,
+        /// Checkpoints in a row, by the same clients. The worst is reported first.
+        #[arg(long, default_value = "1")]
+        rounds: NonZeroU32,
+        /// Seconds before each round [default: 0, or 5 with --analysis]
+        #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+        pause: Option<Duration>,
+        /// Use one directory for all rounds, which every client has just looked at.
+        #[arg(long)]
+        cached: bool,
+        /// How many of the clients delete the last round's files during a round.
+        #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
+        cleaners: u32,
+        /// Run analysis jobs all the while.
+        #[arg(long)]
+        analysis: bool,
+        #[command(flatten)]
+        analysts: Analysts,
+    },
+    /// Stats and opens, at a set rate, all over a new tree of small files.
+    Analysis {
+        #[command(flatten)]
+        job: Job,
+        #[command(flatten)]
+        analysts: Analysts,
+        #[arg(long, default_value = "10", value_parser = seconds)]
+        seconds: Duration,
+    },
+    /// The rates of create, uncached stat, stat of one name, rename, unlink and mkdir.
+    Ops {
+        #[command(flatten)]
+        job: Job,
+        /// Operations of each kind, by all ranks together.
+        #[arg(long, default_value = "400000")]
+        count: NonZeroU64,
+        /// Stop after the creates.
+        #[arg(long)]
+        creates_only: bool,
+    },
+    /// Run a workload file, and write down what each operation got.
+    Replay {
+        #[command(flatten)]
+        site: Site,
+        workload: PathBuf,
+        /// Where this part's operations are written.
+        #[arg(long, value_name = "FILE")]
+        history: PathBuf,
+    },
+    /// One process of a run. The other commands start these.
+    #[command(hide = true)]
+    Worker,
+}
+
+/// Where the load runs.
+#[derive(clap::Args)]
+struct Site {
+    /// The clients' configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Run the clients whose number is I modulo N. Every part prints the whole run's result.
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    part: Part,
+    /// Where part 0 listens for the others.
+    #[arg(long, value_name = "HOST:PORT")]
+    barrier: Option<String>,
+    /// A mount on this machine, to stand in for one of this part's clients. May be repeated.
+    #[arg(long = "mount", value_name = "DIR")]
+    mounts: Vec<PathBuf>,
+    /// How many processes this part's clients live in [default: by cores and open files]
+    #[arg(long)]
+    workers: Option<usize>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct Job {
+    #[command(flatten)]
+    site: Site,
+    /// Clients over all parts, each with its own session, cache and sockets.
+    #[arg(long)]
+    clients: NonZeroU32,
+    /// Ranks over all clients.
+    #[arg(long)]
+    ranks: NonZeroU64,
+    /// The directory in which the run makes its own.
+    #[arg(long, value_name = "PATH", default_value = "/")]
+    under: String,
+    /// Count the CPU time of these server processes, on part 0's machine.
+    #[arg(long, value_name = "PID,...", value_delimiter = ',')]
+    cpu_of: Vec<i32>,
+}
+
+#[derive(clap::Args)]
+struct Analysts {
+    /// How many of the clients run analysis, at most.
+    #[arg(long, default_value = "2000")]
+    analysis_clients: NonZeroU32,
+    /// Their operations a second, together.
+    #[arg(long, default_value = "200000")]
+    analysis_rate: NonZeroU32,
+    /// The files in their tree.
+    #[arg(long, default_value = "1000000")]
+    analysis_files: NonZeroU64,
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // Each rank of a mount blocks a thread.
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1 << 14).thread_keep_alive(Duration::from_secs(600));
+    let runtime = runtime.build()?;
+    let result = tokio::task::LocalSet::new().block_on(&runtime, args.load.run());
+    runtime.shutdown_background();
+    result
+}
+
+impl Load {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Checkpoint {
+                job,
+                bytes,
+                rounds,
+                pause,
+                cached,
+                cleaners,
+                analysis,
+                analysts,
+            } => {
+                let options = checkpoint::Options {
+                    parent: job.under.clone(),
+                    bytes,
+                    rounds: rounds.get(),
+                    pause: pause.unwrap_or(Duration::from_secs(if analysis { 5 } else { 0 })),
+                    is_cached: cached,
+                    cleaners,
+                    analysis: analysis.then(|| analysts.options()),
+                    meter: Meter(job.cpu_of.clone()),
+                };
+                let plan = Plan { has_objects: bytes > INLINE_BYTES, ..job.plan()? };
+                let report = plan.run(async |crew| options.conduct(crew).await).await?;
+                job.site.conclude(&report, report.errors)
+            }
+            Self::Analysis { job, analysts, seconds } => {
+                let conduct = async |crew: &mut _| {
+                    analysts.options().conduct(crew, &job.under, seconds).await
+                };
+                let report = job.plan()?.run(conduct).await?;
+                job.site.conclude(&report, report.errors)
+            }
+            Self::Ops { job, count, creates_only } => {
+                let (parent, meter) = (job.under.clone(), Meter(job.cpu_of.clone()));
+                let options = ops::Options { parent, count: count.get(), creates_only, meter };
+                let report = job.plan()?.run(async |crew| options.conduct(crew).await).await?;
+                job.site.conclude(&report, report.errors)
+            }
+            Self::Replay { site, workload, history } => {
+                let paths = Paths { workload, history };
+                let workload = Workload::begin(&paths)?;
+                let plan =
+                    Plan { has_objects: true, replay: Some(paths), ..site.plan(workload.shape)? };
+                site.output.print(&plan.run(async |crew| workload.conduct(crew).await).await?)
+            }
+            Self::Worker => {
+                Ok(crew::work(serde_json::from_reader(std::io::stdin().lock())?).await?)
+            }
+        }
+    }
+}
+
+impl Site {
+    fn plan(&self, shape: Shape) -> anyhow::Result<Plan> {
+        ensure!(self.part.count == 1 || self.barrier.is_some(), "--part needs --barrier HOST:PORT");
+        Ok(Plan {
+            config: self.config.clone(),
+            shape,
+            part: self.part,
+            barrier: self.barrier.clone(),
+            mounts: self.mounts.clone(),
+            workers: self.workers,
+            has_objects: false,
+            replay: None,
+        })
+    }
+
+    fn conclude(&self, report: &(impl Serialize + Display), errors: u64) -> anyhow::Result<()> {
+        self.output.print(report)?;
+        ensure!(errors == 0, "{errors} operations failed or gave a wrong answer");
+        Ok(())
+    }
+}
+
+impl Job {
+    fn plan(&self) -> anyhow::Result<Plan> {
+        self.site.plan(Shape { clients: self.clients.get(), ranks: self.ranks.get() })
+    }
+}
+
+impl Analysts {
+    fn options(&self) -> analysis::Options {
+        let (clients, rate) = (self.analysis_clients.get(), self.analysis_rate.get());
+        analysis::Options { clients, rate, files: self.analysis_files.get() }
+    }
+}
