@@ -165,7 +165,7 @@ impl Batch {
                 Ok(object) => state.dirty.stored(pack, object),
                 Err(errno) => state.failed = Some(errno),
             }
-            drop(room);
+            batch.data.0.memory.sent(room);
         }));
     }
 }

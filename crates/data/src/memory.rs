@@ -3,13 +3,33 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+/// The window starts at this, and never shrinks below it.
+const LEAST_WINDOW_BYTES: usize = 24 << 20;
+/// An upload that takes longer than this has mostly stood in a queue.
+const PROMPT: Duration = Duration::from_millis(400);
 
 /// Half of the limit is for logs that are still filling, and half for packs on their way out.
 pub struct Memory {
     half: usize,
     logged: Arc<AtomicUsize>,
-    sending: Arc<Semaphore>,
+    /// The part of `window` that no pack takes up.
+    room: Arc<Semaphore>,
+    /// How much may be on its way. It grows while uploads are prompt, and shrinks while they are
+    /// not. More than keeps the disks busy would only make a commit wait longer, and be more to
+    /// write again when a server stalls.
+    window: Mutex<usize>,
+}
+
+/// One pack's share of the window.
+pub struct Room {
+    permit: OwnedSemaphorePermit,
+    taken: Instant,
 }
 
 /// One log's share of [`Memory`], given back on drop.
@@ -20,8 +40,10 @@ pub struct Charge {
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
-        let half = (limit / 2).clamp(1, u32::MAX as usize);
-        Self { half, logged: Arc::default(), sending: Arc::new(Semaphore::new(half)) }
+        let half = (limit / 2).max(1);
+        let window = half.min(LEAST_WINDOW_BYTES);
+        let room = Arc::new(Semaphore::new(window));
+        Self { half, logged: Arc::default(), room, window: Mutex::new(window) }
     }
 
     pub fn charge(&self) -> Charge {
@@ -33,9 +55,25 @@ impl Memory {
         self.logged.load(Relaxed) > self.half
     }
 
-    pub async fn room_to_send(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let room = self.sending.clone().acquire_many_owned(bytes.min(self.half) as u32);
-        room.await.expect("the semaphore is never closed")
+    pub async fn room_to_send(&self, bytes: usize) -> Room {
+        let permit = self.room.clone().acquire_many_owned(bytes.min(self.least_window()) as u32);
+        Room { permit: permit.await.expect("the semaphore is never closed"), taken: Instant::now() }
+    }
+
+    pub fn sent(&self, Room { mut permit, taken }: Room) {
+        let (mut window, bytes) = (self.window.lock(), permit.num_permits());
+        if taken.elapsed() < PROMPT {
+            let more = bytes.min(self.half - *window);
+            self.room.add_permits(more);
+            *window += more;
+        } else if let Some(less) = permit.split((bytes / 2).min(*window - self.least_window())) {
+            *window -= less.num_permits();
+            less.forget();
+        }
+    }
+
+    fn least_window(&self) -> usize {
+        self.half.min(LEAST_WINDOW_BYTES)
     }
 }
 
