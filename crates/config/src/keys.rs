@@ -9,16 +9,19 @@ use shoal_proto::{CapabilityKey, SessionId};
 
 use crate::file::{self, Error};
 
+/// A handshake names them all, and is short.
+const MAX_GENERATIONS: usize = 8;
+
 /// Proves that a connection is a certain session's. Only that session and the servers know it.
 pub type SessionSecret = [u8; 32];
 
 /// Names a generation of keys without giving them away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
 
-impl fmt::Display for Fingerprint {
+impl fmt::Debug for Fingerprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        hex::encode(self.0).fmt(f)
+        f.write_str(&hex::encode(self.0))
     }
 }
 
@@ -41,7 +44,7 @@ impl Key {
         self.derive("shoal 1 client key")
     }
 
-    /// A server key's fingerprint is that of its [`Self::client_key`].
+    /// A generation goes by the fingerprint of its [`Self::client_key`].
     pub fn fingerprint(&self) -> Fingerprint {
         let Self(hash) = self.derive("shoal 1 fingerprint");
         Fingerprint(*hash.first_chunk().expect("a key has 32 bytes"))
@@ -81,8 +84,9 @@ impl ServerKeys {
 
     pub fn load(path: &Path) -> Result<Self, Error> {
         let keys: Self = file::read_secret(path, "server")?;
-        if keys.generations.is_empty() {
-            return Err(Error::Invalid { path: path.into(), reason: "it holds no key".into() });
+        if !(1..=MAX_GENERATIONS).contains(&keys.generations.len()) {
+            let reason = format!("it must hold from 1 to {MAX_GENERATIONS} generations of keys");
+            return Err(Error::Invalid { path: path.into(), reason });
         }
         Ok(keys)
     }
@@ -91,13 +95,27 @@ impl ServerKeys {
         file::write_secret(path, self)
     }
 
-    /// Newest first.
-    pub fn generations(&self) -> &[Key] {
-        &self.generations
+    /// Adds a generation, and goes on accepting the others. Returns whether there was room.
+    pub fn rotate(&mut self) -> bool {
+        let has_room = self.generations.len() < MAX_GENERATIONS;
+        if has_room {
+            self.generations.insert(0, Key(random_bytes()));
+        }
+        has_room
+    }
+
+    /// Stops accepting all generations but the newest.
+    pub fn revoke_old(&mut self) {
+        self.generations.truncate(1);
+    }
+
+    /// Of each generation, newest first.
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.generations.iter().map(|key| key.client_key().fingerprint())
     }
 
     pub fn find(&self, wanted: Fingerprint) -> Option<&Key> {
-        self.generations.iter().find(|key| key.client_key().fingerprint() == wanted)
+        self.fingerprints().position(|found| found == wanted).map(|index| &self.generations[index])
     }
 
     /// What to give to clients: the newest generation.

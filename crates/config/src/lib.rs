@@ -2,6 +2,8 @@
 
 pub mod file;
 mod keys;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -57,6 +59,9 @@ pub struct NodeConfig {
     /// Shards treat a client's root as nobody.
     #[serde(default)]
     pub squash_root: bool,
+    /// Everyone who connects to this server must encrypt. Clients need no setting for it.
+    #[serde(default)]
+    pub tls: bool,
     /// How many shards the managers make for each metadata server.
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,

@@ -187,6 +187,7 @@ impl Plan {
                 managers: managers.clone(),
                 founders: if node.role == Role::Manager { founders.clone() } else { Vec::new() },
                 squash_root: false,
+                tls: false,
                 shards_per_server: NodeConfig::default_shards_per_server(),
                 capacity_bytes: None,
                 scrub_pause_s: None,

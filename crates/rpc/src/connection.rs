@@ -16,7 +16,9 @@ use crate::env::Counted;
 use crate::frame::{ALIVE, Inbox, PING};
 use crate::liveness::{self, Activity, Liveness, TICK, Verdict};
 use crate::seats::Seat;
-use crate::{DialError, Endpoint, Frames, Identity, Lane, Outbox, Stream, Target, handshake};
+use crate::{
+    DialError, Endpoint, Frames, Identity, Lane, Outbox, Rejection, Stream, Target, handshake,
+};
 
 /// The most pieces handed to one write.
 const WRITE_CHUNKS: usize = 128;
@@ -73,14 +75,23 @@ impl Endpoint {
         patience: Duration,
     ) -> Result<Connection, DialError> {
         let counted = self.env().count_connection();
+        let attempt = || async {
+            let stream = self.env().net().connect(&target.address).await?;
+            handshake::introduce(stream, self, lane, target.node).await
+        };
         // Boxed, or every connection's task would keep room for it for life.
-        let attempt = Box::pin(async {
-            let mut stream = self.env().net().connect(&target.address).await?;
-            let server = handshake::introduce(&mut *stream, self, lane, target.node).await?;
-            Ok::<_, DialError>((stream, Identity::Server(server)))
+        let attempts = Box::pin(async {
+            match attempt().await {
+                Err(DialError::Rejected(Rejection::UnknownKey)) => {
+                    self.party.keyring.reload();
+                    attempt().await
+                }
+                settled => settled,
+            }
         });
-        let (stream, peer) =
-            liveness::within(patience, attempt).await.ok_or(DialError::Silent)??;
+        let (stream, server) =
+            liveness::within(patience, attempts).await.ok_or(DialError::Silent)??;
+        let peer = Identity::Server(server);
         let mut connection = Connection::new(stream, peer, outbox.clone(), counted);
         connection.liveness = Liveness::dialer(patience);
         if lane == Lane::Session {

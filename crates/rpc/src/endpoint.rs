@@ -8,6 +8,7 @@ use shoal_config::{ClientConfig, ClientKeys, ClusterId, NodeConfig, ServerKeys, 
 use shoal_proto::{NodeId, SessionId};
 
 use crate::Env;
+use crate::keyring::{Keyring, Keys};
 
 /// What a peer has proved itself to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,42 +83,49 @@ impl fmt::Display for Target {
 pub struct Endpoint {
     pub(crate) party: Arc<Party>,
     pub(crate) session: Option<Arc<(SessionId, SessionSecret)>>,
+    /// Whether it has those who dial it encrypt. A dialer does as the server asks.
+    pub(crate) requires_tls: bool,
 }
 
 pub(crate) struct Party {
     env: Env,
     pub cluster: ClusterId,
-    pub keys: Keys,
-}
-
-#[derive(Clone)]
-pub(crate) enum Keys {
-    Server(NodeId, ServerKeys),
-    Client(ClientKeys),
+    pub keyring: Keyring,
 }
 
 impl Endpoint {
+    /// It follows changes to the key file, as does [`Self::for_client`].
     pub fn for_node(config: &NodeConfig) -> Result<Self, shoal_config::Error> {
-        Ok(Self::server(Env::system(config.source), config.cluster, config.id, config.keys()?))
+        let keys = Keys::Server(config.id, config.keys()?);
+        let keyring = Keyring::new(keys, Some(config.key_file.clone()));
+        let endpoint = Self::new(Env::system(config.source), config.cluster, keyring);
+        Ok(Self { requires_tls: config.tls, ..endpoint })
     }
 
     pub fn for_client(config: &ClientConfig) -> Result<Self, shoal_config::Error> {
-        Ok(Self::guest(Env::system(config.source), config.cluster, config.keys()?))
+        let keyring = Keyring::new(Keys::Client(config.keys()?), Some(config.key_file.clone()));
+        Ok(Self::new(Env::system(config.source), config.cluster, keyring))
     }
 
     pub fn server(env: Env, cluster: ClusterId, id: NodeId, keys: ServerKeys) -> Self {
-        let keys = Keys::Server(id, keys);
-        Self { party: Arc::new(Party { env, cluster, keys }), session: None }
+        Self::new(env, cluster, Keyring::new(Keys::Server(id, keys), None))
     }
 
     pub fn guest(env: Env, cluster: ClusterId, keys: ClientKeys) -> Self {
-        let keys = Keys::Client(keys);
-        Self { party: Arc::new(Party { env, cluster, keys }), session: None }
+        Self::new(env, cluster, Keyring::new(Keys::Client(keys), None))
+    }
+
+    pub(crate) fn new(env: Env, cluster: ClusterId, keyring: Keyring) -> Self {
+        Self {
+            party: Arc::new(Party { env, cluster, keyring }),
+            session: None,
+            requires_tls: false,
+        }
     }
 
     /// The same party, whose connections are those of a session.
     pub fn with_session(&self, session: SessionId, secret: SessionSecret) -> Self {
-        Self { party: self.party.clone(), session: Some(Arc::new((session, secret))) }
+        Self { session: Some(Arc::new((session, secret))), ..self.clone() }
     }
 
     pub fn env(&self) -> &Env {
@@ -125,7 +133,7 @@ impl Endpoint {
     }
 
     pub fn identity(&self) -> Identity {
-        match (&self.session, &self.party.keys) {
+        match (&self.session, &*self.party.keyring.current()) {
             (Some(session), _) => Identity::Session(session.0),
             (None, Keys::Server(id, _)) => Identity::Server(*id),
             (None, Keys::Client(_)) => Identity::Guest,
@@ -133,7 +141,7 @@ impl Endpoint {
     }
 
     pub fn server_keys(&self) -> Option<ServerKeys> {
-        match &self.party.keys {
+        match &*self.party.keyring.current() {
             Keys::Server(_, keys) => Some(keys.clone()),
             Keys::Client(_) => None,
         }

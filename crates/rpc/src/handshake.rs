@@ -1,7 +1,8 @@
 //! How the two ends of a connection prove who they are, in one round trip.
 //!
-//! 1. The dialer says who it is, which generation of keys it holds, and a fresh nonce.
-//! 2. The acceptor answers with a nonce of its own and its proof, or says why not.
+//! 1. The dialer says who it is, which generations of keys it holds, and a fresh nonce.
+//! 2. The acceptor answers with a nonce of its own and its proof, or says why not. If it wants
+//!    TLS, it asks for that first, and the rest goes on inside.
 //! 3. The dialer sends its proof, and frames right behind it.
 //!
 //! A proof is a keyed hash of all that was said and of which end gives it, so none can be replayed
@@ -16,7 +17,8 @@ use shoal_config::{ClusterId, Fingerprint, Key, SessionSecret};
 use shoal_proto::{NodeId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::endpoint::Keys;
+use crate::keyring::Keys;
+use crate::tls::{self, Binding};
 use crate::{Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
@@ -63,34 +65,51 @@ pub enum Rejection {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    cluster: ClusterId,
+    pub cluster: ClusterId,
     pub lane: Lane,
     pub identity: Identity,
-    expected: Option<NodeId>,
-    key: Fingerprint,
-    nonce: [u8; 16],
+    pub expected: Option<NodeId>,
+    /// Newest first. During a rotation the acceptor may not have the newest yet.
+    pub keys: Vec<Fingerprint>,
+    pub nonce: [u8; 16],
 }
 
 #[derive(Serialize, Deserialize)]
-struct Challenge {
-    server: NodeId,
-    nonce: [u8; 16],
-    proof: Vec<u8>,
+pub(crate) enum Greeting {
+    Rejected(Rejection),
+    Encrypt,
+    Challenge(Challenge, Vec<u8>),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Challenge {
+    pub server: NodeId,
+    pub key: Fingerprint,
+    pub nonce: [u8; 16],
+}
+
+/// A dialer that has proved what it said.
+pub(crate) struct Admitted {
+    pub stream: Box<dyn Stream>,
+    pub lane: Lane,
+    pub identity: Identity,
+    pub key: Fingerprint,
 }
 
 #[derive(Clone, Copy, Serialize)]
-enum End {
+pub(crate) enum End {
     Dialer,
     Acceptor,
 }
 
 /// All that the two ends have said, and what else they must both know.
 #[derive(Serialize)]
-struct Transcript<'a> {
-    hello: &'a Hello,
-    server: NodeId,
-    nonce: [u8; 16],
-    secret: Option<SessionSecret>,
+pub(crate) struct Transcript<'a> {
+    pub hello: &'a Hello,
+    pub challenge: Challenge,
+    pub secret: Option<SessionSecret>,
+    /// `None` without TLS. So nobody in between can talk a dialer out of encrypting either.
+    pub binding: Option<Binding>,
 }
 
 impl Transcript<'_> {
@@ -98,7 +117,7 @@ impl Transcript<'_> {
         codec::encode(&(by, self))
     }
 
-    fn proof(&self, by: End, key: &Key) -> [u8; 32] {
+    pub fn proof(&self, by: End, key: &Key) -> [u8; 32] {
         key.tag(&self.claim(by)).into()
     }
 
@@ -107,29 +126,39 @@ impl Transcript<'_> {
     }
 }
 
-/// The dialer's part. Returns the server that answered.
+/// The dialer's part. Returns the stream to go on with, and the server that answered.
 pub(crate) async fn introduce(
-    stream: &mut dyn Stream,
+    mut stream: Box<dyn Stream>,
     endpoint: &Endpoint,
     lane: Lane,
     expected: Option<NodeId>,
-) -> Result<NodeId, DialError> {
-    let (keys, identity) = (&endpoint.party.keys, endpoint.identity());
-    let (key, fingerprint) = match keys {
-        Keys::Server(_, keys) => {
-            let newest = &keys.generations()[0];
-            (shared_key(newest, identity), newest.client_key().fingerprint())
-        }
-        Keys::Client(keys) => (keys.key.clone(), keys.key.fingerprint()),
-    };
+) -> Result<(Box<dyn Stream>, NodeId), DialError> {
+    let (keys, identity) = (endpoint.party.keyring.current(), endpoint.identity());
     let (cluster, nonce) = (endpoint.party.cluster, endpoint.env().draw());
-    let hello = Hello { cluster, lane, identity, expected, key: fingerprint, nonce };
-    send(stream, &hello).await?;
+    let hello = Hello { cluster, lane, identity, expected, keys: keys.fingerprints(), nonce };
+    send(&mut *stream, &hello).await?;
 
-    let Challenge { server, nonce, proof } = receive::<Result<_, Rejection>>(stream).await??;
+    let mut binding = None;
+    let (challenge, proof) = loop {
+        match receive(&mut *stream).await? {
+            Greeting::Rejected(rejection) => return Err(rejection.into()),
+            Greeting::Encrypt if binding.is_some() => return Err(DialError::Garbled),
+            Greeting::Encrypt => {
+                let (encrypted, session) = Box::pin(tls::connect(stream)).await?;
+                (stream, binding) = (encrypted, Some(session));
+            }
+            Greeting::Challenge(challenge, proof) => break (challenge, proof),
+        }
+    };
+    let key = match &*keys {
+        Keys::Server(_, keys) => {
+            shared_key(keys.find(challenge.key).ok_or(DialError::Unproven)?, identity)
+        }
+        Keys::Client(keys) => keys.key.clone(),
+    };
     let secret = endpoint.session.as_ref().map(|session| session.1);
-    let transcript = Transcript { hello: &hello, server, nonce, secret };
-    let is_proven = match (identity, keys) {
+    let transcript = Transcript { hello: &hello, challenge, secret, binding };
+    let is_proven = match (identity, &*keys) {
         (Identity::Guest, Keys::Client(keys)) => {
             keys.is_signed_by_server(&transcript.claim(End::Acceptor), &proof)
         }
@@ -138,28 +167,27 @@ pub(crate) async fn introduce(
     if !is_proven {
         return Err(DialError::Unproven);
     }
-    send(stream, &transcript.proof(End::Dialer, &key)).await?;
-    Ok(server)
+    send(&mut *stream, &transcript.proof(End::Dialer, &key)).await?;
+    Ok((stream, challenge.server))
 }
 
-/// The acceptor's part. What it returns has been proved.
+/// The acceptor's part.
 pub(crate) async fn admit(
-    stream: &mut dyn Stream,
+    mut stream: Box<dyn Stream>,
     endpoint: &Endpoint,
     is_served: impl FnOnce(Lane) -> bool,
-) -> Result<Hello, DialError> {
-    let Keys::Server(server, keys) = &endpoint.party.keys else {
-        return Err(Rejection::NotServed.into());
-    };
-    let hello: Hello = match receive(stream).await {
+) -> Result<Admitted, DialError> {
+    let hello: Hello = match receive(&mut *stream).await {
         Err(DialError::Version(theirs)) => {
             // Any message will do: it starts with our version.
-            send(stream, &()).await?;
+            send(&mut *stream, &()).await?;
             return Err(DialError::Version(theirs));
         }
         other => other?,
     };
-    let verdict = match keys.find(hello.key) {
+    let keys = endpoint.party.keyring.current();
+    let Keys::Server(server, keys) = &*keys else { return Err(Rejection::NotServed.into()) };
+    let verdict = match hello.keys.iter().find_map(|key| Some((*key, keys.find(*key)?))) {
         _ if hello.cluster != endpoint.party.cluster => Err(Rejection::OtherCluster),
         None => Err(Rejection::UnknownKey),
         _ if hello.expected.is_some_and(|id| id != *server) => Err(Rejection::OtherServer(*server)),
@@ -167,32 +195,39 @@ pub(crate) async fn admit(
         _ if !is_served(hello.lane) => Err(Rejection::NotServed),
         Some(generation) => Ok(generation),
     };
-    let generation = match verdict {
+    let (fingerprint, generation) = match verdict {
         Ok(generation) => generation,
         Err(rejection) => {
-            send(stream, &Err::<Challenge, _>(rejection)).await?;
+            send(&mut *stream, &Greeting::Rejected(rejection)).await?;
             return Err(rejection.into());
         }
     };
 
+    let mut binding = None;
+    if endpoint.requires_tls {
+        send(&mut *stream, &Greeting::Encrypt).await?;
+        let (encrypted, session) = Box::pin(tls::accept(stream)).await?;
+        (stream, binding) = (encrypted, Some(session));
+    }
     let secret = match hello.identity {
         Identity::Session(session) => Some(keys.session_secret(session)),
         Identity::Server(_) | Identity::Guest => None,
     };
-    let (key, nonce) = (shared_key(generation, hello.identity), endpoint.env().draw());
-    let transcript = Transcript { hello: &hello, server: *server, nonce, secret };
+    let challenge = Challenge { server: *server, key: fingerprint, nonce: endpoint.env().draw() };
+    let transcript = Transcript { hello: &hello, challenge, secret, binding };
+    let key = shared_key(generation, hello.identity);
     let proof = match hello.identity {
         // A guest has no secret that other clients lack, so only a signature can convince it.
         Identity::Guest => generation.sign(&transcript.claim(End::Acceptor)),
         _ => transcript.proof(End::Acceptor, &key).into(),
     };
-    send(stream, &Ok::<_, Rejection>(Challenge { server: *server, nonce, proof })).await?;
+    send(&mut *stream, &Greeting::Challenge(challenge, proof)).await?;
 
-    let proof: [u8; 32] = receive(stream).await?;
+    let proof: [u8; 32] = receive(&mut *stream).await?;
     if !transcript.is_proven(End::Dialer, &key, &proof) {
         return Err(DialError::Unproven);
     }
-    Ok(hello)
+    Ok(Admitted { stream, lane: hello.lane, identity: hello.identity, key: fingerprint })
 }
 
 /// The key of this generation that `dialer` must hold.
@@ -204,14 +239,14 @@ fn shared_key(generation: &Key, dialer: Identity) -> Key {
 }
 
 /// A length of one byte bounds what a stranger can make us hold.
-async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
+pub(crate) async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
     let body = codec::encode(message);
     let length = u8::try_from(body.len()).expect("handshake messages are short");
     stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), &[length], &body].concat()).await?;
     stream.flush().await
 }
 
-async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, DialError> {
+pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, DialError> {
     let mut preamble = [0; 8];
     stream.read_exact(&mut preamble).await?;
     let [magic @ .., low, high, length] = preamble;

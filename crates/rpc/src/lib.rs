@@ -13,6 +13,7 @@ mod endpoint;
 mod env;
 mod frame;
 mod handshake;
+mod keyring;
 mod link;
 mod listener;
 mod liveness;
@@ -20,6 +21,9 @@ mod memory;
 mod outbox;
 mod seats;
 mod system;
+#[cfg(test)]
+mod tests;
+mod tls;
 
 pub use call::{CallError, Remote};
 pub use connection::{Closed, Connection};
@@ -30,4 +34,5 @@ pub use handshake::{DialError, Rejection};
 pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};
 pub use liveness::PATIENCE;
+pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};

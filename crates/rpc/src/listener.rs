@@ -16,7 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::env::Counted;
 use crate::frame::Inbox;
-use crate::seats::{Seat, Seats};
+use crate::handshake::Admitted;
+use crate::seats::{SWEEP_PERIOD, Seat, Seats};
 use crate::{Accept, Closed, Connection, Endpoint, Identity, Lane, Stream, handshake, liveness};
 
 /// Generous, since a dialer may be one of thousands in a process that all connect at once.
@@ -70,12 +71,16 @@ impl Listener {
 
 async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
     let (seats, mut handshakes) = (Arc::new(Seats::default()), JoinSet::new());
-    let mut seconds = interval(Duration::from_secs(1));
-    seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut sweeps = interval(SWEEP_PERIOD);
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let accepted = tokio::select! {
             biased;
-            _ = seconds.tick() => { seats.close_idle(); continue }
+            _ = sweeps.tick() => {
+                endpoint.party.keyring.reload();
+                seats.sweep(&endpoint.party.keyring.current().fingerprints());
+                continue;
+            }
             Some(_) = handshakes.join_next() => continue,
             accepted = socket.accept() => accepted,
         };
@@ -100,27 +105,27 @@ async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
 async fn greet(
     endpoint: Endpoint,
     lanes: Lanes,
-    mut stream: Box<dyn Stream>,
+    stream: Box<dyn Stream>,
     seat: Seat,
     counted: Counted,
 ) {
     let is_served = |lane| lanes.lock().contains_key(&lane);
-    let handshake = Box::pin(handshake::admit(&mut *stream, &endpoint, is_served));
+    let handshake = Box::pin(handshake::admit(stream, &endpoint, is_served));
     let outcome = tokio::select! {
         biased;
         () = seat.outbox().closed() => None,
         outcome = liveness::within(HANDSHAKE_LIMIT, handshake) => outcome,
     };
-    let hello = match outcome {
-        Some(Ok(hello)) => hello,
+    let Admitted { stream, lane, identity, key } = match outcome {
+        Some(Ok(admitted)) => admitted,
         // Strangers must not be able to fill the log. An honest dialer is told, and reports it.
         Some(Err(error)) => return tracing::debug!(%error, "turned a connection away"),
         None => return,
     };
-    seat.note_proven(hello.identity);
-    let door = lanes.lock()[&hello.lane].clone();
+    seat.note_proven(identity, key);
+    let door = lanes.lock()[&lane].clone();
     let inbox = Inbox::new(Some(door.memory));
-    let connection = Connection::accepted(stream, hello.identity, inbox, seat, counted);
+    let connection = Connection::accepted(stream, identity, inbox, seat, counted);
     // If the lane's owner has gone, closing the connection is all there is to do.
     let _ = door.connections.send(connection).await;
 }

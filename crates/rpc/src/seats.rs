@@ -1,15 +1,19 @@
-//! Which accepted connections to close: those that are long idle, and when the process is short of
-//! files, those that will be missed least. Sessions outlive connections, so this costs only time.
+//! Which accepted connections to close: those that are long idle or whose key is revoked, and when
+//! the process is short of files, those that will be missed least. Sessions outlive connections, so
+//! this costs only time.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use shoal_config::Fingerprint;
 
 use crate::{Identity, Outbox};
 
+pub(crate) const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A live dialer closes an idle connection, or uses it, well before this.
 const IDLE_SECONDS: u64 = 60;
 /// How many bytes may wait for a dialer that is slow to read them.
@@ -32,8 +36,7 @@ struct Taken {
 struct Occupant {
     outbox: Outbox,
     last_used: AtomicU64,
-    /// Seconds of idleness that are forgiven, for what the peer has proved itself to be.
-    standing: AtomicU64,
+    proven: OnceLock<(Identity, Fingerprint)>,
 }
 
 /// One accepted connection's place, until it is dropped.
@@ -46,7 +49,7 @@ pub(crate) struct Seat {
 impl Seats {
     pub fn take(self: &Arc<Self>) -> Seat {
         let (outbox, last_used) = (Outbox::new(OUTBOX_BYTES), self.second.load(Relaxed).into());
-        let occupant = Arc::new(Occupant { outbox, last_used, standing: 0.into() });
+        let occupant = Arc::new(Occupant { outbox, last_used, proven: OnceLock::new() });
         let mut taken = self.taken.lock();
         taken.next += 1;
         let number = taken.next;
@@ -54,24 +57,30 @@ impl Seats {
         Seat { seats: self.clone(), number, occupant }
     }
 
-    /// To be called once a second.
-    pub fn close_idle(&self) {
+    /// `accepted` are the keys that have not been revoked.
+    pub fn sweep(&self, accepted: &[Fingerprint]) {
         let now = self.second.fetch_add(1, Relaxed) + 1;
         for occupant in self.taken.lock().occupants.values() {
-            if now - occupant.last_used.load(Relaxed) > IDLE_SECONDS {
+            let is_revoked = occupant.proven.get().is_some_and(|(_, key)| !accepted.contains(key));
+            if is_revoked || now - occupant.last_used.load(Relaxed) > IDLE_SECONDS {
                 occupant.outbox.close();
             }
         }
     }
 
-    /// Closes a few. A flood of strangers displaces only its own oldest connections.
+    /// Closes the few that have been unused for longest, servers' last. Strangers have a small share
+    /// of their own: a flood of them displaces only its oldest, and a crowd of clients no newcomer.
     pub fn shed(&self) {
-        let mut occupants: Vec<_> = self.taken.lock().occupants.values().cloned().collect();
-        occupants
-            .sort_by_cached_key(|one| one.last_used.load(Relaxed) + one.standing.load(Relaxed));
-        for occupant in occupants.iter().take(occupants.len().div_ceil(SHED_SHARE)) {
-            occupant.outbox.close();
-        }
+        let occupants: Vec<_> = self.taken.lock().occupants.values().cloned().collect();
+        let few = occupants.len().div_ceil(SHED_SHARE);
+        let (strangers, known): (Vec<_>, Vec<_>) =
+            occupants.into_iter().partition(|occupant| occupant.proven.get().is_none());
+        let mut candidates = if strangers.len() > 2 * few { strangers } else { known };
+        candidates.sort_by_cached_key(|occupant| {
+            let is_server = matches!(occupant.proven.get(), Some((Identity::Server(_), _)));
+            (is_server, occupant.last_used.load(Relaxed))
+        });
+        candidates.iter().take(few).for_each(|occupant| occupant.outbox.close());
     }
 }
 
@@ -84,12 +93,8 @@ impl Seat {
         self.occupant.last_used.store(self.seats.second.load(Relaxed), Relaxed);
     }
 
-    pub fn note_proven(&self, peer: Identity) {
-        let standing = match peer {
-            Identity::Server(_) => IDLE_SECONDS,
-            Identity::Guest | Identity::Session(_) => IDLE_SECONDS / 6,
-        };
-        self.occupant.standing.store(standing, Relaxed);
+    pub fn note_proven(&self, peer: Identity, key: Fingerprint) {
+        self.occupant.proven.get_or_init(|| (peer, key));
     }
 }
 

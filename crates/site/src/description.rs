@@ -15,6 +15,8 @@ const METRICS_OFFSET: u16 = 1000;
 pub struct Description {
     #[serde(default)]
     pub squash_root: bool,
+    #[serde(default)]
+    pub tls: bool,
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
     manager: Vec<Section>,

@@ -139,6 +139,7 @@ impl Site {
             key_file: SERVER_KEY.into(),
             managers: self.managers(),
             squash_root: self.description.squash_root,
+            tls: self.description.tls,
             shards_per_server: self.description.shards_per_server,
             capacity_bytes: None,
             scrub_pause_s: None,

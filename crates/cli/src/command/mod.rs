@@ -22,6 +22,7 @@ mod bench;
 mod evict;
 mod fsck;
 mod init;
+mod keys;
 mod local;
 mod manager;
 mod meta;
@@ -40,6 +41,7 @@ commands! {
     Meta => meta,
     Bench => bench,
     Init => init,
+    Keys => keys,
     Fsck => fsck,
     Object => object,
 }

@@ -1,0 +1,307 @@
+//! The way of requests, replies and recalls between sessions and shards, on simulated time.
+
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_config::RoutePolicy;
+use shoal_proto::lock::{LockKey, Release, Stamp};
+use shoal_proto::meta::{Answer, Body, Change, FromShard, Query, Refusal, ToShard, XattrMode};
+use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_proto::{Caller, Errno, FileId, NodeId, ShardId, Slot, Term};
+use shoal_relay::{Inbound, Outbound};
+use shoal_rpc::PATIENCE;
+use shoal_session::{Outcome, Session};
+use tokio::time::{Instant, sleep};
+use world::{CLIENTS, Delivery, SERVERS, World, ip};
+
+/// Led by server 1, whereas the first session's relay is server 0.
+const SHARD: ShardId = ShardId(1);
+const MOMENT: Duration = Duration::from_millis(10);
+
+fn change_of(bytes: usize) -> Change {
+    let (name, value) = (Bytes::new(), Some(vec![0; bytes].into()));
+    Change::SetXattr { file: FileId::ROOT, name, value, mode: XattrMode::Either }
+}
+
+fn change(session: &Session, shard: ShardId) -> impl Future<Output = Outcome> + use<> {
+    session.change(shard, Caller::root(), Vec::new(), change_of(0))
+}
+
+fn slot(delivery: &Delivery) -> Slot {
+    let Body::Change(slot, _) = delivery.request().1.body else { panic!("a query has no slot") };
+    slot
+}
+
+async fn start() -> (World, Session) {
+    let world = World::start().await;
+    let (session, _) = world.open(RoutePolicy::Relay).await;
+    (world, session)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_request_is_not_delayed() {
+    let (mut world, session) = start().await;
+    let began = Instant::now();
+    let call = session.query(SHARD, Caller::root(), Vec::new(), Query::Report);
+
+    assert_eq!(world.answer_next().await.server, 1);
+    assert_eq!(call.await.result, Ok(Answer::Done));
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_costs_each_client_one_packet_and_the_servers_few_more() {
+    const SESSIONS: u64 = 400;
+    let (mut world, mut sessions, mut calls) = (World::start().await, Vec::new(), Vec::new());
+    for _ in 0..SESSIONS {
+        sessions.push(world.open(RoutePolicy::Auto).await.0);
+    }
+    sleep(MOMENT).await;
+    let before = (world.net.packets_from(ip(CLIENTS)), world.packets_from_servers());
+
+    for session in &sessions {
+        calls.extend((0..21).map(|rank| change(session, ShardId(rank % u16::from(SERVERS)))));
+        tokio::task::yield_now().await;
+    }
+    for _ in 0..calls.len() {
+        world.answer_next().await;
+        tokio::task::yield_now().await;
+    }
+    for call in calls {
+        assert_eq!(call.await.result, Ok(Answer::Done));
+    }
+
+    // A few heartbeats fall into the storm.
+    let from_clients = world.net.packets_from(ip(CLIENTS)) - before.0;
+    assert!(from_clients < SESSIONS * 11 / 10, "{from_clients}");
+    let from_servers = world.packets_from_servers() - before.1;
+    assert!(from_servers < SESSIONS * 4, "{from_servers} packets for {} requests", SESSIONS * 21);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_relay_repeats_a_request_to_a_new_leader_without_the_client() {
+    let (mut world, session) = start().await;
+    let (began, call) = (session.env().now(), change(&session, SHARD));
+    let first = world.next().await;
+    world.net.cut(ip(1), None);
+    sleep(Duration::from_secs(1)).await;
+
+    let (elected, sent) = (Instant::now(), session.sent());
+    world.emit(2, SHARD, Outbound::Leading(Term(2)));
+    let second = world.answer_next().await;
+    assert_eq!((second.server, second.request()), (2, first.request()));
+    assert_eq!(call.await.sent, began);
+    assert_eq!((elected.elapsed(), session.sent()), (Duration::ZERO, sent));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_cannot_win_requests_back() {
+    let (mut world, session) = start().await;
+    world.emit(2, SHARD, Outbound::Leading(Term(2)));
+    for _ in 0..100 {
+        sleep(Duration::from_millis(130)).await;
+        let _call = change(&session, SHARD);
+        assert_eq!(world.answer_next().await.server, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_waits_for_a_shard_to_have_a_leader() {
+    let (mut world, session) = start().await;
+    let call = change(&session, ShardId(9));
+    sleep(Duration::from_secs(1)).await;
+    world.emit(3, ShardId(9), Outbound::Leading(Term(1)));
+
+    let too_early = world.next().await;
+    world.reply(&too_early, Err(Refusal::NotLeader));
+    let refused = Instant::now();
+    world.answer_next().await;
+    assert_eq!(call.await.result, Ok(Answer::Done));
+    assert!(refused.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_relay_dies_silently_repeats_through_another() {
+    let (mut world, session) = start().await;
+    let call = change(&session, SHARD);
+    let first = world.next().await;
+    world.net.cut(ip(0), None);
+    let died = Instant::now();
+
+    assert_eq!(world.answer_next().await.request(), first.request());
+    assert_eq!(call.await.result, Ok(Answer::Done));
+    assert!(died.elapsed() <= PATIENCE + 2 * MOMENT, "{:?}", died.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_relay_cannot_reach_the_leader_finds_one_that_can() {
+    let (mut world, session) = start().await;
+    world.net.cut(ip(0), Some(ip(1)));
+    let (began, call) = (Instant::now(), change(&session, SHARD));
+
+    world.answer_next().await;
+    assert_eq!(call.await.result, Ok(Answer::Done));
+    assert!(began.elapsed() < Duration::from_secs(25));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_lost_between_servers_is_asked_for_again_when_the_link_is_back() {
+    let (mut world, session) = start().await;
+    let call = session.change(SHARD, Caller::root(), Vec::new(), change_of(1 << 20));
+    let first = world.next().await;
+    world.net.cut(ip(0), Some(ip(1)));
+    world.reply(&first, Ok(Answer::Done));
+    sleep(PATIENCE + MOMENT).await;
+    world.net.heal();
+    let healed = Instant::now();
+
+    assert_eq!(world.answer_next().await.request(), first.request());
+    assert_eq!(call.await.result, Ok(Answer::Done));
+    assert!(healed.elapsed() < Duration::from_millis(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_shard_is_asked_ever_less_often() {
+    let (mut world, session) = start().await;
+    let (began, call, mut attempts) = (Instant::now(), change(&session, SHARD), 0);
+    while began.elapsed() < Duration::from_secs(10) {
+        let attempt = world.next().await;
+        world.reply(&attempt, Err(Refusal::Overloaded));
+        attempts += 1;
+    }
+    assert!((8..20).contains(&attempts), "{attempts}");
+    world.answer_next().await;
+    assert_eq!(call.await.result, Ok(Answer::Done));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_gives_up_only_long_after_any_failover() {
+    let (mut world, session) = start().await;
+    let began = Instant::now();
+    assert_eq!(change(&session, SHARD).await.result, Err(Errno::TimedOut.into()));
+
+    assert!(began.elapsed() >= Duration::from_secs(120));
+    let copies = std::iter::from_fn(|| world.deliveries.try_recv().ok()).count();
+    assert!((5..40).contains(&copies), "{copies}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_change_keeps_its_slot_until_it_is_answered() {
+    let (mut world, session) = start().await;
+    drop(change(&session, SHARD));
+    let abandoned = world.next().await;
+
+    let call = change(&session, SHARD);
+    assert_eq!((slot(&abandoned), slot(&world.answer_next().await)), (Slot(0), Slot(1)));
+    call.await;
+    world.reply(&abandoned, Ok(Answer::Done));
+    sleep(MOMENT).await;
+    let _call = change(&session, SHARD);
+    assert_eq!(slot(&world.next().await), Slot(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_waits_for_a_slot_and_holds_up_no_other_shard() {
+    let (mut world, session) = start().await;
+    let (_calls, mut held) =
+        (Vec::from_iter((0..=Slot::COUNT).map(|_| change(&session, SHARD))), Vec::new());
+    for _ in 0..Slot::COUNT {
+        held.push(world.next().await);
+    }
+    let _elsewhere = change(&session, ShardId(2));
+    assert_eq!(world.next().await.shard, ShardId(2));
+
+    world.reply(&held[7], Ok(Answer::Done));
+    let parked = world.next().await;
+    assert_eq!(slot(&parked), slot(&held[7]));
+    assert!(parked.request().1.seq > held[7].request().1.seq);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recalls_releases_and_peers_find_their_way() {
+    let mut world = World::start().await;
+    let (session, mut recalls) = world.open(RoutePolicy::Relay).await;
+    let _call = change(&session, SHARD);
+    world.answer_next().await;
+    let locks = vec![Release { key: LockKey::Inode(FileId::ROOT), stamp: Stamp::default() }];
+
+    world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(locks.clone())));
+    assert_eq!(recalls.next().await, Some((SHARD, locks.clone())));
+    session.release(SHARD, locks.clone());
+    let Delivery { server: 1, input: Inbound::Client(_, released), .. } = world.next().await else {
+        panic!()
+    };
+    assert_eq!(released, ToShard::Release(locks));
+
+    world.emit(1, SHARD, Outbound::Peer(ShardId(3), "prepare".into()));
+    let Delivery { server: 3, input: Inbound::Peer(SHARD, message), .. } = world.next().await
+    else {
+        panic!()
+    };
+    assert_eq!(message, "prepare");
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_traffic_goes_straight_to_the_leader() {
+    let mut world = World::start().await;
+    let (session, _) = world.open(RoutePolicy::Auto).await;
+    let before = world.net.packets_from(ip(0));
+    for _ in 0..200 {
+        let call = change(&session, SHARD);
+        world.answer_next().await;
+        call.await;
+        sleep(Duration::from_millis(1)).await;
+    }
+    let relayed = (world.net.packets_from(ip(0)) - before) / 2;
+    assert!((16..32).contains(&relayed), "{relayed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_and_maps_do_not_trouble_the_manager() {
+    let (world, session) = start().await;
+    sleep(2 * EVICTION_TIMEOUT).await;
+    assert!(world.manager.lock().heard[&session.id()].elapsed() <= HEARTBEAT_PERIOD);
+
+    Arc::make_mut(&mut world.manager.lock().map).epoch = 2;
+    assert_eq!(session.refresh_map(2).await.epoch, 2);
+    assert_eq!(session.refresh_map(3).await.epoch, 2);
+    assert_eq!(world.manager.lock().requests, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_cut_off_from_the_manager_gets_nobody_evicted() {
+    let (world, session) = start().await;
+    sleep(HEARTBEAT_PERIOD).await;
+    {
+        let mut manager = world.manager.lock();
+        manager.deaf_to = Some(0);
+        let map = Arc::make_mut(&mut manager.map);
+        (map.epoch, map.nodes.get_mut(&NodeId(0)).unwrap().up) = (2, false);
+    }
+    for _ in 0..60 {
+        sleep(Duration::from_secs(1)).await;
+        assert!(world.manager.lock().heard[&session.id()].elapsed() < EVICTION_TIMEOUT * 2 / 3);
+    }
+    assert!(world.manager.lock().requests <= 3, "it should have moved to another relay");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_ends_calls_and_recalls() {
+    let world = World::start().await;
+    let (session, mut recalls) = world.open(RoutePolicy::Relay).await;
+    let call = change(&session, SHARD);
+    {
+        let mut manager = world.manager.lock();
+        let fences = Arc::make_mut(&mut manager.fences);
+        fences.ended.insert(0..1);
+        fences.version = 1;
+    }
+
+    assert_eq!(call.await.result, Err(Refusal::Evicted));
+    assert!(session.is_ended());
+    assert_eq!(recalls.next().await, None);
+    assert_eq!(change(&session, SHARD).await.result, Err(Refusal::Evicted));
+}

@@ -1,0 +1,198 @@
+//! Real sessions and real relays, with the test playing the shards and the manager.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_config::{ClusterId, RoutePolicy, ServerKeys};
+use shoal_proto::manager::{self, REPORT_PERIOD};
+use shoal_proto::map::{ClusterMap, Fences, Node, Role};
+use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request, ToShard};
+use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
+use shoal_relay::{Inbound, Outbound, Relay, Shards};
+use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
+use shoal_session::{Options, Recalls, Session};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+/// Server `n` is meant to lead shard `n`, and is the relay of every session `n` modulo this.
+pub const SERVERS: u8 = 4;
+pub const MANAGER: u8 = 100;
+pub const CLIENTS: u8 = 200;
+const CLUSTER: ClusterId = ClusterId([1; 16]);
+
+pub fn ip(host: u8) -> IpAddr {
+    [10, 0, 0, host].into()
+}
+
+fn address(host: u8) -> SocketAddr {
+    (ip(host), 7000).into()
+}
+
+pub struct Delivery {
+    pub server: u8,
+    pub shard: ShardId,
+    pub input: Inbound,
+}
+
+impl Delivery {
+    pub fn request(&self) -> (SessionId, &Request) {
+        let Inbound::Client(session, ToShard::Request(request)) = &self.input else {
+            panic!("{:?} is not a request", self.input)
+        };
+        (*session, request)
+    }
+}
+
+struct Recorder(u8, mpsc::UnboundedSender<Delivery>);
+
+impl Shards for Recorder {
+    fn deliver(&self, shard: ShardId, input: Inbound) -> Result<(), Refusal> {
+        self.1.send(Delivery { server: self.0, shard, input }).or(Err(Refusal::NotLeader))
+    }
+}
+
+pub struct Manager {
+    pub map: Arc<ClusterMap>,
+    pub fences: Arc<Fences>,
+    pub heard: HashMap<SessionId, Instant>,
+    /// A server whose heartbeats do not arrive.
+    pub deaf_to: Option<u8>,
+    pub requests: u64,
+    sessions: u64,
+}
+
+pub struct World {
+    pub net: MemoryNet,
+    pub manager: Arc<Mutex<Manager>>,
+    pub deliveries: mpsc::UnboundedReceiver<Delivery>,
+    relays: Vec<Relay>,
+    clients: Endpoint,
+    _listeners: Vec<Listener>,
+}
+
+impl World {
+    pub async fn start() -> Self {
+        let (net, keys) = (MemoryNet::default(), ServerKeys::from_seed(1));
+        let env = |host| net.host(ip(host), 10_000, host.into());
+        let server = |host| Endpoint::server(env(host), CLUSTER, NodeId(host.into()), keys.clone());
+        let manager = Arc::new(Mutex::new(Manager::new()));
+        let mut listeners = vec![server(MANAGER).listen(address(MANAGER)).unwrap()];
+        let (state, secrets) = (manager.clone(), keys.clone());
+        tokio::spawn(listeners[0].open(Lane::Manager).serve(move |caller, request, _| {
+            std::future::ready((state.lock().answer(caller, request, &secrets), Bytes::new()))
+        }));
+
+        let ((delivered, deliveries), mut relays) = (mpsc::unbounded_channel(), Vec::new());
+        for host in 0..SERVERS {
+            let (endpoint, shards) = (server(host), Arc::new(Recorder(host, delivered.clone())));
+            let listener = endpoint.listen(address(host)).unwrap();
+            let relay = Relay::start(&endpoint, &listener, shards);
+            relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
+            tokio::spawn(report(host, relay.clone(), manager.clone()));
+            listeners.push(listener);
+            relays.push(relay);
+        }
+        sleep(Duration::from_secs(1)).await;
+        let clients = Endpoint::guest(env(CLIENTS), CLUSTER, keys.client());
+        Self { net, manager, deliveries, relays, clients, _listeners: listeners }
+    }
+
+    /// Sessions are numbered from 0.
+    pub async fn open(&self, route: RoutePolicy) -> (Session, Recalls) {
+        let managers = vec![address(MANAGER).to_string()];
+        Session::open(&self.clients, Options { managers, route, name: "test".into() })
+            .await
+            .unwrap()
+    }
+
+    pub fn emit(&self, server: u8, shard: ShardId, output: Outbound) {
+        self.relays[usize::from(server)].dispatch(shard, [output]);
+    }
+
+    pub async fn next(&mut self) -> Delivery {
+        let delivery = tokio::time::timeout(Duration::from_secs(60), self.deliveries.recv());
+        delivery.await.expect("nothing reached a shard").unwrap()
+    }
+
+    pub fn reply(&self, to: &Delivery, result: Result<Answer, Refusal>) {
+        let (session, request) = to.request();
+        let reply = FromShard::Reply(Reply { seq: request.seq, result, grant: None });
+        self.emit(to.server, to.shard, Outbound::Client(session, reply));
+    }
+
+    pub async fn answer_next(&mut self) -> Delivery {
+        let delivery = self.next().await;
+        self.reply(&delivery, Ok(Answer::Done));
+        delivery
+    }
+
+    pub fn packets_from_servers(&self) -> u64 {
+        (0..SERVERS).map(|host| self.net.packets_from(ip(host))).sum()
+    }
+}
+
+async fn report(host: u8, relay: Relay, manager: Arc<Mutex<Manager>>) {
+    loop {
+        if manager.lock().deaf_to != Some(host) {
+            let mut manager = manager.lock();
+            manager
+                .heard
+                .extend(relay.take_heartbeats().into_iter().map(|id| (id, Instant::now())));
+            relay.set_map(manager.map.clone());
+            relay.manager_answered(manager.fences.clone());
+        }
+        sleep(REPORT_PERIOD).await;
+    }
+}
+
+impl Manager {
+    fn new() -> Self {
+        let node = |host: u8| Node {
+            name: host.to_string(),
+            role: Role::Meta,
+            address: address(host).to_string(),
+            domain: host.to_string(),
+            up: true,
+            gone: false,
+            draining: false,
+        };
+        let map = Arc::new(ClusterMap {
+            epoch: 1,
+            name_key: NameKey(0),
+            nodes: (0..SERVERS).map(|host| (NodeId(host.into()), node(host))).collect(),
+            shards: (0..SERVERS).map(|host| vec![NodeId(host.into())]).collect(),
+            groups: Default::default(),
+        });
+        let (fences, heard) = Default::default();
+        Self { map, fences, heard, deaf_to: None, requests: 0, sessions: 0 }
+    }
+
+    fn answer(
+        &mut self,
+        caller: Identity,
+        request: manager::Request,
+        keys: &ServerKeys,
+    ) -> manager::Reply {
+        self.requests += 1;
+        match (request, caller) {
+            (manager::Request::OpenSession { .. }, _) => {
+                let id = SessionId(self.sessions);
+                self.sessions += 1;
+                Ok(manager::Answer::Session {
+                    id,
+                    secret: keys.session_secret(id),
+                    map: self.map.clone(),
+                })
+            }
+            (manager::Request::KeepAlive, Identity::Session(id)) => {
+                self.heard.insert(id, Instant::now());
+                Ok(manager::Answer::Done)
+            }
+            (manager::Request::Map { .. }, _) => Ok(manager::Answer::Map(self.map.clone())),
+            other => panic!("the manager was asked {other:?}"),
+        }
+    }
+}
