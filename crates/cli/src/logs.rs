@@ -10,7 +10,7 @@ use tracing_subscriber::EnvFilter;
 pub struct Options {
     /// What to log: a level, or a filter such as "info,shoal_rpc=debug".
     #[arg(long, global = true, env = "SHOAL_LOG", value_name = "FILTER")]
-    #[arg(default_value = "warn,shoal=info")]
+    #[arg(default_value = "warn,shoal=info,fuser=error")]
     log: String,
     /// Log one JSON object a line.
     #[arg(long, global = true, env = "SHOAL_LOG_JSON")]

@@ -66,7 +66,8 @@ impl Mount {
         config.mount_options = options.flags;
         config.mount_options.extend([
             MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
-            MountOption::Subtype(table::SUBTYPE.into()),
+            // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
+            MountOption::CUSTOM(format!("subtype={}", table::SUBTYPE)),
         ]);
         let kernel = kernel::Kernel::new(client, runtime, options.kernel_cache);
         let session = Session::new(kernel, &mountpoint, &config)?;

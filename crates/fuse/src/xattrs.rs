@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
-use shoal_proto::{Caller, Errno, FileId};
+use shoal_proto::{Caller, Errno, FileId, Rights};
 
 use crate::dispatch::Sized;
 use crate::volume::Volume;
@@ -29,6 +29,9 @@ impl Volume {
         name: &[u8],
         room: u32,
     ) -> Result<Sized, Errno> {
+        if name.starts_with(USER) {
+            self.client.access(caller, file, Rights::READ).await?;
+        }
         let all = self.client.xattrs(caller, file).await?;
         fit(all.get(name).ok_or(Errno::NoAttribute)?.clone(), room)
     }
