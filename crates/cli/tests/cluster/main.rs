@@ -6,4 +6,5 @@
 //! holds its files open in a child process.
 
 mod local;
+mod objects;
 mod posix;

@@ -1,0 +1,161 @@
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use shoal_local::{Cluster, Shape};
+use shoal_testkit::{cluster, run};
+
+use super::*;
+
+#[test]
+fn two_emptied_servers_are_rebuilt_and_then_two_others_may_die() {
+    let cluster = cluster!(object: 6);
+    write_files(&cluster, 0..18);
+    for server in ["object0", "object1"] {
+        cluster.wipe(server);
+        cluster.restart(server);
+    }
+    check_files(&cluster, 0..18);
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object2");
+    cluster.kill("object3");
+    check_files(&cluster, 0..18);
+}
+
+#[test]
+fn a_server_with_an_old_disk_catches_up_before_it_counts_as_healthy() {
+    let cluster = cluster!(object: 3);
+    let (disk, old) = (cluster.node("object1").place.path(), cluster.scratch("old"));
+    write_files(&cluster, 0..6);
+    run(Command::new("cp").arg("-a").args([disk, &old]));
+    write_files(&cluster, 6..18);
+
+    // Too quick for the managers to see it down.
+    cluster.wipe("object1");
+    fs::rename(old, disk).unwrap();
+    cluster.restart("object1");
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object2");
+    check_files(&cluster, 0..18);
+}
+
+#[test]
+fn what_was_written_without_a_paused_server_regains_its_copies() {
+    // Only with so few servers does a writer leave a copy out, rather than narrow its code.
+    let cluster = cluster!(object: 2);
+    cluster.pause("object0");
+    write_files(&cluster, 0..6);
+    assert!(!is_healthy(&cluster));
+    assert_eq!(used_bytes(&cluster, "object0"), 0);
+    cluster.resume("object0");
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object1");
+    check_files(&cluster, 0..6);
+}
+
+#[test]
+fn a_lost_server_is_rebuilt_on_all_the_others_with_its_uncommitted_objects() {
+    let cluster = cluster!(object: 5);
+    write_files(&cluster, 0..24);
+    let (writer, committed) = (User::of(&cluster), all_used_bytes(&cluster));
+    let open = writer.begin(99, 99, 64 * MIB).unwrap();
+    eventually("uploads", PATIENCE, || all_used_bytes(&cluster) > committed + 64 * MIB);
+
+    let others = &cluster.names(Role::Object)[1..];
+    let before: Vec<_> = others.iter().map(|server| used_bytes(&cluster, server)).collect();
+    cluster.wipe("object0");
+    eventually("rebuilt with no operator", PATIENCE, || is_healthy(&cluster));
+    for (server, before) in others.iter().zip(before) {
+        assert!(used_bytes(&cluster, server) > before, "{server} took no part");
+    }
+    writer.runtime.block_on(open.close()).unwrap();
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object1");
+    check_files(&cluster, 0..24);
+    User::of(&cluster).check(99, 99, 64 * MIB).unwrap();
+}
+
+#[test]
+fn servers_are_added_and_drained_while_files_are_written_and_read() {
+    let cluster = cluster!(object: 4);
+    write_files(&cluster, 0..24);
+    let is_done = AtomicBool::new(false);
+    let last = thread::scope(|scope| {
+        let work = scope.spawn(|| {
+            let (writer, mut number) = (User::of(&cluster), 24);
+            while !is_done.load(Relaxed) {
+                writer.write(number, number, size_of_file(number)).unwrap();
+                check_files(&cluster, number / 2..number / 2 + 1);
+                number += 1;
+                thread::sleep(Duration::from_millis(100));
+            }
+            number
+        });
+        let changes = scope.spawn(|| {
+            let local = cluster.local();
+            let shape = Shape { object: 6, ..local.shape() };
+            Cluster::create(local.program(), local.dir(), shape).unwrap().up().unwrap();
+            run(&mut cluster.shoal("server drain object0 --wait"));
+            cluster.wait_until_healthy();
+        });
+        let changed = changes.join();
+        is_done.store(true, Relaxed);
+        changed.and(work.join()).unwrap()
+    });
+    assert_eq!(used_bytes(&cluster, "object0"), 0);
+    cluster.wipe("object0");
+    run(&mut cluster.shoal("server forget object0"));
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object1");
+    check_files(&cluster, 0..last);
+}
+
+#[test]
+fn servers_that_were_written_off_together_bring_their_data_back() {
+    let cluster = cluster!(object: 8);
+    write_files(&cluster, 0..12);
+    let away = ["object0", "object1", "object2", "object3"];
+    away.iter().for_each(|server| cluster.kill(server));
+    for server in away {
+        let vouch = format!("server vouch {server}");
+        eventually("written off", PATIENCE, || {
+            cluster.shoal(&vouch).output().unwrap().status.success()
+        });
+    }
+    let is_stuck =
+        || outcome(&cluster, "status").0["problems"].to_string().contains("cannot rebuild");
+    eventually("the loss is reported", PATIENCE, is_stuck);
+    cluster.up();
+    assert_whole_once_healthy(&cluster);
+    check_files(&cluster, 0..12);
+}
+
+#[test]
+fn scrub_mends_rot_that_nobody_has_read() {
+    let cluster = cluster!(object: 3);
+    reconfigure(&cluster, |config| config.scrub_pause_s = Some(1));
+    write_files(&cluster, 0..6);
+    let before = written_bytes(&cluster, "object0");
+    rot(&cluster, "object0");
+    eventually("mended", PATIENCE, || written_bytes(&cluster, "object0") >= 2 * before);
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object1");
+    check_files(&cluster, 0..6);
+}
+
+#[test]
+fn rot_that_a_reader_meets_is_read_around_and_mended() {
+    let cluster = cluster!(object: 3);
+    User::of(&cluster).write(0, 0, 12 * MIB).unwrap();
+    let before = written_bytes(&cluster, "object0");
+    rot(&cluster, "object0");
+    User::of(&cluster).check(0, 0, 12 * MIB).unwrap();
+    // The next scrub is further off than this.
+    eventually("mended", PATIENCE, || written_bytes(&cluster, "object0") > before);
+}
+
+/// Grows when a fragment is mended: it is written anew, and the old one is punched out.
+fn written_bytes(cluster: &TestCluster, server: &str) -> u64 {
+    segments(cluster, server).iter().map(|path| path.metadata().map_or(0, |it| it.len())).sum()
+}
