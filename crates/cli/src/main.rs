@@ -2,6 +2,7 @@
 
 mod command;
 mod logs;
+mod metrics;
 mod output;
 mod reach;
 mod serve;

@@ -17,6 +17,7 @@ impl Serve {
         let config = NodeConfig::load(&self.config)?;
         let (path, meant) = (self.config.display(), config.role);
         anyhow::ensure!(meant == role, "{path} is for `shoal {meant}`, not `shoal {role}`");
+        config.metrics.map_or(Ok(()), crate::metrics::serve)?;
         Ok(config)
     }
 }

@@ -151,6 +151,8 @@ pub struct ClientConfig {
     pub source: Option<IpAddr>,
     #[serde(default)]
     pub route: RoutePolicy,
+    /// Where a mount serves Prometheus metrics, if anywhere.
+    pub metrics: Option<SocketAddr>,
 }
 
 /// How a client's requests reach the leader of a shard.

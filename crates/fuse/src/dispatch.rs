@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::task::{Context, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{
@@ -46,8 +46,11 @@ impl Dispatcher {
     where
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
-        let work = work(self.volume.clone());
-        self.run(async move { reply.send(work.await) });
+        let (began, work) = (Instant::now(), work(self.volume.clone()));
+        self.run(async move {
+            reply.send(work.await);
+            metrics::histogram!("shoal_request_seconds", "kind" => "fuse").record(began.elapsed());
+        });
     }
 
     /// For a request whose outcome depends on who asks.

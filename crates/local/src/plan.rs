@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -157,12 +157,13 @@ impl Plan {
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         let founders: Vec<_> = self.lay_out(dir, self.founders).filter_map(founder).collect();
         let managers: Vec<_> = founders[..MANAGERS].iter().map(|it| it.address.clone()).collect();
-        let client = |source| ClientConfig {
+        let client = |source: Option<IpAddr>| ClientConfig {
             cluster: self.cluster,
             managers: managers.clone(),
             key_file: dir.join("config/client.key"),
             source,
             route: Default::default(),
+            metrics: source.map(|address| (address, self.port + 1).into()),
         };
         if !dir.join("client.toml").exists() {
             client(None).save(&dir.join("client.toml"))?;

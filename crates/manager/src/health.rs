@@ -1,5 +1,6 @@
 //! Turns the servers' reports into a verdict that names the culprits.
 
+use metrics::gauge;
 use shoal_proto::NodeId;
 use shoal_proto::manager::{ReplicaState, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
@@ -19,6 +20,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u6
             has_answered: fresh.servers.contains_key(&id),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
             holds: cluster.holds(id),
+            served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
         })
         .collect();
 
@@ -55,6 +57,19 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u6
 
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     Status { epoch: map.epoch, sessions, servers, shards, problems }
+}
+
+/// Gauges keep their last values when a manager stops leading, so readers must heed this one.
+pub fn publish_lead(is_leading: bool) {
+    gauge!("shoal_manager_leading").set(u8::from(is_leading));
+}
+
+pub fn publish(status: &Status) {
+    let leaderless = status.shards.iter().filter(|shard| shard.leader.is_none()).count();
+    gauge!("shoal_problems").set(status.problems.len() as f64);
+    gauge!("shoal_shards_without_leader").set(leaderless as f64);
+    gauge!("shoal_sessions").set(status.sessions as f64);
+    publish_lead(true);
 }
 
 struct Doctor<'a> {

@@ -25,6 +25,8 @@ use crate::{health, review};
 
 /// How often the leader looks for something to put right.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+/// How often it brings its metrics up to date.
+const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
 /// How long a status waits for a server that is taken to be up.
 const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
 /// The most requests that may wait for the next record, and the most that may wait for a status.
@@ -60,6 +62,7 @@ struct Lead<Ticket> {
     term: Term,
     watch: Watch,
     next_review: Time,
+    next_publication: Time,
     /// The fences that every shard is being given time to log. They are held still meanwhile, or
     /// a stream of ending sessions would keep any from settling.
     settling: Option<Arc<Fences>>,
@@ -102,10 +105,13 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     }
 
     fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term) {
+        // From zero, or Prometheus would not see the first eviction as an increase.
+        metrics::counter!("shoal_evictions_total").increment(0);
         self.lead = Some(Lead {
             term,
             watch: Watch::new(cx.now),
             next_review: cx.now,
+            next_publication: cx.now + PUBLICATION_PERIOD,
             settling: None,
             waiting: Vec::new(),
             in_flight: None,
@@ -116,6 +122,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
 
     fn follow(&mut self, cx: &mut Cx<'_, Ticket>) {
         let Some(lead) = self.lead.take() else { return };
+        health::publish_lead(false);
         let tickets = (lead.waiting.into_iter().map(|(ticket, _)| ticket))
             .chain(lead.in_flight.into_iter().flatten().map(|(ticket, _)| ticket))
             .chain(lead.inquiries.into_iter().map(|(ticket, ..)| ticket));
@@ -298,12 +305,18 @@ impl<Ticket> Lead<Ticket> {
         for (&session, host) in &state.sessions {
             if self.watch.is_overdue(now, session) {
                 tracing::warn!(%session, host, "evicting a silent client");
+                metrics::counter!("shoal_evictions_total").increment(1);
                 self.watch.forget_session(session);
                 record.ended.push(session);
             }
         }
 
         let survey: Survey<'_> = self.watch.heartbeats(now).collect();
+        if now >= self.next_publication {
+            self.next_publication = now + PUBLICATION_PERIOD;
+            let sessions = state.sessions.len() as u64;
+            health::publish(&health::status(cluster, &self.watch, &survey, sessions));
+        }
         review::mark_servers(cluster, &self.watch, now);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.settled_version);

@@ -13,6 +13,7 @@ use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Repl
 use shoal_rpc::{Endpoint, Lane};
 use shoal_session::Reporter;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::{Call, Config, Manager};
 
@@ -49,8 +50,14 @@ pub async fn serve(
 
     let called = replicas.clone();
     let calls = listener.open(Lane::Manager).serve(move |asker, request, _| {
-        let reply = ask(&called, asker, request);
-        async { (reply.await.unwrap_or(Err(Refusal::NotLeader)), Bytes::new()) }
+        // A status is held on purpose.
+        let kind = if request == Request::Status { "status" } else { "manager" };
+        let (began, reply) = (Instant::now(), ask(&called, asker, request));
+        async move {
+            let reply = reply.await.unwrap_or(Err(Refusal::NotLeader));
+            metrics::histogram!("shoal_request_seconds", "kind" => kind).record(began.elapsed());
+            (reply, Bytes::new())
+        }
     });
     let heartbeats = async {
         let mut reporter = Reporter::new(&endpoint, config, None);

@@ -77,6 +77,7 @@ pub async fn serve(
         duties: Mutex::new(Duties::new(config.id, incarnation)),
         pace: pace::Pace::default(),
         peers: Servers::new(&endpoint),
+        served_bytes: 0.into(),
     });
 
     // What others wait for has tasks of its own, so that no long survey holds it up.

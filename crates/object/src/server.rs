@@ -2,8 +2,11 @@
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_fragment::Servers;
 use shoal_proto::data::{Fragment, GroupId, Object};
@@ -11,6 +14,7 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
 use shoal_rpc::Identity;
+use tokio::time::Instant;
 
 use crate::duties::Duties;
 use crate::pace::{Chore, Pace};
@@ -31,6 +35,7 @@ pub struct Server {
     pub duties: Mutex<Duties>,
     pub pace: Pace,
     pub peers: Servers,
+    pub served_bytes: AtomicU64,
 }
 
 impl Server {
@@ -42,7 +47,12 @@ impl Server {
         let strays = self.strays().into_iter().map(|(_, count)| count).sum();
         let report = self.duties.lock().report();
         let index = self.store.index();
-        ObjectReport { fragments: index.fragments(), stored_bytes: index.bytes(), strays, ..report }
+        let served_bytes = self.served_bytes.load(Relaxed);
+        counter!("shoal_served_bytes_total").absolute(served_bytes);
+        gauge!("shoal_fragments_lacking").set(report.lacking as f64);
+        gauge!("shoal_fragments_stuck").set(report.stuck as f64);
+        let (fragments, stored_bytes) = (index.fragments(), index.bytes());
+        ObjectReport { fragments, stored_bytes, served_bytes, strays, ..report }
     }
 
     /// The positions whose fragments should be handed over, and how many each has.
@@ -77,6 +87,19 @@ impl Server {
     }
 
     pub async fn handle(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
+        let kind = match request {
+            Request::Put { .. } => "put",
+            Request::Get { .. } => "get",
+            _ => "upkeep",
+        };
+        let (began, taken) = (Instant::now(), bytes.len());
+        let (reply, payload) = self.answer(from, request, bytes).await;
+        self.served_bytes.fetch_add((taken + payload.len()) as u64, Relaxed);
+        histogram!("shoal_request_seconds", "kind" => kind).record(began.elapsed());
+        (reply, payload)
+    }
+
+    async fn answer(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
         let mut payload = Bytes::new();
         let reply = match (self.check(from, &request), request) {
             (Err(refusal), _) => Err(refusal),

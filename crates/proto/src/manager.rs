@@ -217,6 +217,8 @@ pub struct ServerStatus {
     pub space: Space,
     /// How many shard replicas or placement groups it has a part in.
     pub holds: u64,
+    /// An object server's traffic since it started.
+    pub served_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

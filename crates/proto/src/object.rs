@@ -154,6 +154,8 @@ pub struct ObjectReport {
     pub unsettled: Vec<GroupId>,
     pub fragments: u64,
     pub stored_bytes: u64,
+    /// Bytes of fragments taken and given out since the server started.
+    pub served_bytes: u64,
     /// Fragments that it should have, and is making again.
     pub lacking: u64,
     /// Those of `lacking` of which too few others can be read.

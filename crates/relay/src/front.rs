@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use metrics::{Histogram, histogram};
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 
@@ -38,6 +39,8 @@ pub struct Front {
     clients: HashMap<SessionId, Tally>,
     held: HashMap<(SessionId, RequestSeq), Held>,
     bytes: usize,
+    /// Looked up once, and not for each request.
+    latency: Option<Histogram>,
 }
 
 #[derive(Default)]
@@ -86,8 +89,15 @@ impl Front {
         self.held.get_mut(&(session, seq))
     }
 
-    pub fn remove(&mut self, session: SessionId, seq: RequestSeq) {
-        let Some(held) = self.held.remove(&(session, seq)) else { return };
+    pub fn answered(&mut self, now: Time, session: SessionId, seq: RequestSeq) {
+        if let Some(held) = self.remove(session, seq) {
+            let latency = || histogram!("shoal_request_seconds", "kind" => "metadata");
+            self.latency.get_or_insert_with(latency).record(now - held.since);
+        }
+    }
+
+    fn remove(&mut self, session: SessionId, seq: RequestSeq) -> Option<Held> {
+        let held = self.held.remove(&(session, seq))?;
         let tally = self.clients.get_mut(&session).expect("every held request is counted");
         tally.requests -= 1;
         tally.bytes -= held.request.len();
@@ -95,6 +105,7 @@ impl Front {
         if tally.requests == 0 {
             self.clients.remove(&session);
         }
+        Some(held)
     }
 
     /// Oldest first.

@@ -192,7 +192,9 @@ impl<W: Wires> Router<W> {
                 self.back.note(now, session, seq, shard, Origin { relay: server, lane, is_lone });
                 self.wires.deliver(shard, Sender::Requester(session, seq), payload);
             }
-            Hop::Reply { session, seq, fate } => self.settle(server, session, seq, fate, &payload),
+            Hop::Reply { session, seq, fate } => {
+                self.settle(now, server, session, seq, fate, &payload)
+            }
             Hop::Release { session, shard } => {
                 self.wires.deliver(shard, Sender::Releaser(session), payload);
             }
@@ -321,6 +323,7 @@ impl<W: Wires> Router<W> {
     /// Acts on what `server` made of a request.
     fn settle(
         &mut self,
+        now: Time,
         server: NodeId,
         session: SessionId,
         seq: RequestSeq,
@@ -339,7 +342,7 @@ impl<W: Wires> Router<W> {
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         };
-        self.front.remove(session, seq);
+        self.front.answered(now, session, seq);
         let urgency = match self.front.count(session) {
             0 => Urgency::Now,
             _ => Linger::Gather.urgency(self.load()),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
 use shoal_proto::manager::{
@@ -45,6 +46,8 @@ impl Reporter {
 
     /// Returns `None` if no manager took it.
     pub async fn report(&mut self, space: Space, report: Report) -> Option<Orders> {
+        gauge!("shoal_disk_total_bytes").set(space.total_bytes as f64);
+        gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, identity, seen) = (self.id, self.identity.clone(), self.seen);
         let request = Request::Heartbeat(Box::new(Heartbeat { id, identity, seen, space, report }));
         let error = match self.managers.call_within(PATIENCE, &request).await {

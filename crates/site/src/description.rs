@@ -19,6 +19,7 @@ pub struct Description {
     pub tls: bool,
     #[serde(default = "NodeConfig::default_shards_per_server")]
     pub shards_per_server: u16,
+    pub mount_metrics_port: Option<u16>,
     manager: Vec<Section>,
     meta: Vec<Section>,
     object: Vec<Section>,

@@ -93,6 +93,10 @@ impl Site {
             key_file: CLIENT_KEY.into(),
             source: None,
             route: Default::default(),
+            metrics: self
+                .description
+                .mount_metrics_port
+                .map(|port| (Ipv4Addr::UNSPECIFIED, port).into()),
         };
         config.save(&dir.join("client.toml"))
     }

@@ -86,6 +86,7 @@ impl Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, options) = (ClientConfig::load(&args.config)?, args.mount_options());
+    config.metrics.map_or(Ok(()), crate::metrics::serve)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(options.threads).enable_all().build()?;
     let result = runtime.block_on(async {

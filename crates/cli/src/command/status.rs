@@ -122,7 +122,7 @@ impl Verdict {
         let names: BTreeMap<_, _> =
             servers.iter().map(|it| (it.id, it.node.name.clone())).collect();
         let name = |id: &NodeId| names.get(id).cloned();
-        let server = |ServerStatus { id, node, has_answered, space, holds }| Server {
+        let server = |ServerStatus { id, node, has_answered, space, holds, .. }| Server {
             state: state(&node, has_answered, holds),
             name: node.name,
             role: node.role,

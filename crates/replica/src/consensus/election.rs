@@ -59,6 +59,7 @@ impl Consensus {
         let has_left = self.leadership.take_if(|it| !is_leader || it.term != term).is_some();
         if is_leader && self.leadership.is_none() {
             tracing::info!(group = %self.group, term, "elected");
+            metrics::counter!("shoal_elections_total").increment(1);
             self.leadership = Some(Leadership::new(now, self.last()));
             self.failed_elections = 0;
         }

@@ -97,10 +97,12 @@ impl Files {
         while let Ok(first) = queue.recv() {
             writes.push(first);
             writes.extend(queue.try_iter());
+            let began = std::time::Instant::now();
             while let Err(error) = self.sync(&writes, &mut batch) {
                 self.recover_from(&error);
                 batch = LogBatch::default();
             }
+            metrics::histogram!("shoal_log_sync_seconds").record(began.elapsed());
             writes.iter().for_each(|(writer, _)| _ = writer.synced.fetch_add(1, Release));
             writes.drain(..).for_each(|(writer, _)| writer.waker.wake_by_ref());
         }

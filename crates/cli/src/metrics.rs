@@ -1,0 +1,55 @@
+//! Serves the process's metrics to Prometheus.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+
+const BUCKETS_S: [f64; 14] =
+    [0.0001, 0.00025, 0.001, 0.0025, 0.01, 0.025, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
+/// Samples are kept one by one until they are sorted into buckets, this often.
+const UPKEEP_PERIOD: Duration = Duration::from_secs(2);
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_REQUEST_BYTES: u64 = 8 << 10;
+
+/// Anyone may connect here, so it takes one connection at a time: a flood then costs the metrics,
+/// and not the open files that the file system needs. The exporter's own listener has no limit.
+pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on {address} for metrics"))?;
+    let metrics = PrometheusBuilder::new().set_buckets(&BUCKETS_S)?.install_recorder()?;
+    let kept = metrics.clone();
+    thread::Builder::new().name("metrics upkeep".into()).spawn(move || {
+        loop {
+            thread::sleep(UPKEEP_PERIOD);
+            kept.run_upkeep();
+        }
+    })?;
+    thread::Builder::new().name("metrics".into()).spawn(move || {
+        for scraper in listener.incoming() {
+            if let Err(error) = scraper.and_then(|scraper| answer(scraper, &metrics)) {
+                tracing::debug!(%error, "a scrape failed");
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    })?;
+    Ok(())
+}
+
+/// Every request gets the same answer.
+fn answer(mut scraper: TcpStream, metrics: &PrometheusHandle) -> io::Result<()> {
+    scraper.set_read_timeout(Some(SCRAPE_PATIENCE))?;
+    scraper.set_write_timeout(Some(SCRAPE_PATIENCE))?;
+    for line in BufReader::new(&scraper).take(MAX_REQUEST_BYTES).lines() {
+        if line?.is_empty() {
+            break;
+        }
+    }
+    let (body, kind) = (metrics.render(), "text/plain; version=0.0.4");
+    let head =
+        format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
+    scraper.write_all(format!("HTTP/1.1 200 OK\r\n{head}\r\n\r\n{body}").as_bytes())
+}
