@@ -8,3 +8,4 @@
 mod local;
 mod objects;
 mod posix;
+mod library;

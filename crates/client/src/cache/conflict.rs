@@ -3,7 +3,7 @@
 //! This only saves a round trip. A lock that is missed here is recalled like anybody else's.
 
 use shoal_proto::lock::LockKey;
-use shoal_proto::meta::{Change, SetAttr};
+use shoal_proto::meta::Change;
 use shoal_proto::{FileId, Kind, Name, ShardId};
 
 use super::{Cache, Fact, Held};
@@ -28,9 +28,7 @@ impl Cache {
                 self.give_up_name(*dir, name);
                 self.give_up_name(*to_dir, to_name);
             }
-            Change::SetAttr { file, set: SetAttr { mode, uid, gid, .. }, .. } => {
-                self.give_up_inode(*file, mode.is_some() || uid.is_some() || gid.is_some());
-            }
+            Change::SetAttr { file, .. } => self.give_up_inode(*file, true),
             Change::SetXattr { file, .. } | Change::Split { dir: file, .. } => {
                 self.give_up_inode(*file, false);
             }

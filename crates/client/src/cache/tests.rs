@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use shoal_proto::data::Layout;
-use shoal_proto::meta::{Change, Intent, Node, SetAttr};
+use shoal_proto::meta::{Change, Intent, NewNode, Node, SetAttr};
 use shoal_proto::{Attr, Entry, Kind, Stripes, Term, Timestamp};
 
 use super::*;
@@ -163,13 +163,13 @@ fn a_repeated_reply_does_not_bring_back_a_lock_that_was_given_up() {
 }
 
 #[test]
-fn only_a_change_of_owner_or_mode_gives_up_a_directorys_access() {
+fn a_create_leaves_the_directorys_access_and_a_chmod_does_not() {
     let mut cache = cache();
     cache.hear("a", 0, 1, 1);
-    let set_attr = |set| Change::SetAttr { file: DIR, set, capability: None };
-    cache.make_way_for(&set_attr(SetAttr::default()));
+    let node = NewNode::new(Kind::File, 0o644);
+    cache.make_way_for(&Change::Create { dir: DIR, name: name("b"), node, open: None });
     assert_eq!(cache.released(), []);
-    cache.make_way_for(&set_attr(SetAttr { mode: Some(0), ..SetAttr::default() }));
+    cache.make_way_for(&Change::SetAttr { file: DIR, set: SetAttr::default(), capability: None });
     assert_eq!(cache.released(), [LockKey::Access(DIR)]);
 }
 

@@ -1,0 +1,101 @@
+//! Open files: whose writes are seen when, file locks, and what an eviction leaves.
+
+use std::future::pending;
+use std::time::Duration;
+
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::time::LEASE;
+use shoal_proto::{Errno, manager};
+use shoal_testkit::cluster;
+use tokio::time::sleep;
+
+use super::*;
+
+fn lock(mode: LockMode) -> FileLock {
+    FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: u64::MAX }
+}
+
+async fn open(client: &Client, path: &str) -> File {
+    root(client).open(path, OpenFlags::READ_WRITE.create(0o644)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_makes_a_live_writer_commit_however_long_it_has_been_quiet() {
+    let cluster = cluster!();
+    let [writer, reader] = clients(&cluster).await;
+    let log = create(&writer, "/log").await;
+
+    let quiet = 2 * LEASE;
+    let pauses = [(Duration::ZERO, Duration::ZERO); 20];
+    let pauses = pauses.into_iter().chain([(quiet, Duration::ZERO), (Duration::ZERO, quiet)]);
+    for (size, (before, after)) in (1..).zip(pauses) {
+        sleep(before).await;
+        log.append(b"x").await.unwrap();
+        sleep(after).await;
+        assert_eq!(root(&reader).stat("/log").await.unwrap().size, size);
+    }
+    log.close().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_counter_under_a_file_lock_loses_no_increment() {
+    let cluster = cluster!();
+    let counters: [_; 4] = clients(&cluster).await;
+    write_new(&counters[0], "/count", &[0]).await;
+
+    join_all(counters.iter().map(async |client| {
+        let file = open(client, "/count").await;
+        for _ in 0..50 {
+            file.lock(lock(LockMode::Exclusive), pending()).await.unwrap();
+            let count = file.read(0, 1).await.unwrap()[0];
+            file.write(0, &[count + 1]).await.unwrap();
+            file.try_lock(lock(LockMode::Unlocked)).await.unwrap();
+        }
+    }))
+    .await;
+    assert_eq!(read(&counters[0], "/count").await, [200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_wait_leaves_no_lock_and_the_last_close_leaves_none() {
+    let cluster = cluster!();
+    let [first, second, third] = &clients(&cluster).await;
+    let (holder, waiter) = (open(first, "/file").await, open(second, "/file").await);
+    holder.try_lock(lock(LockMode::Shared)).await.unwrap();
+
+    let waited = waiter.lock(lock(LockMode::Exclusive), sleep(Duration::from_millis(100))).await;
+    assert_eq!(waited, Err(Errno::Interrupted));
+    holder.close().await.unwrap();
+    open(third, "/file").await.lock(lock(LockMode::Exclusive), pending()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_evicted_client_loses_its_unflushed_writes_and_its_locks_and_goes_on() {
+    let cluster = cluster!();
+    let [victim, other] = clients(&cluster).await;
+    write_new(&victim, "/dirty", b"old").await;
+    let (dirty, clean) = (open(&victim, "/dirty").await, open(&victim, "/clean").await);
+    let locked = open(&victim, "/locked").await;
+    locked.try_lock(lock(LockMode::Exclusive)).await.unwrap();
+    dirty.write(0, b"new and longer").await.unwrap();
+
+    let session = victim.session();
+    let end = manager::Request::EndSession(session.id());
+    session.managers().call(&end).await.unwrap();
+    session.ended().await;
+    let successor = open(&other, "/locked").await;
+    successor.lock(lock(LockMode::Exclusive), pending()).await.unwrap();
+
+    assert_eq!(dirty.write(100, b"more").await, Err(Errno::Io));
+    assert_eq!(dirty.sync().await, Err(Errno::Io));
+    assert_eq!(dirty.close().await, Err(Errno::Io));
+    assert_eq!(locked.write(0, b"unguarded").await, Err(Errno::Io));
+    assert_eq!(locked.try_lock(lock(LockMode::Shared)).await, Err(Errno::WouldBlock));
+    clean.write(0, b"fine").await.unwrap();
+    clean.close().await.unwrap();
+    for client in [&victim, &other] {
+        assert_eq!(read(client, "/dirty").await, b"old");
+        assert_eq!(read(client, "/clean").await, b"fine");
+    }
+    assert_ne!(victim.session().id(), session.id());
+}

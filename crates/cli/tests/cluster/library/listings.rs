@@ -1,0 +1,115 @@
+//! A listing is one snapshot, and a cheap way to `stat` everything.
+
+use std::cell::Cell;
+
+use shoal_proto::meta::NewNode;
+use shoal_proto::meta::RenameMode::NoReplace;
+use shoal_proto::{Errno, FileId, Kind, Name};
+use shoal_testkit::{Role, cluster};
+use tokio::join;
+
+use super::*;
+
+async fn fill(client: &Client, dir: FileId, prefix: &str, count: usize) {
+    for_each(count, async |number| {
+        let name = Name::new(format!("{prefix}{number}")).unwrap();
+        client.make(&ROOT, dir, &name, NewNode::new(Kind::File, 0o644)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_being_renamed_shows_once_also_while_the_directory_splits() {
+    const MOVERS: usize = 16;
+    let cluster = cluster!();
+    let [mover, lister, filler] = clients(&cluster).await;
+
+    // The last round has several pages on each stripe.
+    for (round, bystanders) in [1500, 1500, 1500, 15_000].into_iter().enumerate() {
+        let path = format!("/{round}");
+        let dir = root(&mover).mkdir(&path, 0o755).await.unwrap().file;
+        fill(&mover, dir, "0-", MOVERS).await;
+        let (is_full, listings) = (Cell::new(false), Cell::new(0));
+        let is_done = || is_full.get() && listings.get() >= 10;
+
+        let rename = for_each(MOVERS, async |file| {
+            let name = |step: u64| Name::new(format!("{}-{file}", step * 7919 % 1000)).unwrap();
+            for step in (0..).take_while(|_| !is_done()) {
+                mover.rename(&ROOT, dir, &name(step), dir, &name(step + 1), NoReplace).await.unwrap();
+            }
+        });
+        let list = async {
+            while !is_done() {
+                let names = names(&lister, &path).await;
+                let files = names.iter().filter_map(|name| name.split_once('-')?.1.parse().ok());
+                let mut files: Vec<usize> = files.collect();
+                files.sort_unstable();
+                assert_eq!(files, Vec::from_iter(0..MOVERS));
+                listings.set(listings.get() + usize::from(is_full.get()));
+            }
+        };
+        let grow = async {
+            fill(&filler, dir, "5", bystanders).await;
+            is_full.set(true);
+        };
+        join!(rename, list, grow);
+        assert!(root(&lister).stat(&path).await.unwrap().stripes.is_split());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_lister_holds_nobody_up_and_a_lost_snapshot_is_an_error() {
+    let cluster = cluster!();
+    let [lister, changer] = clients(&cluster).await;
+    let dir = root(&changer).mkdir("/dir", 0o755).await.unwrap().file;
+    fill(&changer, dir, "old", 40_000).await;
+    let count_old = async |mut listing: shoal_client::Listing| {
+        let mut count = 0;
+        while let Some(listed) = listing.next().await? {
+            assert!(listed.name.as_bytes().starts_with(b"old"));
+            count += 1;
+        }
+        Ok(count)
+    };
+
+    let paused = lister.list(&ROOT, dir, true).await.unwrap();
+    fill(&changer, dir, "other", 100).await;
+    let doomed = lister.list(&ROOT, dir, false).await.unwrap();
+    for_each(100, async |number| {
+        root(&changer).unlink(format!("/dir/old{number}")).await.unwrap();
+        assert_eq!(root(&lister).stat(format!("/dir/old{number}")).await, Err(Errno::NotFound));
+    })
+    .await;
+    assert_eq!(count_old(paused).await, Ok(40_000));
+
+    cluster.names(Role::Meta).iter().for_each(|server| cluster.restart(server));
+    assert_eq!(count_old(doomed).await, Err(Errno::Stale));
+    assert_eq!(names(&lister, "/dir").await.len(), 40_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ls_l_of_400_000_names_takes_at_most_2_000_requests() {
+    let cluster = cluster!(meta: 4);
+    let [lister, maker] = clients(&cluster).await;
+    let dir = root(&maker).mkdir("/run", 0o755).await.unwrap().file;
+    fill(&maker, dir, "restart.", 400_000).await;
+    // Some were renamed into place, so that their inodes are not with their names.
+    for_each(10_000, async |number| {
+        let [from, to] = ["restart", "renamed"].map(|name| format!("/run/{name}.{number}"));
+        root(&maker).rename(from, to, NoReplace).await.unwrap();
+    })
+    .await;
+
+    let before = Counts::take(&maker).await;
+    let (mut listing, mut count) = (root(&lister).list("/run", true).await.unwrap(), 0);
+    while let Some(listed) = listing.next().await.unwrap() {
+        let attr = root(&lister).lstat(format!("/run/{}", listed.name)).await.unwrap();
+        assert!(lister.xattrs(&ROOT, attr.file).await.unwrap().is_empty());
+        assert_eq!(Some(attr), listed.attr);
+        count += 1;
+    }
+    let counts = Counts::take(&maker).await.since(&before);
+    println!("{counts:?}");
+    assert_eq!(count, 400_000);
+    assert!(counts.total() <= 2000);
+}

@@ -1,0 +1,143 @@
+//! What calls cost, counted at the servers.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use shoal_proto::meta::{RenameMode, SetAttr};
+use shoal_proto::time::LEASE;
+use shoal_testkit::{Role, cluster};
+
+use super::*;
+
+/// The requests that `call` makes just after `prepare`. Each is given the name of a directory that
+/// is new, and cached. A machine too busy to do both under one fresh lease gets another directory.
+async fn cost(
+    [client, observer]: &[Client; 2],
+    prepare: impl AsyncFn(&str),
+    call: impl AsyncFn(&str),
+) -> Counts {
+    loop {
+        let started = Instant::now();
+        let dir = format!("/{}", client.session().env().random());
+        root(client).mkdir(&dir, 0o755).await.unwrap();
+        root(client).stat(format!("{dir}/absent")).await.unwrap_err();
+        prepare(&dir).await;
+        let before = Counts::take(observer).await;
+        call(&dir).await;
+        if started.elapsed() < LEASE / 3 {
+            return Counts::take(observer).await.since(&before);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_file_costs_one_request_a_step_and_no_object_server() {
+    let cluster = cluster!(meta: 4);
+    let pair = clients(&cluster).await;
+    let [client, other] = &pair;
+    cluster.names(Role::Object).iter().for_each(|server| cluster.kill(server));
+    let file = |dir: &str| format!("{dir}/file");
+    let nothing = async |_: &str| {};
+    let checkpoint = async |dir: &str| write_new(client, &file(dir), &[7; 4096]).await;
+    let by_another = async |dir: &str| {
+        write_new(other, &file(dir), &[7; 4096]).await;
+        root(other).stat(file(dir)).await.unwrap();
+    };
+    let stat = async |dir: &str| assert_eq!(root(client).stat(file(dir)).await.unwrap().size, 4096);
+    let read_back = async |dir: &str| assert_eq!(read(client, &file(dir)).await, [7; 4096]);
+
+    let touch = async |dir: &str| create(client, &file(dir)).await.close().await.unwrap();
+    assert_eq!(cost(&pair, nothing, touch).await, Counts::of([("create", 1)]));
+    assert_eq!(cost(&pair, nothing, checkpoint).await, Counts::of([("create", 1), ("commit", 1)]));
+    assert_eq!(cost(&pair, checkpoint, read_back).await, Counts::of([("open", 1)]));
+
+    let stat_once = async |dir: &str| {
+        by_another(dir).await;
+        stat(dir).await;
+    };
+    assert_eq!(cost(&pair, stat_once, stat).await, Counts::default());
+
+    // The writer has not been in touch since, so it is asked for the lock that it has dropped.
+    let counts = cost(&pair, by_another, read_back).await;
+    assert_eq!(counts, Counts::of([("open", 1), ("recall", 1)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_is_not_called_back_for_its_own_changes() {
+    let cluster = cluster!();
+    let pair = clients(&cluster).await;
+    let paths = root(&pair[0]);
+    let look_around = async |dir: &str| {
+        write_new(&pair[0], &format!("{dir}/a"), b"a").await;
+        paths.stat(dir).await.unwrap();
+        paths.stat(format!("{dir}/a")).await.unwrap();
+    };
+    let change = async |dir: &str| {
+        let [a, b, absent] = ["a", "b", "absent"].map(|name| format!("{dir}/{name}"));
+        let chmod = SetAttr { mode: Some(0o700), ..SetAttr::default() };
+        paths.rename(&a, &absent, RenameMode::Replace).await.unwrap();
+        paths.link(&absent, &b).await.unwrap();
+        paths.set_attr(&b, chmod.clone()).await.unwrap();
+        paths.set_attr(dir, chmod).await.unwrap();
+        for name in [absent, b] {
+            paths.stat(&name).await.unwrap();
+            paths.unlink(&name).await.unwrap();
+        }
+        paths.stat(dir).await.unwrap();
+        paths.rmdir(dir).await.unwrap();
+    };
+    assert_eq!(cost(&pair, look_around, change).await.0.get("recall"), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ranks_of_a_client_share_one_lookup_for_each_component() {
+    let cluster = cluster!();
+    let [client, maker] = clients(&cluster).await;
+    for dir in ["/a", "/a/b", "/a/b/c"] {
+        root(&maker).mkdir(dir, 0o755).await.unwrap();
+    }
+
+    let before = Counts::take(&maker).await;
+    for found in join_all((0..21).map(|_| root(&client).directory("/a/b/c"))).await {
+        found.unwrap();
+    }
+    assert_eq!(Counts::take(&maker).await.since(&before), Counts::of([("lookup", 3)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_one_create_goes_astray_in_a_directory_that_has_split() {
+    let cluster = cluster!(meta: 4);
+    let [client, maker] = clients(&cluster).await;
+    make_split(&maker, "/run").await;
+    let dir = root(&client).directory("/run").await.unwrap();
+
+    let before = Counts::take(&maker).await;
+    for_each(21, async |rank| {
+        let name = shoal_proto::Name::new(rank.to_string()).unwrap();
+        client.open_at(&ROOT, dir, &name, NEW_FILE).await.unwrap().close().await.unwrap();
+    })
+    .await;
+    assert!((21..=22).contains(&Counts::take(&maker).await.since(&before).total()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_request() {
+    let cluster = cluster!();
+    let [client, observer] = clients(&cluster).await;
+    let stat_all = async || {
+        for number in 0..100 {
+            root(&client).stat(format!("/{number}")).await.unwrap();
+        }
+    };
+    for_each(100, async |number| write_new(&client, &format!("/{number}"), b"x").await).await;
+    stat_all().await;
+
+    let before = Counts::take(&observer).await;
+    tokio::time::sleep(2 * LEASE + Duration::from_millis(100)).await;
+    assert_eq!(Counts::take(&observer).await.since(&before), Counts::default());
+
+    let started = Instant::now();
+    stat_all().await;
+    let leases = 1 + 2 * started.elapsed().as_secs();
+    assert!((1..=leases).contains(&Counts::take(&observer).await.since(&before).total()));
+}
