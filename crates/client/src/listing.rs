@@ -171,7 +171,7 @@ impl Cursor {
     async fn add_remote_attrs(&self, names: &mut [Listed]) -> Result<(), Errno> {
         let bare = names.iter().filter(|listed| listed.attr.is_none());
         let mut files: Vec<FileId> = bare.map(|listed| listed.entry.file).collect();
-        files.sort_unstable();
+        files.sort_unstable_by_key(|file| file.shard());
         let by_shard = files.chunk_by(|a, b| a.shard() == b.shard());
         let requests = by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)).map(|files| {
             self.client.query(files[0].shard(), &self.caller, Query::Attrs(files.to_vec()))

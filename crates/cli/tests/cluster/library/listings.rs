@@ -35,7 +35,10 @@ async fn a_file_that_is_being_renamed_shows_once_also_while_the_directory_splits
         let rename = for_each(MOVERS, async |file| {
             let name = |step: u64| Name::new(format!("{}-{file}", step * 7919 % 1000)).unwrap();
             for step in (0..).take_while(|_| !is_done()) {
-                mover.rename(&ROOT, dir, &name(step), dir, &name(step + 1), NoReplace).await.unwrap();
+                mover
+                    .rename(&ROOT, dir, &name(step), dir, &name(step + 1), NoReplace)
+                    .await
+                    .unwrap();
             }
         });
         let list = async {

@@ -81,7 +81,9 @@ impl Counts {
     pub async fn take(observer: &Client) -> Self {
         let mut counts = BTreeMap::new();
         for report in reports(observer).await {
-            for (verb, count) in report.requests.into_iter().chain([("recall".into(), report.recalls)]) {
+            for (verb, count) in
+                report.requests.into_iter().chain([("recall".into(), report.recalls)])
+            {
                 *counts.entry(verb).or_default() += count;
             }
         }

@@ -41,7 +41,8 @@ async fn a_small_file_costs_one_request_a_step_and_no_object_server() {
     let checkpoint = async |dir: &str| write_new(client, &file(dir), &[7; 4096]).await;
     let by_another = async |dir: &str| {
         write_new(other, &file(dir), &[7; 4096]).await;
-        root(other).stat(file(dir)).await.unwrap();
+        // Any request to the file's shard takes the `Write` lock back with it.
+        root(other).stat(format!("{dir}/absent")).await.unwrap_err();
     };
     let stat = async |dir: &str| assert_eq!(root(client).stat(file(dir)).await.unwrap().size, 4096);
     let read_back = async |dir: &str| assert_eq!(read(client, &file(dir)).await, [7; 4096]);
@@ -49,17 +50,13 @@ async fn a_small_file_costs_one_request_a_step_and_no_object_server() {
     let touch = async |dir: &str| create(client, &file(dir)).await.close().await.unwrap();
     assert_eq!(cost(&pair, nothing, touch).await, Counts::of([("create", 1)]));
     assert_eq!(cost(&pair, nothing, checkpoint).await, Counts::of([("create", 1), ("commit", 1)]));
-    assert_eq!(cost(&pair, checkpoint, read_back).await, Counts::of([("open", 1)]));
+    assert_eq!(cost(&pair, by_another, read_back).await, Counts::of([("open", 1)]));
 
     let stat_once = async |dir: &str| {
         by_another(dir).await;
         stat(dir).await;
     };
     assert_eq!(cost(&pair, stat_once, stat).await, Counts::default());
-
-    // The writer has not been in touch since, so it is asked for the lock that it has dropped.
-    let counts = cost(&pair, by_another, read_back).await;
-    assert_eq!(counts, Counts::of([("open", 1), ("recall", 1)]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -21,7 +21,8 @@ async fn another_client_sees_each_rename_and_link_across_shards_at_once() {
 
     for_each(64, async |number| {
         let [a, b, c] = ["from/a", "to/b", "to/c"].map(|name| format!("/{name}{number}"));
-        let seen = async || [id(&watcher, &a).await, id(&watcher, &b).await, id(&watcher, &c).await];
+        let seen =
+            async || [id(&watcher, &a).await, id(&watcher, &b).await, id(&watcher, &c).await];
         let (paths, absent) = (root(&mover), Err(Errno::NotFound));
         write_new(&mover, &a, b"first").await;
         write_new(&mover, &c, b"second").await;
@@ -144,7 +145,10 @@ async fn a_cached_name_is_no_way_round_the_mode_of_its_directory() {
     client.paths(&user).open("/dir/file", OpenFlags::READ).await.unwrap();
 
     let chmod = async |path, mode| {
-        root(&owner).set_attr(path, SetAttr { mode: Some(mode), ..SetAttr::default() }).await.unwrap();
+        root(&owner)
+            .set_attr(path, SetAttr { mode: Some(mode), ..SetAttr::default() })
+            .await
+            .unwrap();
         read(&client, "/dir/file").await;
     };
     chmod("/dir/file", 0o600).await;
