@@ -119,7 +119,7 @@ impl<M: Machine> Replica<M> {
     fn apply(&mut self, now: Time, wall: Timestamp) {
         let entries = self.consensus.committed();
         for entry in &entries {
-            if let Some(data) = self.consensus.apply(entry) {
+            if let Some(data) = self.consensus.apply(now, entry) {
                 let (machine, mut cx) = self.enter(now, wall);
                 machine.apply(&mut cx, data);
             }

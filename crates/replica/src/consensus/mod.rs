@@ -16,6 +16,7 @@ pub mod timing;
 
 use std::collections::BTreeMap;
 
+use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
 use shoal_machine::Store;
 use shoal_proto::{NodeId, Term, Time, codec};
@@ -294,7 +295,7 @@ impl Consensus {
     }
 
     /// Counts an entry as applied, and returns it if it is for the machine.
-    pub fn apply<'a>(&mut self, entry: &'a Entry) -> Option<&'a [u8]> {
+    pub fn apply<'a>(&mut self, now: Time, entry: &'a Entry) -> Option<&'a [u8]> {
         self.applied.position = log::position(entry);
         self.horizon.pass(entry);
         if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == entry.term) {
@@ -304,12 +305,12 @@ impl Consensus {
             return (!entry.data.is_empty()).then_some(&entry.data);
         }
         if let Ok(change) = codec::decode(&entry.data) {
-            self.change_membership(change);
+            self.change_membership(now, change);
         }
         None
     }
 
-    fn change_membership(&mut self, change: Change) {
+    fn change_membership(&mut self, now: Time, change: Change) {
         let (node, change_type) = change.for_raft();
         let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
         let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
@@ -319,6 +320,12 @@ impl Consensus {
                 voters: state.voters.into_iter().map(node_id).collect(),
                 learners: state.learners.into_iter().map(node_id).collect(),
             };
+        }
+        // A member can be elected with its own removal still in its log. raft-rs would let it lead
+        // on, and panic at its next sync.
+        if !self.raft.promotable() && self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.note_role(now);
         }
     }
 

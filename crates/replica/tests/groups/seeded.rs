@@ -1,4 +1,4 @@
-//! Random faults. `SHOAL_SEEDS` sets how many schedules are tried.
+//! Random faults. `SHOAL_SEEDS=0..10000` tries more schedules.
 
 use shoal_replica::memory::MemoryDisk;
 
@@ -7,7 +7,9 @@ use crate::cluster::Cluster;
 const NODES: usize = 5;
 
 fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("SHOAL_SEEDS").map_or(150, |count| count.parse().unwrap())
+    let range = std::env::var("SHOAL_SEEDS").unwrap_or("0..150".into());
+    let (first, end) = range.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 /// Crashes, pauses, cuts and moves at will. Only one disk at a time is old or empty, since that is
@@ -23,7 +25,7 @@ fn torment(cluster: &mut Cluster) {
         match cluster.rng.u8(..13) {
             0 => cluster.crash(node),
             1 => {
-                (0..NODES).filter(|_| node % 2 == 0).for_each(|node| cluster.crash(node));
+                (0..NODES).filter(|_| node.is_multiple_of(2)).for_each(|node| cluster.crash(node));
                 cluster.crash(node);
                 start_all(cluster);
             }
@@ -76,7 +78,8 @@ fn heal(cluster: &mut Cluster) {
 
 #[test]
 fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
-    for seed in seeds() {
+    // Seed 2487 elects a member that is being removed.
+    for seed in seeds().chain([2487]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         torment(&mut cluster);

@@ -1,0 +1,98 @@
+//! What a new client finds once the faults are over.
+
+use std::time::Duration;
+
+use shoal_client::Client;
+use shoal_proto::meta::{self, Query};
+use shoal_proto::object::Depth;
+use shoal_proto::{Caller, FileId, Kind, ShardId, manager};
+use tokio::time::{Instant, sleep};
+
+use crate::Failure;
+use crate::history::Op;
+use crate::workload::Workload;
+use crate::world::Host;
+
+/// How long the cluster may take to be whole again.
+const RECOVERY: Duration = Duration::from_secs(60);
+/// How long space may take to come back: an eviction, and the two minutes promised after it.
+const COLLECTION: Duration = Duration::from_secs(150);
+
+pub async fn audit(
+    workload: &Workload,
+    host: Host,
+    client: &Client,
+    is_patient: bool,
+) -> Result<(), Failure> {
+    eventually(RECOVERY, || problems(client)).await.map_err(Failure::Unhealthy)?;
+    read_everything(workload, host, client).await;
+    let findings = fsck(client).await?;
+    if !findings.is_sound() {
+        return Err(Failure::Damage(format!("{findings:?}")));
+    }
+    eventually(RECOVERY, || unfinished_work(client)).await.map_err(Failure::Leftovers)?;
+    if is_patient {
+        let orphans = async || {
+            sleep(Duration::from_secs(10)).await;
+            let objects = fsck(client).await.map_err(|failure| failure.to_string())?.objects;
+            if objects.orphan_objects == 0 { Ok(()) } else { Err(format!("{objects:?}")) }
+        };
+        eventually(COLLECTION, orphans).await.map_err(Failure::Leftovers)?;
+        // The collector must have taken nothing else.
+        read_everything(workload, host, client).await;
+    }
+    Ok(())
+}
+
+async fn eventually<F>(limit: Duration, check: impl Fn() -> F) -> Result<(), String>
+where
+    F: Future<Output = Result<(), String>>,
+{
+    let deadline = Instant::now() + limit;
+    loop {
+        match check().await {
+            Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(500)).await,
+            verdict => return verdict,
+        }
+    }
+}
+
+async fn problems(client: &Client) -> Result<(), String> {
+    match client.session().managers().call(&manager::Request::Status).await {
+        Ok(manager::Answer::Status(status)) if status.problems.is_empty() => Ok(()),
+        Ok(manager::Answer::Status(status)) => Err(status.problems.join("; ")),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+/// These calls join the history, so whatever was acknowledged and then lost makes it inexplicable.
+async fn read_everything(workload: &Workload, host: Host, client: &Client) {
+    let mut agenda = vec![Op::List(FileId::ROOT)];
+    while let Some(op) = agenda.pop() {
+        let meet = |entry: shoal_proto::Entry| {
+            agenda.push(Op::Stat(entry.file));
+            agenda.push(if entry.kind == Kind::Directory {
+                Op::List(entry.file)
+            } else {
+                Op::Read(entry.file)
+            });
+        };
+        workload.call(host, client, op, meet).await;
+    }
+}
+
+async fn fsck(client: &Client) -> Result<shoal_fsck::Findings, Failure> {
+    let findings = shoal_fsck::check(&client.session(), Depth::Bytes).await;
+    findings.map_err(|error| Failure::Damage(error.to_string()))
+}
+
+async fn unfinished_work(client: &Client) -> Result<(), String> {
+    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+        match client.session().query(shard, Caller::root(), Vec::new(), Query::Report).await.result
+        {
+            Ok(meta::Answer::Report(report)) if report.in_doubt + report.pending == 0 => {}
+            other => return Err(format!("shard {shard}: {other:?}")),
+        }
+    }
+    Ok(())
+}

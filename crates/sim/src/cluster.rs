@@ -1,0 +1,145 @@
+//! The servers and clients of one run.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use shoal_client::{Client, Options};
+use shoal_config::{ClusterId, Founder, NodeConfig, RoutePolicy, ServerKeys};
+use shoal_proto::NodeId;
+use shoal_proto::map::Role;
+use shoal_rpc::Endpoint;
+
+use crate::server::{self, Drive};
+use crate::workload::{BLOCK_BYTES, Workload};
+use crate::world::{Host, Millis, World};
+
+pub struct Cluster {
+    pub world: World,
+    pub workload: Workload,
+    pub servers: BTreeMap<Host, Server>,
+    pub clients: Vec<Host>,
+    /// How long a healthy disk takes to sync.
+    pub sync_time: Millis,
+    id: ClusterId,
+    keys: ServerKeys,
+    founders: Vec<Founder>,
+    shards_per_server: u16,
+}
+
+pub struct Server {
+    pub role: Role,
+    pub drive: Drive,
+}
+
+impl Cluster {
+    /// Starts the servers, in numbers that follow from the seed.
+    pub fn boot(seed: u64) -> Self {
+        let mut world = World::new(seed);
+        let rng = &mut world.rng.fork();
+        let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
+        let counts =
+            [(Role::Manager, 3), (Role::Meta, rng.usize(3..=4)), (Role::Object, rng.usize(3..=6))];
+        for (role, count) in counts {
+            for number in 0..count {
+                let name = format!("{role:?}{number}").to_lowercase();
+                let host = world.add_host(name.clone());
+                let (id, address) = (NodeId(host.0 as u32), host.address());
+                founders.push(Founder { id, name: name.clone(), role, address, domain: name });
+                servers.insert(host, Server { role, drive: Drive::empty() });
+            }
+        }
+        let mut cluster = Self {
+            workload: Workload::new(rng, world.stopwatch()),
+            clients: (0..3).map(|number| world.add_host(format!("client{number}"))).collect(),
+            world,
+            servers,
+            sync_time: [1, 1, 5, 20][rng.usize(..4)],
+            id: ClusterId(rng.u128(..).to_le_bytes()),
+            keys: ServerKeys::from_seed(seed),
+            founders,
+            shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
+        };
+        cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
+        cluster
+    }
+
+    /// The servers of one role, or of all.
+    pub fn hosts_of(&self, role: Option<Role>) -> Vec<Host> {
+        let servers = self.servers.iter().filter(|(_, it)| role.is_none_or(|role| it.role == role));
+        servers.map(|(host, _)| *host).collect()
+    }
+
+    /// Starts a server, or a client that runs the workload, unless it is running.
+    pub fn start(&mut self, host: Host) {
+        if self.world.is_running(host) {
+            return;
+        }
+        let Some(Server { drive, .. }) = self.servers.get(&host) else {
+            let (workload, rng) = (self.workload.clone(), self.world.rng.fork());
+            return self.start_client(host, move |client| workload.run(host, client, rng));
+        };
+        drive.set_sync_time(self.sync_time);
+        let (config, keys, drive) = (self.config(host), self.keys.clone(), drive.clone());
+        self.world.start(host, |env| server::serve(env, config, keys, drive));
+    }
+
+    pub fn start_client<F>(&mut self, host: Host, main: impl FnOnce(Client) -> F + 'static)
+    where
+        F: Future<Output = ()>,
+    {
+        let route =
+            [RoutePolicy::Auto, RoutePolicy::Relay, RoutePolicy::Direct][self.world.rng.usize(..3)];
+        let name = self.world.name(host).to_owned();
+        let options = Options {
+            session: shoal_session::Options { managers: self.managers(), route, name },
+            // One block lives with the inode, and more go to the object servers.
+            data: shoal_data::Settings { inline_bytes: BLOCK_BYTES, ..Default::default() },
+        };
+        let (id, keys) = (self.id, self.keys.client());
+        self.world.start(host, |env| async move {
+            let endpoint = Endpoint::guest(env, id, keys);
+            loop {
+                if let Ok(client) = Client::start(endpoint.clone(), options.clone()).await {
+                    return main(client).await;
+                }
+            }
+        });
+    }
+
+    /// Ends a process, and with it whatever its disk had not synced.
+    pub fn kill(&mut self, host: Host) {
+        self.world.kill(host);
+        match self.servers.get_mut(&host) {
+            Some(server) => server.drive = server.drive.after_power_loss(&mut self.world.rng),
+            None => self.workload.history.borrow_mut().abandon(host),
+        }
+    }
+
+    fn managers(&self) -> Vec<String> {
+        self.hosts_of(Some(Role::Manager)).into_iter().map(Host::address).collect()
+    }
+
+    fn config(&self, host: Host) -> NodeConfig {
+        let Founder { id, name, role, address, domain } = self.founders[host.0].clone();
+        NodeConfig {
+            cluster: self.id,
+            id,
+            name,
+            role,
+            listen: address.parse().expect("a host's address is numeric"),
+            advertise: None,
+            source: None,
+            data_dir: PathBuf::new(),
+            domain,
+            key_file: PathBuf::new(),
+            managers: self.managers(),
+            squash_root: false,
+            tls: false,
+            shards_per_server: self.shards_per_server,
+            capacity_bytes: None,
+            scrub_pause_s: None,
+            metrics: None,
+            founders: self.founders.clone(),
+        }
+    }
+}

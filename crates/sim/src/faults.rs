@@ -1,0 +1,217 @@
+//! Draws faults, and undoes each after a while.
+//!
+//! Faults that lose nothing overlap freely. Of those that destroy what a disk had synced, a run has
+//! at most one for each role, which is what the redundancy covers.
+
+use std::collections::BTreeMap;
+
+use shoal_proto::map::Role;
+
+use crate::cluster::Cluster;
+use crate::server::Drive;
+use crate::world::{Host, Millis};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// The process ends, and its connections are closed.
+    Kill,
+    /// The machine falls silent.
+    PowerLoss,
+    PowerLossOfAllServers,
+    AllManagersDown,
+    Pause,
+    Isolation,
+    /// Nothing that it sends arrives, or nothing that is sent to it.
+    OneWayIsolation,
+    OneWayCut,
+    /// The hosts fall into two sides.
+    Partition,
+    ConnectionReset,
+    SlowDisk,
+    OldDisk,
+    EmptyDisk,
+    FlippedBit,
+    WallClockJump,
+}
+
+impl Fault {
+    pub const ALL: [Self; 15] = {
+        use Fault::*;
+        [
+            Kill,
+            PowerLoss,
+            PowerLossOfAllServers,
+            AllManagersDown,
+            Pause,
+            Isolation,
+            OneWayIsolation,
+            OneWayCut,
+            Partition,
+            ConnectionReset,
+            SlowDisk,
+            OldDisk,
+            EmptyDisk,
+            FlippedBit,
+            WallClockJump,
+        ]
+    };
+}
+
+enum Undo {
+    Start(Host),
+    Resume(Host),
+    Join(Host, Host),
+    SpeedUp(Host),
+}
+
+pub struct Nemesis {
+    /// Each run leaves some kinds out, so that the others meet more often.
+    repertoire: Vec<Fault>,
+    /// Whether a fault may last long enough for an eviction, or for a server to be replaced.
+    is_patient: bool,
+    undos: Vec<(Millis, Undo)>,
+    old_drives: BTreeMap<Host, Drive>,
+    damaged: Vec<Role>,
+    pub counts: BTreeMap<Fault, u64>,
+}
+
+impl Nemesis {
+    pub fn new(cluster: &mut Cluster, is_patient: bool) -> Self {
+        let rng = &mut cluster.world.rng;
+        cluster.world.network.set_hiccup_odds([50, 500, u32::MAX][rng.usize(..3)]);
+        let mut repertoire = Fault::ALL.to_vec();
+        rng.shuffle(&mut repertoire);
+        repertoire.truncate(rng.usize(2..=Fault::ALL.len()));
+        let (old_drives, counts) = (BTreeMap::new(), BTreeMap::new());
+        Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), counts }
+    }
+
+    /// Strikes for `span`, and returns when every fault has been undone.
+    pub fn run(&mut self, cluster: &mut Cluster, span: Millis) {
+        let end = cluster.world.now() + span;
+        let longest_gap = cluster.world.rng.u64(1000..6000);
+        let mut next_fault = Some(cluster.world.now() + cluster.world.rng.u64(..longest_gap));
+        while let Some(due) = self.undos.iter().map(|(due, _)| *due).chain(next_fault).min() {
+            cluster.world.run_for(due - cluster.world.now());
+            for (_, undo) in self.undos.extract_if(.., |(at, _)| *at == due) {
+                match undo {
+                    Undo::Start(host) => cluster.start(host),
+                    Undo::Resume(host) => cluster.world.set_paused(host, false),
+                    Undo::Join(from, to) => cluster.world.network.set_cut(from, to, false),
+                    Undo::SpeedUp(host) => {
+                        cluster.servers[&host].drive.set_sync_time(cluster.sync_time)
+                    }
+                }
+            }
+            if next_fault == Some(due) {
+                self.strike(cluster);
+                // Often at once, while the last is still being recovered from.
+                let rng = &mut cluster.world.rng;
+                let longest = if rng.u8(..4) == 0 { 100 } else { longest_gap };
+                next_fault = Some(due + rng.u64(..longest)).filter(|next| *next < end);
+            }
+            cluster.workload.set_lull(next_fault.is_none());
+        }
+        cluster.world.network.set_hiccup_odds(u32::MAX);
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster) {
+        let (now, mut rng) = (cluster.world.now(), cluster.world.rng.fork());
+        let fault = *rng.choice(&self.repertoire).expect("there are at least two");
+        let needs_disk = matches!(fault, Fault::SlowDisk | Fault::OldDisk | Fault::EmptyDisk);
+        let victims = match rng.u8(..8) {
+            _ if fault == Fault::FlippedBit => cluster.hosts_of(Some(Role::Object)),
+            0 => cluster.hosts_of(Some(Role::Manager)),
+            1 => cluster.hosts_of(Some(Role::Object)),
+            2..5 if !needs_disk => cluster.clients.clone(),
+            _ => cluster.hosts_of(Some(Role::Meta)),
+        };
+        let victim = rng.choice(victims).expect("every role has hosts");
+        let is_long = rng.u8(..4) == 0 && std::mem::take(&mut self.is_patient);
+        let until = now + if is_long { rng.u64(25_000..75_000) } else { rng.u64(1..5000) };
+        let hosts: Vec<_> = cluster.world.hosts().collect();
+        let (outward, inward) =
+            (hosts.iter().map(|&it| (victim, it)), hosts.iter().map(|&it| (it, victim)));
+
+        match fault {
+            Fault::Kill => self.stop(cluster, victim, until),
+            Fault::PowerLoss | Fault::PowerLossOfAllServers | Fault::AllManagersDown => {
+                let stricken = match fault {
+                    Fault::PowerLoss => vec![victim],
+                    _ => {
+                        cluster.hosts_of((fault == Fault::AllManagersDown).then_some(Role::Manager))
+                    }
+                };
+                for host in stricken {
+                    cluster.world.network.set_dark(host, true);
+                    self.stop(cluster, host, until + rng.u64(..1500));
+                }
+            }
+            Fault::Pause => {
+                cluster.world.set_paused(victim, true);
+                self.undos.push((until, Undo::Resume(victim)));
+            }
+            Fault::Isolation => self.cut(cluster, outward.chain(inward), until),
+            Fault::OneWayIsolation if rng.bool() => self.cut(cluster, outward, until),
+            Fault::OneWayIsolation => self.cut(cluster, inward, until),
+            Fault::OneWayCut => {
+                self.cut(cluster, outward.chain(inward).filter(|_| rng.u8(..4) == 0), until)
+            }
+            Fault::Partition => {
+                let (left, right): (Vec<Host>, Vec<Host>) = hosts.iter().partition(|_| rng.bool());
+                let pairs =
+                    left.iter().flat_map(|&a| right.iter().flat_map(move |&b| [(a, b), (b, a)]));
+                self.cut(cluster, pairs, until);
+            }
+            Fault::ConnectionReset => cluster.world.network.reset(victim),
+            Fault::SlowDisk => {
+                cluster.servers[&victim].drive.set_sync_time(rng.u64(50..4000));
+                self.undos.push((until, Undo::SpeedUp(victim)));
+            }
+            Fault::OldDisk | Fault::EmptyDisk | Fault::FlippedBit => {
+                if !self.damage(cluster, fault, victim, until) {
+                    return;
+                }
+            }
+            Fault::WallClockJump => cluster.world.step_wall_clock(victim, rng.i64(-86_400..86_400)),
+        }
+        tracing::warn!(now, ?fault, victim = cluster.world.name(victim), until, "striking");
+        *self.counts.entry(fault).or_default() += 1;
+    }
+
+    /// Says whether it did. The first try at an old disk only takes the copies.
+    fn damage(&mut self, cluster: &mut Cluster, fault: Fault, victim: Host, until: Millis) -> bool {
+        let (role, rng) = (cluster.servers[&victim].role, &mut cluster.world.rng);
+        if fault == Fault::OldDisk && self.old_drives.is_empty() {
+            let copies =
+                cluster.servers.iter().map(|(host, it)| (*host, it.drive.after_power_loss(rng)));
+            self.old_drives = copies.collect();
+            return false;
+        }
+        if self.damaged.contains(&role) {
+            return false;
+        }
+        self.damaged.push(role);
+        if fault == Fault::FlippedBit {
+            cluster.servers[&victim].drive.rot(rng);
+            return true;
+        }
+        self.stop(cluster, victim, until);
+        let old = self.old_drives.get(&victim).filter(|_| fault == Fault::OldDisk);
+        cluster.servers.get_mut(&victim).expect("it is a server").drive =
+            old.map_or_else(Drive::empty, Drive::clone);
+        true
+    }
+
+    fn stop(&mut self, cluster: &mut Cluster, host: Host, until: Millis) {
+        cluster.kill(host);
+        self.undos.push((until, Undo::Start(host)));
+    }
+
+    fn cut(&mut self, cluster: &Cluster, pairs: impl Iterator<Item = (Host, Host)>, until: Millis) {
+        for (from, to) in pairs.filter(|(from, to)| from != to) {
+            cluster.world.network.set_cut(from, to, true);
+            self.undos.push((until, Undo::Join(from, to)));
+        }
+    }
+}

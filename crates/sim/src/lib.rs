@@ -1,0 +1,150 @@
+//! Runs a whole cluster of the shipped servers and clients on one thread, under faults, and checks
+//! what the clients were told. Everything follows from one seed, so a failure replays.
+//!
+//! Only the edges are fake: the network and the clocks (`world`), and the disks (`server`).
+
+mod audit;
+mod cluster;
+mod faults;
+mod history;
+mod linearize;
+mod model;
+mod panics;
+mod perform;
+mod server;
+mod workload;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use cluster::Cluster;
+pub use faults::Fault;
+use faults::Nemesis;
+use world::Millis;
+
+/// How long faults are drawn for.
+const STORM: Millis = 20_000;
+/// The longest stall that is allowed once the faults are over.
+const STALL_LIMIT: Millis = 60_000;
+const AUDIT_LIMIT: Millis = 400_000;
+
+/// A promise that was broken.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("not linearizable: nothing explains {call}\n  in {state}")]
+    Unexplained { call: String, state: String },
+    #[error("an inode number was given out twice: {0}, and {1}")]
+    IdReused(String, String),
+    #[error("stalled, though the faults are over: {0}")]
+    Stalled(String),
+    #[error("not healthy, though the faults are over: {0}")]
+    Unhealthy(String),
+    #[error("fsck finds damage: {0}")]
+    Damage(String),
+    #[error("something is left over: {0}")]
+    Leftovers(String),
+    #[error("a process panicked: {0}")]
+    Panic(String),
+}
+
+/// What a run did.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub simulated_ms: Millis,
+    pub calls: u64,
+    /// The changes that succeeded.
+    pub changes: u64,
+    /// The calls whose client died or was evicted.
+    pub unknown: u64,
+    pub faults: BTreeMap<Fault, u64>,
+    /// Of every byte that crossed the network.
+    pub digest: u64,
+}
+
+impl Summary {
+    pub fn add(&mut self, other: &Self) {
+        self.simulated_ms += other.simulated_ms;
+        self.calls += other.calls;
+        self.changes += other.changes;
+        self.unknown += other.unknown;
+        other
+            .faults
+            .iter()
+            .for_each(|(fault, count)| *self.faults.entry(*fault).or_default() += count);
+        self.digest ^= other.digest;
+    }
+}
+
+pub fn run(seed: u64) -> Result<Summary, Failure> {
+    panics::catch(|| simulate(seed)).map_err(Failure::Panic)?
+}
+
+/// Runs seeds side by side, until `report` returns false.
+pub fn run_all(
+    seeds: Range<u64>,
+    threads: usize,
+    report: impl Fn(u64, Result<Summary, Failure>) -> bool + Sync,
+) {
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| *seed < seeds.end) {
+            if !report(seed, run(seed)) {
+                next.store(seeds.end, Relaxed);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+}
+
+fn simulate(seed: u64) -> Result<Summary, Failure> {
+    let mut cluster = Cluster::boot(seed);
+    // Evictions, replacements and collection take minutes, so only some runs wait for them.
+    let is_patient = seed.is_multiple_of(4);
+    cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
+    let boot = cluster.world.rng.u64(..4000);
+    cluster.world.run_for(boot);
+    let mut nemesis = Nemesis::new(&mut cluster, is_patient);
+    nemesis.run(&mut cluster, STORM);
+    let aftermath = wind_down(&mut cluster, is_patient);
+
+    let history = cluster.workload.history.borrow();
+    linearize::check(&history)?;
+    aftermath?;
+    let count = |test: fn(&history::Call) -> bool| {
+        history.calls.iter().filter(|it| test(it)).count() as u64
+    };
+    Ok(Summary {
+        simulated_ms: cluster.world.now(),
+        calls: history.calls.len() as u64,
+        changes: count(|call| !call.op.is_query() && matches!(call.outcome, Some(Ok(_)))),
+        unknown: count(|call| call.outcome.is_none()),
+        faults: nemesis.counts,
+        digest: cluster.world.network.digest(),
+    })
+}
+
+/// Lets the calls in progress end, and then has a new client look at everything.
+fn wind_down(cluster: &mut Cluster, is_patient: bool) -> Result<(), Failure> {
+    let workload = cluster.workload.clone();
+    let stalled = || {
+        let history = workload.history.borrow();
+        let call = history.open.first().map(|id| history.calls[*id].to_string());
+        Failure::Stalled(call.unwrap_or("the audit".into()))
+    };
+    workload.stop();
+    if !cluster.world.run_until(STALL_LIMIT, || workload.history.borrow().open.is_empty()) {
+        return Err(stalled());
+    }
+    cluster.world.slack = 50;
+    let (host, verdict) = (cluster.world.add_host("auditor".into()), Rc::new(RefCell::new(None)));
+    let (shared, sender) = (workload.clone(), verdict.clone());
+    cluster.start_client(host, async move |client| {
+        sender.replace(Some(audit::audit(&shared, host, &client, is_patient).await));
+    });
+    cluster.world.run_until(AUDIT_LIMIT, || verdict.borrow().is_some());
+    verdict.take().ok_or_else(stalled)?
+}

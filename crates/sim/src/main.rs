@@ -1,0 +1,52 @@
+//! Runs seeds of the simulation. `RUST_LOG=info` with one seed tells its whole story.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use parking_lot::Mutex;
+use shoal_sim::Summary;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates a cluster under faults, once for each seed.
+#[derive(Parser)]
+struct Args {
+    first_seed: u64,
+    #[arg(default_value_t = 1)]
+    count: u64,
+    /// How many seeds to run at a time [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop at the first failure.
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+fn main() -> ExitCode {
+    let Args { first_seed, count, threads, fail_fast } = Args::parse();
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
+    }
+    let threads =
+        threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let tally = Mutex::new((0, 0, Summary::default()));
+    shoal_sim::run_all(first_seed..first_seed + count, threads, |seed, result| {
+        let (passed, failed, total) = &mut *tally.lock();
+        match result {
+            Ok(summary) => {
+                *passed += 1;
+                total.add(&summary);
+            }
+            Err(failure) => {
+                *failed += 1;
+                println!("seed {seed}: {failure}");
+            }
+        }
+        *failed == 0 || !fail_fast
+    });
+    let (passed, failed, total) = tally.into_inner();
+    println!("{passed} seeds passed and {failed} failed. Those that passed: {total:?}");
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

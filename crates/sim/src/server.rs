@@ -1,0 +1,155 @@
+//! The shipped servers, on simulated disks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use shoal_config::{NodeConfig, ServerKeys};
+use shoal_meta::{Home, Memo};
+use shoal_proto::manager::Space;
+use shoal_proto::map::Role;
+use shoal_proto::{Time, Timestamp};
+use shoal_replica::disk::Disk;
+use shoal_replica::memory::MemoryDisk;
+use shoal_replica::{GroupId, Limits, Platform, Work};
+use shoal_rpc::{Endpoint, Env};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::world::Millis;
+
+const SPACE: Space = Space { total_bytes: 1 << 40, free_bytes: 1 << 39 };
+
+/// All that a server of any role keeps.
+#[derive(Clone)]
+pub struct Drive {
+    replicas: MemoryDisk,
+    memo: Arc<Mutex<Option<Memo>>>,
+    fragments: Arc<shoal_object::MemoryDisk>,
+    sync_time: Arc<AtomicU64>,
+}
+
+impl Drive {
+    pub fn empty() -> Self {
+        Self {
+            replicas: MemoryDisk::default(),
+            memo: Arc::default(),
+            fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
+            sync_time: Arc::default(),
+        }
+    }
+
+    /// A copy that has only some of the unsynced writes.
+    pub fn after_power_loss(&self, rng: &mut Rng) -> Self {
+        let fragments = Arc::new(self.fragments.snapshot());
+        fragments.lose_power(|| rng.bool());
+        let memo = Arc::new(Mutex::new(self.memo.lock().clone()));
+        Self {
+            replicas: self.replicas.after_power_loss(rng),
+            memo,
+            fragments,
+            sync_time: Arc::default(),
+        }
+    }
+
+    pub fn set_sync_time(&self, time: Millis) {
+        self.sync_time.store(time, Relaxed);
+        self.fragments.set_latency(Duration::from_millis(time));
+    }
+
+    /// Flips a bit of some fragment.
+    pub fn rot(&self, rng: &mut Rng) {
+        self.fragments.flip(rng.u64(..1 << 32));
+    }
+
+    async fn keep_syncing(self) {
+        loop {
+            std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;
+            sleep(Duration::from_millis(self.sync_time.load(Relaxed))).await;
+            self.replicas.sync();
+        }
+    }
+}
+
+impl Home for Drive {
+    fn recall(&self) -> Option<Memo> {
+        self.memo.lock().clone()
+    }
+
+    fn keep(&self, memo: Memo) {
+        *self.memo.lock() = Some(memo);
+    }
+
+    fn space(&self) -> Space {
+        SPACE
+    }
+}
+
+pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive) {
+    tokio::spawn(drive.clone().keep_syncing());
+    let platform = Arc::new(Tasks { env: env.clone(), disk: drive.replicas.clone() });
+    let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
+    let end = match config.role {
+        Role::Manager => {
+            format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)
+        }
+        Role::Meta => format!("{:?}", shoal_meta::serve(endpoint, &config, platform, drive).await),
+        Role::Object => {
+            format!("{:?}", shoal_object::serve(endpoint, &config, drive.fragments).await)
+        }
+    };
+    panic!("{} has stopped: {end}", config.name);
+}
+
+/// Runs each replica as a task of its process.
+struct Tasks {
+    env: Env,
+    disk: MemoryDisk,
+}
+
+#[derive(Default)]
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+impl Platform for Tasks {
+    fn now(&self) -> Time {
+        self.env.now()
+    }
+
+    fn wall(&self) -> Timestamp {
+        self.env.wall()
+    }
+
+    fn random(&self) -> u64 {
+        self.env.random()
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(self.disk.clone())
+    }
+
+    fn limits(&self) -> Limits {
+        Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10 }
+    }
+
+    fn spawn(&self, _: GroupId, mut work: Work) -> Waker {
+        let (env, bell) = (self.env.clone(), Arc::<Bell>::default());
+        let waker = Waker::from(bell.clone());
+        tokio::spawn(async move {
+            let waker = Waker::from(bell.clone());
+            while let Some(due) = work(&waker) {
+                let pause = (due - env.now()).max(Duration::from_millis(1));
+                let _ = timeout(pause, bell.0.notified()).await;
+            }
+        });
+        waker
+    }
+}

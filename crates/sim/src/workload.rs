@@ -1,0 +1,186 @@
+//! Clients that fight over a few names in a few directories.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_client::Client;
+use shoal_proto::meta::RenameMode;
+use shoal_proto::{Entry, Errno, FileId, Kind};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::history::{History, Op, Outcome, Place};
+use crate::perform::perform;
+use crate::world::{Host, Millis};
+
+pub const BLOCK_BYTES: usize = 1000;
+const KINDS_OF_OP: usize = 16;
+
+/// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
+#[derive(Clone)]
+pub struct Workload {
+    pub history: Rc<RefCell<History>>,
+    known: Rc<RefCell<Known>>,
+    pace: Rc<Cell<Pace>>,
+    stopwatch: Rc<dyn Fn() -> Millis>,
+    /// Kinds of call, each as many times as it should be likely. Every run has its own mix.
+    mix: Rc<[usize]>,
+    names: u8,
+    longest_pause: Millis,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    Busy,
+    /// A long fault is being waited out, and a few calls are enough.
+    Lull,
+    Stopped,
+}
+
+/// The inodes that were last seen, the latest first. Some no longer exist.
+#[derive(Default)]
+struct Known {
+    directories: VecDeque<FileId>,
+    files: VecDeque<FileId>,
+}
+
+impl Known {
+    fn note(&mut self, Entry { file, kind }: Entry) {
+        let recent = if kind == Kind::Directory { &mut self.directories } else { &mut self.files };
+        if file != FileId::ROOT && !recent.contains(&file) {
+            recent.push_front(file);
+            recent.truncate(3);
+        }
+    }
+}
+
+impl Workload {
+    pub fn new(rng: &mut Rng, stopwatch: impl Fn() -> Millis + 'static) -> Self {
+        let mut mix = vec![0, 1];
+        (0..KINDS_OF_OP).for_each(|kind| mix.extend([kind].repeat([0, 1, 1, 4][rng.usize(..4)])));
+        Self {
+            history: Rc::default(),
+            known: Rc::default(),
+            pace: Rc::new(Pace::Busy.into()),
+            stopwatch: Rc::new(stopwatch),
+            mix: mix.into(),
+            names: rng.u8(2..=5),
+            longest_pause: rng.u64(40..300),
+        }
+    }
+
+    pub fn set_lull(&self, is_lull: bool) {
+        self.pace.set(if is_lull { Pace::Lull } else { Pace::Busy });
+    }
+
+    pub fn stop(&self) {
+        self.pace.set(Pace::Stopped);
+    }
+
+    /// Two programs on one client.
+    pub async fn run(self, host: Host, client: Client, mut rng: Rng) {
+        let data = Mutex::new(());
+        let program = |rng| self.program(host, &client, &data, rng);
+        tokio::join!(biased; program(rng.fork()), program(rng.fork()));
+        // A mount stays up when its programs end, and still answers recalls.
+        std::future::pending().await
+    }
+
+    async fn program(&self, host: Host, client: &Client, data: &Mutex<()>, mut rng: Rng) {
+        let mut last_query = None;
+        loop {
+            let pause = match self.pace.get() {
+                Pace::Busy if rng.bool() => 0,
+                Pace::Busy => rng.u64(..self.longest_pause),
+                Pace::Lull => rng.u64(..2000),
+                Pace::Stopped => return,
+            };
+            sleep(Duration::from_millis(pause)).await;
+            if self.pace.get() == Pace::Stopped {
+                return;
+            }
+            // Asking again is what the cache answers.
+            let op = last_query
+                .clone()
+                .filter(|_| rng.u8(..3) == 0)
+                .unwrap_or_else(|| self.draw(&mut rng));
+            last_query = op.is_query().then(|| op.clone()).or(last_query);
+            // A client sees its own unflushed writes before others do, which is not linearizable
+            // and is not promised to be.
+            let touches_data = matches!(op, Op::Write { .. } | Op::Truncate { .. } | Op::Read(_));
+            let _alone = if touches_data { Some(data.lock().await) } else { None };
+            self.call(host, client, op, |_| {}).await;
+        }
+    }
+
+    /// Makes a call, and records it.
+    pub async fn call(
+        &self,
+        host: Host,
+        client: &Client,
+        mut op: Op,
+        mut meet: impl FnMut(Entry),
+    ) -> Option<Outcome> {
+        if let Op::Write { fill, .. } = &mut op {
+            *fill = self.history.borrow().calls.len() as u32 + 1;
+        }
+        let id = self.history.borrow_mut().begin((self.stopwatch)(), host, op.clone());
+        let session = client.session();
+        let note = |entry| {
+            self.known.borrow_mut().note(entry);
+            meet(entry);
+        };
+        let outcome = perform(client, &op, note).await;
+        // These leave the outcome open, which is allowed only to a client that has been evicted or
+        // has waited longer than any failover takes.
+        let waited = (self.stopwatch)() - self.history.borrow().calls[id].began;
+        let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
+            && (session.is_ended() || waited >= crate::STALL_LIMIT);
+        let outcome = (!is_excused).then_some(outcome);
+        self.history.borrow_mut().end((self.stopwatch)(), id, outcome.clone());
+        outcome
+    }
+
+    fn draw(&self, rng: &mut Rng) -> Op {
+        let known = self.known.borrow();
+        let directory = |rng: &mut Rng| {
+            let index = rng.usize(..=known.directories.len());
+            known.directories.get(index).copied().unwrap_or(FileId::ROOT)
+        };
+        let place =
+            |rng: &mut Rng| -> Place { (directory(rng), char::from(b'a' + rng.u8(..self.names))) };
+        let (at, dir) = (place(rng), directory(rng));
+        let Some(&file) = rng.choice(&known.files) else {
+            return Op::Create { at, is_directory: rng.bool() };
+        };
+        let any = if rng.bool() { file } else { dir };
+        match self.mix[rng.usize(..self.mix.len())] {
+            kind @ (0 | 1) => Op::Create { at, is_directory: kind == 1 },
+            kind @ (2 | 3) => Op::Remove { at, is_directory: kind == 3 },
+            4 => Op::Link { file, at },
+            5 => Op::Rename { from: at, to: place(rng), mode: RenameMode::Replace },
+            6 => {
+                let mode = if rng.bool() { RenameMode::NoReplace } else { RenameMode::Exchange };
+                Op::Rename { from: at, to: place(rng), mode }
+            }
+            7 => Op::Chmod { file: any, mode: 0o700 | rng.u16(..0o100) | u16::from(rng.bool()) },
+            8 => Op::Split(dir),
+            9 => Op::Write {
+                file,
+                at: (rng.u8(..4) > 0).then(|| rng.usize(..6)),
+                blocks: rng.usize(1..4),
+                fill: 0,
+                hold: if rng.u8(..4) == 0 { rng.u64(..1500) } else { 0 },
+            },
+            10 if rng.u8(..4) == 0 => Op::Truncate { file, blocks: rng.usize(..6) },
+            10 | 11 => Op::Read(file),
+            12 => Op::Lookup(at),
+            13 => Op::Stat(any),
+            14 => Op::Parent(dir),
+            _ => Op::List(dir),
+        }
+    }
+}

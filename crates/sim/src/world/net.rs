@@ -1,0 +1,290 @@
+//! Connections that behave as TCP's do: each keeps its order, and a cut only holds its bytes up.
+//! Each has delays of its own, so messages on different ones overtake each other.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use shoal_rpc::{Accept, BoxFuture, Net, Stream};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Host, Millis};
+
+#[derive(Clone)]
+pub struct Network(Arc<Mutex<State>>);
+
+/// The two directions of a connection differ in the lowest bit.
+type PipeId = u64;
+
+struct State {
+    rng: Rng,
+    now: Arc<AtomicU64>,
+    /// One write in this many is held up for a long time.
+    hiccup_odds: u32,
+    pipes: BTreeMap<PipeId, Pipe>,
+    next_pipe: PipeId,
+    arrivals: BTreeSet<(Millis, PipeId)>,
+    listeners: BTreeMap<String, Backlog>,
+    /// Senders and receivers between which nothing passes.
+    cuts: BTreeSet<(Host, Host)>,
+    dark: BTreeSet<Host>,
+    digest: u64,
+}
+
+struct Pipe {
+    from: Host,
+    to: Host,
+    /// An empty segment ends the stream.
+    in_flight: VecDeque<(Millis, Bytes)>,
+    arrived: VecDeque<Bytes>,
+    reader: Option<Waker>,
+    is_closed: bool,
+}
+
+struct Backlog {
+    host: Host,
+    waiting: VecDeque<PipeId>,
+    acceptor: Option<Waker>,
+}
+
+impl State {
+    fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.contains(&(from, to)) || self.dark.contains(&from) || self.dark.contains(&to)
+    }
+
+    fn send(&mut self, id: PipeId, segment: Bytes) {
+        let Some(pipe) = self.pipes.get_mut(&id).filter(|pipe| !pipe.is_closed) else { return };
+        pipe.is_closed = segment.is_empty();
+        let longest = if self.rng.u32(..self.hiccup_odds) == 0 { 400 } else { 2 };
+        let due = self.now.load(Relaxed) + self.rng.u64(1..=longest);
+        if pipe.in_flight.is_empty() {
+            self.arrivals.insert((due, id));
+        }
+        pipe.in_flight.push_back((due, segment));
+    }
+
+    /// Closes the end that reads from `incoming`.
+    fn close(&mut self, incoming: PipeId) {
+        if self.pipes.remove(&incoming).is_some() {
+            self.send(incoming ^ 1, Bytes::new());
+        }
+    }
+
+    fn pipes_to(&self, host: Host) -> Vec<PipeId> {
+        self.pipes.iter().filter(|(_, pipe)| pipe.to == host).map(|(id, _)| *id).collect()
+    }
+}
+
+impl Network {
+    pub(super) fn new(rng: Rng, now: Arc<AtomicU64>) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            rng,
+            now,
+            hiccup_odds: u32::MAX,
+            pipes: BTreeMap::new(),
+            next_pipe: 0,
+            arrivals: BTreeSet::new(),
+            listeners: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            dark: BTreeSet::new(),
+            digest: 0,
+        })))
+    }
+
+    pub(super) fn port(&self, host: Host) -> Arc<dyn Net> {
+        Arc::new(Port { network: self.clone(), host })
+    }
+
+    pub fn set_hiccup_odds(&self, odds: u32) {
+        self.0.lock().hiccup_odds = odds;
+    }
+
+    pub fn set_cut(&self, from: Host, to: Host, is_cut: bool) {
+        let cuts = &mut self.0.lock().cuts;
+        _ = if is_cut { cuts.insert((from, to)) } else { cuts.remove(&(from, to)) };
+    }
+
+    /// A dark host neither sends nor receives, as when it has no power.
+    pub fn set_dark(&self, host: Host, is_dark: bool) {
+        let dark = &mut self.0.lock().dark;
+        _ = if is_dark { dark.insert(host) } else { dark.remove(&host) };
+    }
+
+    /// Breaks a host's connections, losing what is on its way to it.
+    pub fn reset(&self, host: Host) {
+        let mut state = self.0.lock();
+        for id in state.pipes_to(host) {
+            state.pipes[&id].reader.iter().for_each(Waker::wake_by_ref);
+            state.close(id);
+        }
+    }
+
+    pub(super) fn close_all(&self, host: Host) {
+        self.0.lock().listeners.remove(&host.address());
+        self.reset(host);
+    }
+
+    /// A hash of every byte that has arrived anywhere, and when.
+    pub fn digest(&self) -> u64 {
+        self.0.lock().digest
+    }
+
+    /// Delivers what is due, and says to whom.
+    pub(super) fn deliver(&self) -> Vec<Host> {
+        /// How often a sender tries again across a cut.
+        const RETRANSMISSION: Millis = 100;
+        let (state, mut receivers) = (&mut *self.0.lock(), Vec::new());
+        let now = state.now.load(Relaxed);
+        while let Some(&(_, id)) = state.arrivals.first().filter(|(due, _)| *due <= now) {
+            state.arrivals.pop_first();
+            let Some(pipe) = state.pipes.get(&id) else { continue };
+            if state.is_cut(pipe.from, pipe.to) {
+                state.arrivals.insert((now + state.rng.u64(1..2 * RETRANSMISSION), id));
+                continue;
+            }
+            let pipe = state.pipes.get_mut(&id).expect("it was there just now");
+            while let Some((_, segment)) = pipe.in_flight.pop_front_if(|(due, _)| *due <= now) {
+                state.digest = xxh3_64_with_seed(&segment, state.digest ^ now);
+                pipe.arrived.push_back(segment);
+            }
+            state.arrivals.extend(pipe.in_flight.front().map(|(due, _)| (*due, id)));
+            pipe.reader.take().into_iter().for_each(Waker::wake);
+            receivers.push(pipe.to);
+        }
+        receivers
+    }
+}
+
+/// One host's way into the network.
+struct Port {
+    network: Network,
+    host: Host,
+}
+
+impl Port {
+    /// `None` while the way there or back is cut.
+    fn try_connect(&self, address: &str) -> Option<io::Result<Box<dyn Stream>>> {
+        let state = &mut *self.network.0.lock();
+        if state.dark.iter().any(|host| host.address() == address) {
+            return None;
+        }
+        let Some(peer) = state.listeners.get(address).map(|backlog| backlog.host) else {
+            return Some(Err(ErrorKind::ConnectionRefused.into()));
+        };
+        if state.is_cut(self.host, peer) || state.is_cut(peer, self.host) {
+            return None;
+        }
+        let incoming = state.next_pipe;
+        state.next_pipe += 2;
+        for (id, from, to) in [(incoming, peer, self.host), (incoming ^ 1, self.host, peer)] {
+            let (in_flight, arrived) = (VecDeque::new(), VecDeque::new());
+            state
+                .pipes
+                .insert(id, Pipe { from, to, in_flight, arrived, reader: None, is_closed: false });
+        }
+        let backlog = state.listeners.get_mut(address).expect("it was there just now");
+        backlog.waiting.push_back(incoming ^ 1);
+        backlog.acceptor.take().into_iter().for_each(Waker::wake);
+        Some(Ok(Box::new(Socket { network: self.network.clone(), incoming })))
+    }
+}
+
+impl Net for Port {
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Accept>> {
+        let backlog = Backlog { host: self.host, waiting: VecDeque::new(), acceptor: None };
+        self.network.0.lock().listeners.insert(address.to_string(), backlog);
+        Ok(Box::new(Self { network: self.network.clone(), host: self.host }))
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move {
+            let mut pause = Duration::from_millis(1);
+            loop {
+                tokio::time::sleep(pause).await;
+                if let Some(outcome) = self.try_connect(address) {
+                    return outcome;
+                }
+                pause = Duration::from_secs(1);
+            }
+        })
+    }
+
+    fn connection_limit(&self) -> usize {
+        20_000
+    }
+}
+
+impl Accept for Port {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Box::pin(std::future::poll_fn(|cx| {
+            let mut state = self.network.0.lock();
+            let backlog = state.listeners.get_mut(&self.host.address()).expect("it is listening");
+            backlog.acceptor = Some(cx.waker().clone());
+            backlog.waiting.pop_front().map_or(Poll::Pending, |incoming| {
+                Poll::Ready(Ok(Box::new(Socket { network: self.network.clone(), incoming }) as _))
+            })
+        }))
+    }
+}
+
+struct Socket {
+    network: Network,
+    incoming: PipeId,
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut state = self.network.0.lock();
+        let pipe = state.pipes.get_mut(&self.incoming).ok_or(ErrorKind::ConnectionReset)?;
+        let Some(segment) = pipe.arrived.front_mut() else {
+            pipe.reader = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        let count = segment.len().min(buffer.remaining());
+        buffer.put_slice(&segment[..count]);
+        segment.advance(count);
+        pipe.arrived.pop_front_if(|segment| segment.is_empty() && count > 0);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if !bytes.is_empty() {
+            self.network.0.lock().send(self.incoming ^ 1, Bytes::copy_from_slice(bytes));
+        }
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.network.0.lock().send(self.incoming ^ 1, Bytes::new());
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.network.0.lock().close(self.incoming);
+    }
+}

@@ -1,0 +1,29 @@
+//! A slice of the seeds. `cargo run --release -p shoal-sim -- 0 10000` runs more.
+
+use parking_lot::Mutex;
+use shoal_sim::Summary;
+
+#[test]
+fn every_promise_is_kept_under_random_faults() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let (total, failures) = (Mutex::new(Summary::default()), Mutex::new(Vec::new()));
+    shoal_sim::run_all(0..120, threads, |seed, result| {
+        match result {
+            Ok(summary) => total.lock().add(&summary),
+            Err(failure) => failures.lock().push(format!("seed {seed}: {failure}")),
+        }
+        true
+    });
+    assert_eq!(*failures.lock(), Vec::<String>::new());
+
+    let total = total.into_inner();
+    assert!(total.changes > 5000 && total.unknown > 0, "it did too little: {total:?}");
+    assert_eq!(total.faults.len(), shoal_sim::Fault::ALL.len(), "{total:?}");
+}
+
+#[test]
+fn a_seed_replays_to_the_byte() {
+    for seed in 0..6 {
+        assert_eq!(shoal_sim::run(seed).ok(), shoal_sim::run(seed).ok(), "seed {seed}");
+    }
+}
