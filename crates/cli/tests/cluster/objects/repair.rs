@@ -41,16 +41,17 @@ fn a_server_with_an_old_disk_catches_up_before_it_counts_as_healthy() {
 }
 
 #[test]
-fn what_was_written_without_a_paused_server_regains_its_copies() {
-    // Only with so few servers does a writer leave a copy out, rather than narrow its code.
-    let cluster = cluster!(object: 2);
-    cluster.pause("object0");
+fn what_was_written_while_servers_were_paused_regains_its_copies() {
+    // Only with so few servers left does a writer leave a copy out, rather than narrow its code.
+    let cluster = cluster!(object: 6);
+    let servers = cluster.names(Role::Object);
+    let (left, paused) = servers.split_at(2);
+    paused.iter().for_each(|server| cluster.pause(server));
     write_files(&cluster, 0..6);
     assert!(!is_healthy(&cluster));
-    assert_eq!(used_bytes(&cluster, "object0"), 0);
-    cluster.resume("object0");
+    paused.iter().for_each(|server| cluster.resume(server));
     assert_whole_once_healthy(&cluster);
-    cluster.kill("object1");
+    left.iter().for_each(|server| cluster.kill(server));
     check_files(&cluster, 0..6);
 }
 
