@@ -5,6 +5,7 @@
 //! crew what to do between which barriers, and check every answer.
 
 pub mod analysis;
+pub mod bandwidth;
 mod batch;
 pub mod checkpoint;
 pub mod crew;

@@ -6,6 +6,8 @@ use rangemap::RangeSet;
 
 /// A reader is read ahead for by this many times what it has read in a row, up to the limit.
 const GROWTH: u64 = 4;
+/// What a few reads in a row earn, however small: enough for the object to be fetched whole.
+const SEVERAL_READS_AHEAD_BYTES: u64 = 2 << 20;
 const MOST_AHEAD_BYTES: u64 = 64 << 20;
 /// A long run's window is looked at again only this often.
 const STEP_BYTES: u64 = 512 << 10;
@@ -35,7 +37,9 @@ impl Streams {
         let in_a_row = read.end - run.start;
         let is_sequential = run.start < read.start || read.start == 0;
         let is_due = in_a_row < STEP_BYTES || read.start / STEP_BYTES != read.end / STEP_BYTES;
-        let ahead = MOST_AHEAD_BYTES.min(GROWTH * in_a_row);
+        let is_several = in_a_row >= GROWTH * (read.end - read.start);
+        let least = if is_several { SEVERAL_READS_AHEAD_BYTES } else { 0 };
+        let ahead = (GROWTH * in_a_row).clamp(least, MOST_AHEAD_BYTES);
         (is_sequential && is_due).then_some(read.start..read.end + ahead)
     }
 }

@@ -76,7 +76,7 @@ impl Kernel {
     ) {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.set_xattr(&caller, file(inode), name?, value, mode?).await
+            volume.set_xattr(&caller, file(inode), name?, value, mode?).await
         });
     }
 

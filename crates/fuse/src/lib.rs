@@ -30,6 +30,7 @@ use fuser::{Session, SessionACL};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+pub use xattrs::LAYOUT_XATTR;
 
 #[derive(Clone, Debug)]
 pub struct Options {

@@ -4,6 +4,8 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
+use shoal_proto::data::Layout;
+use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::{Caller, Errno, FileId, Rights};
 
 use crate::dispatch::Sized;
@@ -12,12 +14,16 @@ use crate::volume::Volume;
 const USER: &[u8] = b"user.";
 /// The kernel lets only root get and set these, but leaves their listing to us.
 const TRUSTED: &[u8] = b"trusted.";
+/// Shows and sets a [`Layout`], with the caller's own rights and no key. It is never listed, so
+/// that programs which copy attributes leave it alone.
+pub const LAYOUT_XATTR: &str = "shoal.layout";
 
 /// Refuses ACLs, labels and capabilities, which nothing here would enforce. The kernel asks for
 /// the last before every write, so this must need no server.
 pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
-    let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED);
+    let is_kept =
+        name.starts_with(USER) || name.starts_with(TRUSTED) || name == LAYOUT_XATTR.as_bytes();
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
 
@@ -32,8 +38,28 @@ impl Volume {
         if name.starts_with(USER) {
             self.client.access(caller, file, Rights::READ).await?;
         }
+        if name == LAYOUT_XATTR.as_bytes() {
+            return fit(self.client.stat(caller, file).await?.layout.to_string().into(), room);
+        }
         let all = self.client.xattrs(caller, file).await?;
         fit(all.get(name).ok_or(Errno::NoAttribute)?.clone(), room)
+    }
+
+    /// `None` removes it.
+    pub async fn set_xattr(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    ) -> Result<(), Errno> {
+        if name != LAYOUT_XATTR {
+            return self.client.set_xattr(caller, file, name, value, mode).await;
+        }
+        let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
+        let set = SetAttr { layout: Some(layout.ok_or(Errno::Invalid)?), ..SetAttr::default() };
+        self.client.set_attr(caller, file, set).await.map(drop)
     }
 
     pub async fn xattr_names(

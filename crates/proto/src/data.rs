@@ -1,5 +1,6 @@
 //! How a file's bytes are described: extents that point into immutable objects.
 
+use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -23,6 +24,23 @@ pub const MAX_FILE_BYTES: u64 = 1 << 60;
 pub struct Layout {
     pub stripe_count: u16,
     pub stripe_bytes: u32,
+}
+
+impl Layout {
+    /// A stripe count that is as wide as the cluster, however that grows.
+    pub const EVERY_SERVER: u16 = u16::MAX;
+
+    /// Reads what `Display` writes.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let (count, bytes) = str::from_utf8(text).ok()?.split_once(' ')?;
+        Some(Self { stripe_count: count.parse().ok()?, stripe_bytes: bytes.parse().ok()? })
+    }
+}
+
+impl fmt::Display for Layout {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.stripe_count, self.stripe_bytes)
+    }
 }
 
 /// Chosen by the writer, and never used again.

@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use bytesize::ByteSize;
 use serde::Serialize;
+use shoal_bench::bandwidth::Phases;
 use shoal_bench::crew::{self, Part, Plan, Shape};
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
-use shoal_bench::{analysis, checkpoint, ops};
+use shoal_bench::{analysis, bandwidth, checkpoint, ops};
 use shoal_proto::data::INLINE_BYTES;
 
 use crate::output::Output;
@@ -27,6 +29,7 @@ Examples:
   shoal bench checkpoint --config client.toml --clients 19200 --ranks 403200 --bytes 4096 \\
       --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7100
   shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
+  shoal bench bandwidth --config client.toml --clients 8 --ranks 32 --bytes 1GiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
 
 #[derive(clap::Subcommand)]
@@ -75,6 +78,20 @@ enum Load {
         /// Stop after the creates.
         #[arg(long)]
         creates_only: bool,
+    },
+    /// Every rank writes a large file and closes it; then another client reads and checks it.
+    Bandwidth {
+        #[command(flatten)]
+        job: Job,
+        /// The size of each rank's file.
+        #[arg(long, default_value = "256MiB")]
+        bytes: ByteSize,
+        /// Stop after the writes. For cold reads, drop the servers' caches and go on with --read.
+        #[arg(long, conflicts_with = "read")]
+        write_only: bool,
+        /// Only read what an earlier run with these ranks and bytes wrote there.
+        #[arg(long, value_name = "DIRECTORY")]
+        read: Option<String>,
     },
     /// Run a workload file, and write down what each operation got.
     Replay {
@@ -195,6 +212,14 @@ impl Load {
                 let (parent, meter) = (job.under.clone(), Meter(job.cpu_of.clone()));
                 let options = ops::Options { parent, count: count.get(), creates_only, meter };
                 let report = job.plan()?.run(async |crew| options.conduct(crew).await).await?;
+                job.site.conclude(&report, report.errors)
+            }
+            Self::Bandwidth { job, bytes, write_only, read } => {
+                let writing = if write_only { Phases::Write } else { Phases::Both };
+                let (parent, phases) = (job.under.clone(), read.map_or(writing, Phases::Read));
+                let options = bandwidth::Options { parent, bytes: bytes.as_u64(), phases };
+                let plan = Plan { has_objects: true, ..job.plan()? };
+                let report = plan.run(async |crew| options.conduct(crew).await).await?;
                 job.site.conclude(&report, report.errors)
             }
             Self::Replay { site, workload, history } => {

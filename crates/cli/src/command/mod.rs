@@ -21,6 +21,7 @@ macro_rules! commands {
 mod bench;
 mod evict;
 mod fsck;
+mod getstripe;
 mod init;
 mod keys;
 mod local;
@@ -29,12 +30,15 @@ mod meta;
 mod mount;
 mod object;
 mod server;
+mod setstripe;
 mod status;
 
 commands! {
     Local => local,
     Mount => mount,
     Status => status,
+    Getstripe => getstripe,
+    Setstripe => setstripe,
     Server => server,
     Evict => evict,
     Manager => manager,

@@ -5,6 +5,7 @@
 //! closing them flushes them. So a test that pauses a mount, or counts on writes staying unflushed,
 //! holds its files open in a child process.
 
+mod data;
 mod library;
 mod local;
 mod objects;

@@ -1,0 +1,167 @@
+use std::collections::BTreeMap;
+use std::fmt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use serde::Serialize;
+use shoal_client::Client;
+use shoal_config::ClientConfig;
+use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES, Source};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Answer, Intent, Node, Query};
+use shoal_proto::object::Part;
+use shoal_proto::{Caller, FileId, HashSet, Rights};
+
+use crate::output::Output;
+
+/// Show how a file's data is spread, or that of new files in a directory.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Print only the stripe count.
+    #[arg(short = 'c', long, group = "only")]
+    stripe_count: bool,
+    /// Print only the stripe size.
+    #[arg(short = 'S', long, group = "only")]
+    stripe_size: bool,
+    /// As in `lfs`. A directory's files are never listed, so this changes nothing.
+    #[arg(short, long)]
+    directory: bool,
+    /// Also show where a file's bytes are. This needs the mount's client key.
+    #[arg(short, long, group = "only")]
+    verbose: bool,
+    /// On a mount.
+    path: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal getstripe /shoal/run7
+  shoal getstripe -v /shoal/run7/restart.nc --json";
+
+pub const LAYOUT_HINT: &str = "it must be on a Shoal mount";
+
+/// Zero leaves the choice to Shoal, and a count of -1 is every server.
+#[derive(Serialize)]
+pub struct Stripe {
+    path: PathBuf,
+    stripe_count: i32,
+    stripe_size: u32,
+    #[serde(flatten)]
+    spread: Option<Spread>,
+}
+
+#[derive(Default, Serialize)]
+struct Spread {
+    extents: usize,
+    /// The file's bytes, by how they are kept: `inline`, `3 copies`, `8+2` and so on.
+    codes: BTreeMap<String, u64>,
+    /// The bytes of its fragments, parity included, by server.
+    servers: BTreeMap<String, u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let path = args.path;
+    let text = xattr::get_deref(&path, shoal_fuse::LAYOUT_XATTR).with_context(|| {
+        format!("could not get the layout of {}; {LAYOUT_HINT}", path.display())
+    })?;
+    let layout = Layout::parse(&text.unwrap_or_default()).context(LAYOUT_HINT)?;
+    let mut stripe = Stripe::new(path, layout);
+    if args.verbose && stripe.path.is_file() {
+        stripe.spread = Some(crate::reach::block_on(Spread::of(&stripe.path))?);
+    }
+    match (args.output.json, args.stripe_count, args.stripe_size) {
+        (false, true, _) => args.output.print(&stripe.stripe_count),
+        (false, _, true) => args.output.print(&stripe.stripe_size),
+        _ => args.output.print(&stripe),
+    }
+}
+
+impl Stripe {
+    pub fn new(path: PathBuf, Layout { stripe_count, stripe_bytes }: Layout) -> Self {
+        let stripe_count =
+            if stripe_count == Layout::EVERY_SERVER { -1 } else { stripe_count.into() };
+        Self { path, stripe_count, stripe_size: stripe_bytes, spread: None }
+    }
+}
+
+impl Spread {
+    async fn of(path: &Path) -> anyhow::Result<Self> {
+        let config = shoal_fuse::table::locate(path)?.context(LAYOUT_HINT)?.config;
+        let client = Client::connect(&ClientConfig::load(&config)?).await?;
+        let extents = extents(&client, FileId(path.metadata()?.ino())).await;
+        client.close().await;
+        Ok(Self::new(&client.session().map(), &extents?))
+    }
+
+    fn new(map: &ClusterMap, extents: &[Extent]) -> Self {
+        let mut spread = Self { extents: extents.len(), ..Self::default() };
+        let mut objects = HashSet::default();
+        for extent in extents {
+            let code = match extent.source {
+                Source::Inline(_) => "inline".into(),
+                Source::Object { object, .. } => {
+                    objects.insert(object);
+                    match (object.placement.needed, object.placement.fragments()) {
+                        (1, copies) => format!("{copies} copies"),
+                        (data, all) => format!("{data}+{}", all.saturating_sub(data)),
+                    }
+                }
+            };
+            *spread.codes.entry(code).or_default() += extent.bytes();
+        }
+        for part in objects.into_iter().flat_map(Part::all).filter(Part::is_well_formed) {
+            let owner = map.groups.get(part.group()).and_then(|group| group.owner(part.position()));
+            let name = owner.and_then(|id| map.nodes.get(&id)).map_or("unknown", |node| &node.name);
+            *spread.servers.entry(name.into()).or_default() +=
+                u64::from(part.object.fragment_bytes());
+        }
+        spread
+    }
+}
+
+async fn extents(client: &Client, file: FileId) -> anyhow::Result<Vec<Extent>> {
+    let caller = Caller::new(nix::unistd::geteuid().into(), nix::unistd::getegid().into());
+    let ask = |query| client.query(file.shard(), &caller, query);
+    let open = Query::Inode { file, intent: Intent::Open(Rights::READ) };
+    let Answer::Node(Node { attr, opened: Some(opened), .. }) = ask(open).await? else {
+        bail!("it is not a regular file");
+    };
+    let (capability, mut first, mut extents) = (opened.capability, 0, Vec::new());
+    while first < attr.size.div_ceil(SEGMENT_BYTES) {
+        let page = ask(Query::Segments { capability, first, count: u32::MAX }).await?;
+        let Answer::Segments { segments, next, .. } = page else {
+            bail!("an odd answer: {page:?}")
+        };
+        extents.extend(segments.into_iter().flat_map(|segment| segment.extents));
+        first = next;
+    }
+    Ok(extents)
+}
+
+impl fmt::Display for Stripe {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let note = |is_default, text| if is_default { text } else { "" };
+        let Self { path, stripe_count: count, stripe_size: size, spread } = self;
+        writeln!(f, "{}", path.display())?;
+        writeln!(f, "stripe_count: {count}{}", note(*count == 0, " (widens as the file grows)"))?;
+        writeln!(
+            f,
+            "stripe_size:  {size}{}",
+            note(*size == 0, " (grows with the file, to 1 MiB)")
+        )?;
+        let Some(Spread { extents, codes, servers }) = spread else { return Ok(()) };
+        writeln!(f, "extents:      {extents}")?;
+        for (title, table) in [("kept as:", codes), ("on servers:", servers)] {
+            writeln!(f, "{title}")?;
+            for (name, &bytes) in table {
+                writeln!(f, "  {name:20}{:>12}", ByteSize(bytes).to_string())?;
+            }
+        }
+        Ok(())
+    }
+}
