@@ -19,6 +19,7 @@ macro_rules! commands {
 }
 
 mod bench;
+mod check;
 mod evict;
 mod fsck;
 mod getstripe;
@@ -44,6 +45,7 @@ commands! {
     Manager => manager,
     Meta => meta,
     Bench => bench,
+    Check => check,
     Init => init,
     Keys => keys,
     Fsck => fsck,

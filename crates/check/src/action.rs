@@ -1,0 +1,174 @@
+//! What a recorded client can do, and what it writes down of the answer.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
+use shoal_bench::door::{Calls, Opening};
+use shoal_bench::op::{Op, Seen};
+use shoal_bench::pattern::CHUNK_BYTES;
+
+use crate::blocks::{self, BLOCK_BYTES, Run, Stamp};
+use crate::history::{Clock, Nanos};
+
+/// A writer dawdles, so that faults find it with unflushed writes.
+const BETWEEN_WRITES: Duration = Duration::from_millis(15);
+const WRITES_TO_A_FILE: u64 = 4;
+const LOCK_HELD: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Name(Op),
+    /// Writes all of a file, in several calls.
+    Save { path: String, stamp: Stamp, blocks: u64, manner: Manner },
+    /// Adds one block with `O_APPEND`.
+    Append { path: String, stamp: Stamp },
+    /// Reads all of a file.
+    Inspect { path: String },
+    /// Lists a directory, keeping the names with this prefix and counting the rest.
+    Survey { path: String, prefix: String },
+    /// Finds every path below a directory of directories.
+    Walk { path: String },
+    /// Takes an exclusive `flock` if it is free, and holds it for a moment.
+    Hold { path: String },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Manner {
+    /// Over the old bytes, up to the return of `close`.
+    Close,
+    /// Over the old bytes, with an `fsync` before the close.
+    Sync,
+    /// Into a new file that is then renamed over the old.
+    Replace,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// `ok`, an errno's name, or `unknown`.
+    pub result: String,
+    #[serde(flatten)]
+    pub seen: Seen,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<Run>,
+    /// When an `fsync` returned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub synced: Option<Nanos>,
+    /// From the return of a lock to the call that frees it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub held: Option<(Nanos, Nanos)>,
+}
+
+impl Outcome {
+    pub fn unknown() -> Self {
+        Self { result: "unknown".into(), ..Self::default() }
+    }
+
+    pub fn names(&self) -> &[String] {
+        self.seen.names.as_deref().unwrap_or_default()
+    }
+}
+
+impl Action {
+    pub fn path(&self) -> &str {
+        match self {
+            Self::Name(op) => op.path(),
+            Self::Save { path, .. }
+            | Self::Append { path, .. }
+            | Self::Inspect { path }
+            | Self::Survey { path, .. }
+            | Self::Walk { path }
+            | Self::Hold { path } => path,
+        }
+    }
+
+    /// Blocks its thread at times, so each caller must have its own.
+    pub async fn perform(&self, calls: &impl Calls, clock: Clock) -> Outcome {
+        let mut outcome = Outcome::default();
+        outcome.seen.error = self.attempt(calls, clock, &mut outcome).await.err();
+        outcome.result = outcome.seen.result();
+        outcome
+    }
+
+    async fn attempt(&self, calls: &impl Calls, clock: Clock, got: &mut Outcome) -> Result<(), Errno> {
+        match self {
+            Self::Name(op) => {
+                got.seen = op.perform(calls).await;
+                got.seen.error.map_or(Ok(()), Err)
+            }
+            Self::Save { path, stamp, blocks, manner: Manner::Replace } => {
+                let draft = format!("{path}.{stamp:x}");
+                let fill = async |file: &_| fill(calls, file, *stamp, *blocks).await;
+                calls.with_file(&draft, Opening::Create, fill).await?;
+                calls.rename(&draft, path).await
+            }
+            Self::Save { path, stamp, blocks, manner } => {
+                let overwrite = async |file: &_| {
+                    fill(calls, file, *stamp, *blocks).await?;
+                    if *manner == Manner::Sync {
+                        calls.sync(file).await?;
+                        got.synced = Some(clock.now());
+                        sleep(BETWEEN_WRITES * WRITES_TO_A_FILE as u32);
+                    }
+                    Ok(())
+                };
+                calls.with_file(path, Opening::Write, overwrite).await
+            }
+            Self::Append { path, stamp } => {
+                let append = async |file: &_| calls.append(file, &blocks::make(*stamp, 0..1)).await;
+                calls.with_file(path, Opening::Append, append).await
+            }
+            Self::Inspect { path } => {
+                let inspect = async |file: &_| {
+                    calls.read_all(file, |chunk| blocks::identify(chunk, &mut got.runs)).await
+                };
+                calls.with_file(path, Opening::Read, inspect).await
+            }
+            Self::Survey { path, prefix } => {
+                let names = calls.list(path).await?.into_iter();
+                let (kept, rest): (_, Vec<_>) = names.partition(|name| name.starts_with(prefix));
+                let distinct = rest.iter().collect::<std::collections::HashSet<_>>().len();
+                got.seen.names = Some(kept);
+                got.seen.got_size = (distinct == rest.len()).then_some(distinct as u64);
+                Ok(())
+            }
+            Self::Walk { path } => walk(calls, path, got.seen.names.insert(Vec::new())).await,
+            Self::Hold { path } => {
+                let hold = async |file: &_| {
+                    calls.try_lock(file).await?;
+                    let taken = clock.now();
+                    sleep(LOCK_HELD);
+                    got.held = Some((taken, clock.now()));
+                    Ok(())
+                };
+                calls.with_file(path, Opening::Read, hold).await
+            }
+        }
+    }
+}
+
+pub async fn fill<C: Calls>(calls: &C, file: &C::File, stamp: Stamp, blocks: u64) -> Result<(), Errno> {
+    let step = blocks.div_ceil(WRITES_TO_A_FILE).min(CHUNK_BYTES / BLOCK_BYTES);
+    for first in (0..blocks).step_by(step as usize) {
+        let bytes = blocks::make(stamp, first..blocks.min(first + step));
+        calls.write(file, first * BLOCK_BYTES, &bytes).await?;
+        sleep(BETWEEN_WRITES);
+    }
+    Ok(())
+}
+
+async fn walk(calls: &impl Calls, top: &str, found: &mut Vec<String>) -> Result<(), Errno> {
+    /// Ends a walk that others keep moving directories ahead of.
+    const MOST_PATHS: usize = 100;
+    let mut unlisted = vec![top.to_owned()];
+    while let Some(directory) = unlisted.pop().filter(|_| found.len() < MOST_PATHS) {
+        for name in calls.list(&directory).await? {
+            found.push(format!("{directory}/{name}"));
+            unlisted.push(format!("{directory}/{name}"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The beginning and the end of a recorded run, on any cluster.
+
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+use crate::action::Action;
+use crate::actor::Actor;
+use crate::history::{Clock, History};
+use crate::topic::Topic;
+use crate::{Error, Verdict};
+
+/// Time for a lock's dead holder to be evicted, in seconds.
+const EVICTION_WAIT: usize = 60;
+
+/// Makes the directories and files that the actors expect.
+pub fn set_up(config: &Path, history: &Path) -> Result<(), Error> {
+    let actor = Actor::outsider(config, history, Clock::set_now())?;
+    let failed = Topic::ALL.iter().find(|topic| !topic.set_up(&actor));
+    actor.leave();
+    failed.map_or(Ok(()), |topic| Err(Error::SetUp(topic.directory())))
+}
+
+/// Has a new client read back all that the history mentions, and then judges the whole.
+pub fn conclude(config: &Path, history: &Path, clock: Clock, skew: Duration) -> Result<Verdict, Error> {
+    let before = History::load(history, skew)?;
+    let auditor = Actor::outsider(config, history, clock)?;
+    let subjects = before.subjects();
+    subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(|action| {
+        let patience = if matches!(action, Action::Hold { .. }) { EVICTION_WAIT } else { 0 };
+        for _ in 0..=patience {
+            if auditor.act(action.clone()).result != "EAGAIN" {
+                break;
+            }
+            sleep(Duration::from_secs(1));
+        }
+    });
+    auditor.leave();
+    drop(before);
+    Ok(Verdict::on(&History::load(history, skew)?))
+}

@@ -1,0 +1,222 @@
+//! A local cluster, with the means to hurt it and the notebook in which that is written down.
+
+pub mod company;
+pub mod disk;
+pub mod network;
+pub mod sandbox;
+pub mod wall_clock;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use shoal_local::{Cluster, Node, Role, Shape};
+
+use self::company::Company;
+use self::disk::Disk;
+use crate::history::{Clock, Disturbance, Excuse, History, Journal};
+use crate::{Error, Promise, Verdict};
+
+/// How soon after its writer's eviction an orphan must be gone.
+pub const COLLECTION_LIMIT: Duration = Duration::from_secs(120);
+const HEALING_LIMIT: Duration = Duration::from_secs(180);
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub shoal: PathBuf,
+    pub journal: Journal,
+    /// What the scenario has found by itself, beside the history.
+    pub verdict: Mutex<Verdict>,
+    /// Servers whose disks may hold flipped bytes. These may stop when they come upon them.
+    pub flawed: Mutex<BTreeSet<String>>,
+}
+
+/// What `shoal status` says.
+#[derive(Default, Deserialize)]
+pub struct Status {
+    pub healthy: bool,
+    pub problems: Vec<String>,
+}
+
+/// What `shoal fsck` says.
+#[derive(Debug, Deserialize)]
+pub struct Fsck {
+    pub files: u64,
+    pub dangling_names: u64,
+    pub missing_objects: u64,
+    pub orphan_objects: u64,
+}
+
+impl Rig {
+    /// Plans a cluster in `dir`, and starts nothing. `launcher` gives the program that runs a node.
+    pub fn plan(
+        dir: &Path,
+        shape: Shape,
+        launcher: impl FnOnce(&Path, &Path) -> Result<PathBuf, Error>,
+    ) -> Result<Self, Error> {
+        fs::create_dir_all(dir)?;
+        if fs::read_dir(dir)?.next().is_some() {
+            return Err(Error::Occupied(dir.into()));
+        }
+        let (shoal, dir) = (std::env::current_exe()?, dir.canonicalize()?);
+        let cluster = Cluster::create(&launcher(&shoal, &dir)?, &dir, shape)?;
+        let journal = Journal::create(&dir.join("history"), "faults", Clock::set_now())?;
+        Ok(Self { cluster, shoal, journal, verdict: Mutex::default(), flawed: Mutex::default() })
+    }
+
+    pub fn start(dir: &Path, shape: Shape) -> Result<Self, Error> {
+        let rig = Self::plan(dir, shape, |shoal, _| Ok(shoal.into()))?;
+        rig.cluster.up()?;
+        Ok(rig)
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.cluster.dir().join("history")
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &Node> {
+        self.cluster.nodes().iter().filter(|node| node.role != Role::Mount)
+    }
+
+    /// Runs a fault from beginning to end, and writes it into the history.
+    pub fn disturb<T>(&self, what: &str, victim: &str, excuse: Excuse, fault: impl FnOnce() -> T) -> T {
+        tracing::info!("{victim}: {what}");
+        let start = self.journal.clock.now();
+        let result = fault();
+        let (what, victim, end) = (what.into(), victim.into(), self.journal.clock.now());
+        self.journal.note(Disturbance { what, victim, start, end, excuse });
+        result
+    }
+
+    pub fn require(&self, promise: Promise, holds: bool, otherwise: impl std::fmt::Display) {
+        if !holds {
+            self.verdict.lock().broken(promise, otherwise.to_string());
+        }
+    }
+
+    pub fn count(&self, what: &str, more: u64) {
+        self.verdict.lock().count(what, more);
+    }
+
+    /// Reports a time, which must be under the `limit`.
+    pub fn time(&self, what: &str, time: Duration, promise: Promise, limit: Duration) {
+        self.verdict.lock().time(what, time.as_secs_f64());
+        self.require(promise, time < limit, format!("{what}: {time:.2?}, and the limit is {limit:?}"));
+    }
+
+    /// `shoal ARGUMENTS --config CONFIG`.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(&self.shoal);
+        command.args(arguments.split_whitespace()).arg("--config").arg(self.cluster.client_config());
+        command
+    }
+
+    /// What a command prints with `--json`, whatever it then exits with.
+    pub fn json<T: DeserializeOwned>(&self, arguments: &str) -> Result<T, Error> {
+        let output = self.command(arguments).arg("--json").output()?;
+        serde_json::from_slice(&output.stdout).map_err(|error| Error::Tool {
+            command: format!("shoal {arguments}"),
+            why: format!("{error}; {}", String::from_utf8_lossy(&output.stderr).trim()),
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        self.json("status").unwrap_or_else(|error| Status { healthy: false, problems: vec![error.to_string()] })
+    }
+
+    /// Starts a server, as its service manager would. A disk with flipped bytes that the server
+    /// then refuses is replaced, as its operator would.
+    pub fn start_server(&self, node: &Node) -> Result<(), Error> {
+        let refusal = match self.cluster.start(&node.name) {
+            Err(refusal @ shoal_local::Error::Exited { .. }) => refusal,
+            other => return Ok(other?),
+        };
+        if !self.flawed.lock().remove(&node.name) {
+            self.require(Promise::Heals, false, refusal);
+            return Ok(());
+        }
+        self.count("disks with flipped bytes that a server refused, and were replaced", 1);
+        Disk(node.place.path()).empty()?;
+        self.start_server(node)
+    }
+
+    /// Waits for the cluster to be healthy, which it must become. False if it does not.
+    pub fn heal(&self) -> Result<bool, Error> {
+        let began = Instant::now();
+        loop {
+            for node in self.servers().filter(|node| self.cluster.pid(node).is_none()) {
+                let how = format!("{} stopped: {}", node.name, self.cluster.log_tail(node, 3));
+                self.require(Promise::Heals, self.flawed.lock().contains(&node.name), how);
+                self.start_server(node)?;
+            }
+            let Status { healthy, problems } = self.status();
+            if healthy || began.elapsed() > HEALING_LIMIT {
+                self.verdict.lock().time("longest way back to health", began.elapsed().as_secs_f64());
+                self.require(Promise::Heals, healthy, format!("still unwell: {problems:?}"));
+                return Ok(healthy);
+            }
+            sleep(Duration::from_millis(300));
+        }
+    }
+
+    /// Runs fsck, which must find every name's inode and every inode's data.
+    pub fn fsck(&self) -> Result<Fsck, Error> {
+        let found: Fsck = self.json("fsck")?;
+        self.require(Promise::Tidy, found.dangling_names + found.missing_objects == 0, format!("{found:?}"));
+        Ok(found)
+    }
+
+    /// Waits for the last orphan to go, after an eviction that is at `evicted` at the latest.
+    pub fn await_collection(&self, evicted: Instant) -> Result<(), Error> {
+        let mut asked = Instant::now();
+        while self.fsck()?.orphan_objects > 0 && asked < evicted + COLLECTION_LIMIT {
+            sleep(Duration::from_secs(2));
+            asked = Instant::now();
+        }
+        let taken = asked.saturating_duration_since(evicted);
+        self.time("from the eviction until no orphan is left", taken, Promise::Tidy, COLLECTION_LIMIT);
+        Ok(())
+    }
+
+    /// Ends a recorded run: all servers are killed and started again before the audit.
+    pub fn judge(&self, company: Company) -> Result<(), Error> {
+        let failed = company.dismiss()?;
+        self.require(Promise::Available, failed == 0, format!("{failed} actors hung or crashed"));
+        self.servers().try_for_each(|node| self.cluster.kill(&node.name))?;
+        self.servers().try_for_each(|node| self.start_server(node))?;
+        if !self.heal()? {
+            // An audit would wait for ever. What the actors saw can still be judged.
+            self.add(Verdict::on(&History::load(&self.history(), Duration::ZERO)?));
+            return Ok(());
+        }
+        let (config, clock) = (self.cluster.client_config(), self.journal.clock);
+        self.add(crate::conclude(&config, &self.history(), clock, Duration::ZERO)?);
+        self.fsck().map(drop)
+    }
+
+    fn add(&self, more: Verdict) {
+        let mut verdict = self.verdict.lock();
+        *verdict = std::mem::take(&mut *verdict).merge(more);
+    }
+
+    pub fn finish(self) -> Result<Verdict, Error> {
+        self.cluster.down()?;
+        Ok(self.verdict.into_inner())
+    }
+}
+
+/// Runs a command that must succeed.
+pub fn run(command: &mut Command) -> Result<(), Error> {
+    let why = match command.output() {
+        Ok(output) if output.status.success() => return Ok(()),
+        Ok(output) => String::from_utf8_lossy(&output.stderr).trim().into(),
+        Err(error) => error.to_string(),
+    };
+    Err(Error::Tool { command: format!("{command:?}"), why })
+}

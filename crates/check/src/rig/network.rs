@@ -1,0 +1,46 @@
+//! Partitions, as firewall rules between the nodes' own addresses. Packets vanish: nobody is sent
+//! a reset.
+
+use std::net::IpAddr;
+use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use super::run;
+use crate::Error;
+
+static CUTS: AtomicU32 = AtomicU32::new(0);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Both,
+    /// The victim is heard, and hears nothing.
+    Inward,
+    Outward,
+}
+
+/// A partition in force: one table of rules, so that it can be healed by itself.
+pub struct Cut(String);
+
+impl Cut {
+    /// Parts `victim` from `others`, or from everyone if there are none.
+    pub fn make(victim: IpAddr, others: &[IpAddr], direction: Direction) -> Result<Self, Error> {
+        let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
+        let others = match others {
+            [] => format!("!= {victim}"),
+            some => format!("{{ {} }}", some.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(", ")),
+        };
+        let mut rules = String::from("type filter hook input priority 0;");
+        if direction != Direction::Outward {
+            rules += &format!(" ip daddr {victim} ip saddr {others} drop;");
+        }
+        if direction != Direction::Inward {
+            rules += &format!(" ip saddr {victim} ip daddr {others} drop;");
+        }
+        run(Command::new("nft").arg(format!("table ip {table} {{ chain input {{ {rules} }}; }}")))?;
+        Ok(Self(table))
+    }
+
+    pub fn heal(self) -> Result<(), Error> {
+        run(Command::new("nft").args(["delete", "table", "ip", &self.0]))
+    }
+}

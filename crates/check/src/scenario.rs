@@ -1,0 +1,14 @@
+//! The scenarios. Each starts a cluster of its own in a new directory, where it leaves the nodes'
+//! logs and the history. Call [`sandbox::enter`](crate::sandbox::enter) first.
+
+mod contention;
+mod faults;
+mod recovery_storm;
+mod stuck_holder;
+mod vouch;
+
+pub use self::contention::contention;
+pub use self::faults::{Faults, faults};
+pub use self::recovery_storm::{Storm, recovery_storm};
+pub use self::stuck_holder::stuck_holder;
+pub use self::vouch::vouch;

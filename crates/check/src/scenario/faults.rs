@@ -1,0 +1,122 @@
+//! Random, overlapping faults under a mixed load: four mounts and four library clients play every
+//! topic, while checkpoints run one after another.
+
+mod inflict;
+mod plan;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use shoal_bench::checkpoint;
+use shoal_local::Shape;
+use shoal_proto::time::EVICTION_TIMEOUT;
+
+use self::plan::{Fault, Planner, ROLES, WITH_A_CLOCK};
+use crate::rig::company::Company;
+use crate::rig::disk::Disk;
+use crate::rig::{Rig, wall_clock};
+use crate::{Error, Promise, Verdict};
+
+const SHAPE: Shape = Shape { meta: 4, object: 7, mounts: 4 };
+const LIBRARY_CLIENTS: u8 = 4;
+const CHECKPOINTS: &str =
+    "bench checkpoint --clients 40 --ranks 1000 --bytes 256 --rounds 10 --cleaners 4 --pause 1";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Faults {
+    /// At least this many.
+    pub count: usize,
+    pub seed: u64,
+    /// For a quick run: no fault lasts over 4 s, and the collection of orphans is not waited for.
+    pub is_brief: bool,
+}
+
+struct Ordeal<'a> {
+    rig: &'a Rig,
+    company: Company<'a>,
+}
+
+pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
+    let rig = Rig::plan(dir, SHAPE, wall_clock::wrap)?;
+    rig.servers().try_for_each(|node| Disk(node.place.path()).insert())?;
+    for node in ROLES.iter().filter_map(|&role| rig.cluster.of_role(role).nth(WITH_A_CLOCK)) {
+        wall_clock::set(rig.cluster.dir(), node, 0)?;
+    }
+    rig.cluster.up()?;
+    let company = Company::start(&rig, LIBRARY_CLIENTS, None, faults.seed)?;
+    let ordeal = Ordeal { rig: &rig, company };
+
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                checkpoints(&rig);
+            }
+        });
+        let result = ordeal.undergo(faults);
+        is_over.store(true, Ordering::Relaxed);
+        result
+    })?;
+    rig.judge(ordeal.company)?;
+    if !faults.is_brief {
+        // The last restart began every timer anew.
+        rig.await_collection(Instant::now() + EVICTION_TIMEOUT)?;
+    }
+    rig.finish()
+}
+
+fn checkpoints(rig: &Rig) {
+    let Ok(report) = rig.json::<checkpoint::Report>(CHECKPOINTS) else {
+        // New clients cannot start while the managers are down.
+        rig.count("checkpoint jobs that could not start", 1);
+        return sleep(Duration::from_secs(1));
+    };
+    rig.count("checkpoint files verified", report.verified);
+    for round in report.rounds {
+        let stall = Duration::from_secs_f64(round.total_s.max(round.read_s).max(round.list_s));
+        rig.time("slowest checkpoint", stall, Promise::Available, Duration::from_secs(60));
+        let how = format!("{} at {:.1}: {:?}", round.directory, round.barrier_unix_s, round.failed);
+        rig.require(Promise::Available, round.failed.is_empty(), how);
+    }
+}
+
+impl Ordeal<'_> {
+    fn undergo(&self, faults: Faults) -> Result<(), Error> {
+        let longest = if faults.is_brief { Duration::from_secs(4) } else { Duration::MAX };
+        let mut planner = Planner::new(faults.seed, SHAPE, self.company.members.len(), longest);
+        let mut inflicted = 0;
+        while inflicted < faults.count {
+            sleep(Duration::from_secs(2));
+            let episode = planner.episode();
+            inflicted += episode.len();
+            tracing::info!("an episode up to fault {inflicted} of {}", faults.count);
+            thread::scope(|scope| {
+                let run = |&fault: &Fault| scope.spawn(move || self.inflict(fault));
+                let threads: Vec<_> = episode.iter().map(run).collect();
+                threads.into_iter().try_for_each(|thread| thread.join().expect("a fault does not panic"))
+            })?;
+            if !self.heal(&episode)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for health, and brings the killed clients back. False if health does not come.
+    fn heal(&self, episode: &[Fault]) -> Result<bool, Error> {
+        let rig = self.rig;
+        if !rig.heal()? {
+            return Ok(false);
+        }
+        for (number, member) in self.company.members.iter().enumerate() {
+            let was_killed = episode.iter().any(|fault| fault.kills_client(number));
+            let is_mounted = member.mount.is_none_or(|mount| rig.cluster.pid(mount).is_some());
+            let is_well = was_killed || member.is_alive() && is_mounted;
+            rig.require(Promise::Heals, is_well, format!("client {number} has crashed"));
+            self.company.revive(member)?;
+        }
+        Ok(true)
+    }
+}

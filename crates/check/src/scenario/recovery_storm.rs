@@ -1,0 +1,109 @@
+//! One of eight metadata servers dies without a sound in the middle of a checkpoint, and with it
+//! some writers whose objects are stored and not yet committed.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use shoal_bench::checkpoint;
+use shoal_bench::door::{Calls, Library};
+use shoal_bench::servers::Census;
+use shoal_local::{Node, Role, Shape};
+use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+
+use crate::history::{Excuse, seconds};
+use crate::rig::Rig;
+use crate::rig::network::{Cut, Direction};
+use crate::{Error, Promise, Verdict};
+
+const SHAPE: Shape = Shape { meta: 8, object: 6, mounts: 2 };
+const STALL_LIMIT: Duration = Duration::from_secs(5);
+/// Enough that a client sends it on as objects without waiting for the close.
+const DOOMED_WRITE_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Storm {
+    pub clients: u32,
+    pub ranks: u64,
+}
+
+pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
+    let rig = Rig::start(dir, SHAPE)?;
+    let victim = rig.cluster.node("meta3")?;
+    let Storm { clients, ranks } = storm;
+    let job = format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --pause 3");
+    let (report, Death { cut, unix_s: died_unix_s, at: died }) = thread::scope(|scope| {
+        let job = scope.spawn(|| rig.json::<checkpoint::Report>(&job));
+        let death = strike(&rig, victim, ranks / 50, || job.is_finished())?;
+        Ok::<_, Error>((job.join().expect("the job does not panic")?, death))
+    })?;
+
+    let round = &report.rounds[0];
+    let is_exact = report.errors == 0 && report.verified == ranks;
+    rig.require(Promise::ExactlyOnce, is_exact, format!("{} verified, {:?}", report.verified, round.failed));
+    let steps_before = ((died_unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
+    let unanswered: u64 = round.creates_over_time.iter().skip(steps_before as usize).sum();
+    rig.count("creates unanswered when the server died, its even share", unanswered / SHAPE.meta as u64);
+    // With 403,200 ranks, this is 30,000 creates for each server.
+    rig.require(Promise::Exercised, unanswered * 10 >= ranks * 6, "the server died too late");
+    rig.count("files verified", report.verified);
+    for (what, time) in [("slowest create", round.create_s), ("slowest close", round.total_s)] {
+        rig.time(what, Duration::from_secs_f64(time), Promise::Prompt, STALL_LIMIT);
+    }
+
+    let found = rig.fsck()?;
+    let files = ranks + SHAPE.mounts as u64;
+    rig.require(Promise::ExactlyOnce, found.files == files, format!("{files} files were made: {found:?}"));
+    rig.count("orphans at first", found.orphan_objects);
+    rig.require(Promise::Exercised, found.orphan_objects > 0, "the dead writers left no orphan");
+    // The earliest that they can have been evicted.
+    rig.await_collection(died + EVICTION_TIMEOUT - HEARTBEAT_PERIOD)?;
+    cut.heal()?;
+    rig.start_server(victim)?;
+    rig.heal()?;
+    rig.finish()
+}
+
+struct Death {
+    cut: Cut,
+    at: Instant,
+    unix_s: f64,
+}
+
+/// Waits until this many creates are done. Then it silences the victim and kills the mounts.
+fn strike(rig: &Rig, victim: &Node, creates: u64, is_over: impl Fn() -> bool) -> Result<Death, Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let watcher = runtime.block_on(Library::connect(&rig.cluster.client_config()))?;
+    let wait_until = |condition: &dyn Fn() -> bool| {
+        while !condition() && !is_over() {
+            sleep(Duration::from_millis(5));
+        }
+    };
+    // The job makes its directory once all its clients are connected, and then pauses.
+    wait_until(&|| runtime.block_on(watcher.list("/")).is_ok_and(|names| !names.is_empty()));
+    let mounts: Vec<_> = rig.cluster.of_role(Role::Mount).collect();
+    let writers = mounts.iter().map(|mount| begin_writing(mount)).collect::<Result<Vec<_>, _>>()?;
+    let census = || runtime.block_on(Census::take(&watcher));
+    wait_until(&|| census().reports().map(|(_, report)| report.creates).sum::<u64>() >= creates);
+
+    rig.disturb("meta: silent death", &victim.name, Excuse::Nothing, || {
+        // Stopping it is instant. Only behind the cut is it killed, so that no reset gets out.
+        rig.cluster.pause(&victim.name)?;
+        let (at, unix_s) = (Instant::now(), seconds(rig.journal.clock.now()));
+        let cut = Cut::make(victim.address.ip(), &[], Direction::Both)?;
+        mounts.into_iter().chain([victim]).try_for_each(|node| rig.cluster.kill(&node.name))?;
+        writers.into_iter().try_for_each(|mut writer| writer.wait().map(drop))?;
+        Ok(Death { cut, at, unix_s })
+    })
+}
+
+/// A process that has written much to a file on this mount, and keeps it open.
+fn begin_writing(mount: &Node) -> Result<Child, Error> {
+    let mut dd = Command::new("dd");
+    dd.args(["bs=1M", &format!("of={}", mount.name)]).current_dir(mount.place.path());
+    let mut writer = dd.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    writer.stdin.as_mut().expect("it was piped").write_all(&vec![7; DOOMED_WRITE_BYTES])?;
+    Ok(writer)
+}

@@ -1,0 +1,134 @@
+//! The workloads, each with the check of its own record. Every topic has a directory, and each
+//! name in it is a *subject* that is judged by itself.
+
+mod crowd;
+mod documents;
+mod knots;
+mod locks;
+mod logs;
+mod names;
+
+use shoal_bench::op::Op;
+
+use crate::action::Action;
+use crate::actor::{Actor, OUTSIDER, Player};
+use crate::history::{History, Record};
+use crate::verdict::Verdict;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// All clients fight over a few names.
+    Names,
+    /// Files move within a directory too large for one page of a listing.
+    Crowd,
+    /// Directories move into each other.
+    Knots,
+    /// Each file has one writer and many readers.
+    Documents,
+    /// All clients append to one file.
+    Logs,
+    /// All clients want one `flock`.
+    Locks,
+}
+
+/// The records of one subject, in the order of their starts.
+pub struct Subject<'a> {
+    pub path: &'a str,
+    pub records: Vec<&'a Record>,
+    pub history: &'a History,
+}
+
+impl Subject<'_> {
+    /// The last call of the audit, if there was one.
+    fn audit(&self) -> Option<&Record> {
+        self.records.last().copied().filter(|record| record.client == OUTSIDER)
+    }
+}
+
+impl Topic {
+    pub const ALL: [Self; 6] =
+        [Self::Names, Self::Crowd, Self::Knots, Self::Documents, Self::Logs, Self::Locks];
+
+    pub fn directory(self) -> &'static str {
+        match self {
+            Self::Names => "/check-names",
+            Self::Crowd => "/check-crowd",
+            Self::Knots => "/check-knots",
+            Self::Documents => "/check-documents",
+            Self::Logs => "/check-logs",
+            Self::Locks => "/check-locks",
+        }
+    }
+
+    /// The topic and the subject that a path lies in.
+    pub fn of(path: &str) -> Option<(Self, &str)> {
+        let end = path.match_indices('/').nth(2).map_or(path.len(), |(at, _)| at);
+        let (directory, _) = path[..end].rsplit_once('/')?;
+        let topic = Self::ALL.into_iter().find(|topic| topic.directory() == directory)?;
+        Some((topic, &path[..end]))
+    }
+
+    /// Makes what the actors expect to find. False if that failed, or was there already.
+    pub fn set_up(self, actor: &Actor) -> bool {
+        let own: &[Op] = &match self {
+            Self::Crowd => crowd::furniture(),
+            Self::Locks => locks::furniture(),
+            _ => Vec::new(),
+        };
+        let make = async |op: &Op| actor.door.perform(op).await;
+        actor.runtime.block_on(async {
+            let mut is_made = make(&Op::Mkdir { path: self.directory().into() }).await.error.is_none();
+            let (first, rest) = own.split_at(own.len().min(1));
+            for step in std::iter::once(first).chain(rest.chunks(200)) {
+                let made = futures_util::future::join_all(step.iter().map(make)).await;
+                is_made &= made.iter().all(|seen| seen.error.is_none());
+            }
+            is_made
+        })
+    }
+
+    /// What each thread of an actor does.
+    pub fn parts(self) -> &'static [fn(&mut Player)] {
+        match self {
+            Self::Names => &[names::play_small, names::play_striped],
+            Self::Crowd => &[crowd::play],
+            Self::Knots => &[knots::play],
+            Self::Documents => &[documents::write, documents::read],
+            Self::Logs => &[logs::play],
+            Self::Locks => &[locks::play],
+        }
+    }
+
+    /// The calls that read all of a subject back at the end.
+    pub fn audit(self, subject: &str) -> Vec<Action> {
+        let path = subject.to_owned();
+        match self {
+            Self::Names => names::audit(subject),
+            Self::Crowd => vec![crowd::survey()],
+            Self::Knots => vec![Action::Walk { path }],
+            Self::Documents | Self::Logs => vec![Action::Inspect { path }],
+            Self::Locks => vec![Action::Hold { path }],
+        }
+    }
+
+    /// The errors that are answers here, and not failures.
+    pub fn refusals(self) -> &'static [&'static str] {
+        match self {
+            Self::Names => names::REFUSALS,
+            Self::Knots => knots::REFUSALS,
+            Self::Crowd | Self::Documents | Self::Logs => &["ENOENT"],
+            Self::Locks => &["EAGAIN"],
+        }
+    }
+
+    pub fn judge(self, subject: &Subject, verdict: &mut Verdict) {
+        match self {
+            Self::Names => names::judge(subject, verdict),
+            Self::Crowd => crowd::judge(subject, verdict),
+            Self::Knots => knots::judge(subject, verdict),
+            Self::Documents => documents::judge(subject, verdict),
+            Self::Logs => logs::judge(subject, verdict),
+            Self::Locks => locks::judge(subject, verdict),
+        }
+    }
+}

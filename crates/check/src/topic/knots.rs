@@ -1,0 +1,58 @@
+//! Racing moves of directories into each other must never close a cycle, which would cut them off
+//! from the root for good.
+
+use std::time::Duration;
+
+use shoal_bench::op::Op;
+
+use super::{Subject, Topic};
+use crate::action::Action;
+use crate::actor::Player;
+use crate::verdict::{Promise, Verdict};
+
+/// Paths here go stale as they are walked, and the kernel has its own words for that.
+pub const REFUSALS: &[&str] = &["ENOENT", "EINVAL", "ESTALE", "ELOOP"];
+
+const KNOT_LIFE: Duration = Duration::from_secs(10);
+
+pub fn play(player: &mut Player) {
+    let (actor, mut entered) = (player.actor, None);
+    while player.tick(Duration::from_millis(250)) {
+        let era = player.era(KNOT_LIFE);
+        let knot = format!("{}/{era}", Topic::Knots.directory());
+        if entered.replace(era) != Some(era) && era as u32 % actor.company == actor.number {
+            for name in ["", "/k0", "/k1", "/k2", "/k3"] {
+                actor.op(Op::Mkdir { path: format!("{knot}{name}") });
+            }
+        }
+        let walked = actor.act(Action::Walk { path: knot.clone() });
+        let paths: Vec<_> = walked.names().iter().collect();
+        if !paths.is_empty() && player.tick(Duration::from_millis(50)) {
+            let path = player.any_of(&paths);
+            let parent = if player.chance(0.4) { &knot } else { player.any_of(&paths) };
+            actor.op(Op::Rename { path: path.clone(), to: format!("{parent}/{}", last_name(path)) });
+        }
+    }
+}
+
+fn last_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
+}
+
+pub fn judge(knot: &Subject, verdict: &mut Verdict) {
+    // Only the audit's walk meets a tree at rest.
+    let Some(audit) = knot.audit() else { return };
+    for &record in knot.records.iter().filter(|record| record.is_ok()) {
+        match &record.action {
+            Action::Name(Op::Rename { .. }) => verdict.count("moves of nested directories", 1),
+            Action::Name(Op::Mkdir { path }) if path != knot.path => {
+                let found = audit.outcome.names().iter().filter(|it| last_name(it) == last_name(path));
+                if found.count() != 1 {
+                    let why = "a directory is cut off or doubled";
+                    verdict.contradicted(Promise::Linearizable, why, [record, audit]);
+                }
+            }
+            _ => {}
+        }
+    }
+}

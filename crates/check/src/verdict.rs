@@ -1,0 +1,182 @@
+//! The promises, and the judging of a history against them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::history::{Excuse, History, Nanos, Record, SECOND, seconds};
+use crate::topic::{Subject, Topic};
+
+const LONGEST_STALL: Nanos = 60 * SECOND;
+/// How many breaches of one promise are told in full.
+const TOLD: usize = 8;
+const TOLD_CHARACTERS: usize = 700;
+
+/// `docs/reliability.md` gives the words of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// What was acknowledged survives.
+    Durable,
+    /// One order of all calls explains every answer about names. A lost or repeated change of a
+    /// name shows here too.
+    Linearizable,
+    /// After fsync or close, whoever opens the file reads those bytes.
+    CloseToOpen,
+    ExactlyOnce,
+    /// An evicted client's unflushed writes leave no trace.
+    DroppedWhole,
+    FileLocks,
+    /// A fault elsewhere costs a client time, 60 s at most, and no error.
+    Available,
+    /// Servers stay up, and the cluster returns to health by itself.
+    Heals,
+    /// fsck finds no dangling name, no missing object and in the end no orphan.
+    Tidy,
+    /// A limit of a few seconds. It is a benchmark's figure, which a busy machine can break.
+    Prompt,
+    /// The scenario did not bring about what it is there to test.
+    Exercised,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    /// Empty if every promise was kept.
+    pub broken: BTreeMap<Promise, Breaches>,
+    /// What was done and checked.
+    pub counts: BTreeMap<String, u64>,
+    pub faults: BTreeMap<String, u64>,
+    pub seconds: BTreeMap<String, f64>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Breaches {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+impl Verdict {
+    pub fn count(&mut self, what: &str, more: u64) {
+        *self.counts.entry(what.into()).or_default() += more;
+    }
+
+    /// Keeps the longest of the times given under one name.
+    pub fn time(&mut self, what: &str, seconds: f64) {
+        let longest = self.seconds.entry(what.into()).or_default();
+        *longest = longest.max(seconds);
+    }
+
+    pub fn broken(&mut self, promise: Promise, how: String) {
+        tracing::warn!(?promise, "{how}");
+        self.add(promise, Breaches { count: 1, examples: vec![how] });
+    }
+
+    pub fn contradicted<'a>(
+        &mut self,
+        promise: Promise,
+        why: &str,
+        evidence: impl IntoIterator<Item = &'a Record>,
+    ) {
+        let mut how = why.to_owned();
+        for record in evidence {
+            let record = serde_json::to_string(record).expect("a record has a JSON form");
+            how += &format!("\n      {record:.TOLD_CHARACTERS$}");
+        }
+        self.add(promise, Breaches { count: 1, examples: vec![how] });
+    }
+
+    fn add(&mut self, promise: Promise, more: Breaches) {
+        let breaches = self.broken.entry(promise).or_default();
+        breaches.count += more.count;
+        breaches.examples.extend(more.examples);
+        breaches.examples.truncate(TOLD);
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        other.broken.into_iter().for_each(|(promise, breaches)| self.add(promise, breaches));
+        other.counts.into_iter().for_each(|(what, count)| self.count(&what, count));
+        other.seconds.into_iter().for_each(|(what, seconds)| self.time(&what, seconds));
+        self.faults.extend(other.faults);
+        self
+    }
+
+    /// Judges a history that ends with its audit.
+    pub fn on(history: &History) -> Self {
+        let judge = |(topic, subject): (Topic, Subject)| {
+            let mut verdict = Self::default();
+            topic.judge(&subject, &mut verdict);
+            subject.records.iter().for_each(|record| verdict.judge_service(topic, record, history));
+            verdict.count(&format!("calls on {topic:?}").to_lowercase(), subject.records.len() as u64);
+            verdict
+        };
+        let mut verdict = history.subjects().into_par_iter().map(judge).reduce(Self::default, Self::merge);
+        for disturbance in &history.disturbances {
+            *verdict.faults.entry(disturbance.what.clone()).or_default() += 1;
+        }
+        verdict
+    }
+
+    /// Whether a call was answered, and in time.
+    fn judge_service(&mut self, topic: Topic, record: &Record, history: &History) {
+        let (own, end) = (Excuse::Client(record.client), history.given_up(record));
+        let faults = history.excusing(own).chain(history.excusing(Excuse::Outage));
+        let excused: Nanos = faults.map(|it| (it.end.min(end) - it.start.max(record.start)).max(0)).sum();
+        let stall = end - record.start - excused;
+        if stall > SECOND {
+            self.count("calls that stalled over 1 s", 1);
+        }
+        if stall > SECOND / 10 {
+            self.time("longest stall", seconds(stall));
+        }
+        if stall > LONGEST_STALL {
+            self.contradicted(Promise::Available, "stalled over 60 s", [record]);
+        }
+
+        let result = &*record.outcome.result;
+        if record.is_ok() || topic.refusals().contains(&result) {
+            return;
+        }
+        if history.is_excused(record, own) {
+            self.count("calls failed or cut short on a struck client", 1);
+        } else if result == "ENOSPC" && history.is_excused(record, Excuse::NoSpace) {
+            self.count("calls refused by a full disk", 1);
+        } else {
+            self.contradicted(Promise::Available, "an error on a sound client", [record]);
+        }
+    }
+}
+
+impl History {
+    pub fn subjects(&self) -> Vec<(Topic, Subject<'_>)> {
+        let mut subjects = BTreeMap::<_, Vec<_>>::new();
+        for record in &self.records {
+            if let Some(subject) = Topic::of(record.action.path()) {
+                subjects.entry(subject).or_default().push(record);
+            }
+        }
+        let subject = |((topic, path), records)| (topic, Subject { path, records, history: self });
+        subjects.into_iter().map(subject).collect()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (what, count) in self.faults.iter().chain(&self.counts) {
+            writeln!(f, "{count:>10}  {what}")?;
+        }
+        for (what, seconds) in &self.seconds {
+            writeln!(f, "{seconds:>8.2} s  {what}")?;
+        }
+        for (promise, Breaches { count, examples }) in &self.broken {
+            writeln!(f, "BROKEN, {count} times: {promise:?}")?;
+            examples.iter().try_for_each(|how| writeln!(f, "  - {how}"))?;
+        }
+        let faults: u64 = self.faults.values().sum();
+        writeln!(f, "{faults} faults, {} promises broken", self.broken.len())
+    }
+}
+
+#[cfg(test)]
+mod tests;

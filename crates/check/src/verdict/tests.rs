@@ -1,0 +1,164 @@
+//! The judge must be able to fail: each story here breaks one promise, by a hair.
+
+use shoal_bench::op::{Kind, Op};
+
+use super::*;
+use crate::action::{Action, Manner, Outcome};
+use crate::blocks::Run;
+use crate::history::{Disturbance, NEVER};
+
+const ARENA: &str = "/check-names/x";
+const DOCUMENT: &str = "/check-documents/x";
+const LOG: &str = "/check-logs/x";
+
+/// Builds a history in which each call starts after the one before has returned.
+#[derive(Default)]
+struct Story(History);
+
+impl Story {
+    fn in_an_arena() -> Self {
+        let mut story = Self::default();
+        for directory in ["", "/a", "/b"] {
+            story.op(Op::Mkdir { path: format!("{ARENA}{directory}") }, "ok");
+        }
+        story.op(Op::Create { path: at("a/f0"), size: 0, seed: 0 }, "ok").outcome.seen.ino = Some(7);
+        story
+    }
+
+    fn call(&mut self, action: Action, result: &str) -> &mut Record {
+        let start = self.0.records.len() as Nanos * SECOND;
+        let end = if result == "unknown" { NEVER } else { start + 1 };
+        let outcome = Outcome { result: result.into(), ..Outcome::default() };
+        if result == "unknown" {
+            let (what, victim, excuse) = (String::new(), String::new(), Excuse::Client(0));
+            self.0.disturbances.push(Disturbance { what, victim, start, end: start + 1, excuse });
+        }
+        self.0.records.push_mut(Record { client: 0, start, end, action, outcome })
+    }
+
+    fn op(&mut self, op: Op, result: &str) -> &mut Record {
+        self.call(Action::Name(op), result)
+    }
+
+    fn rename(&mut self, from: &str, to: &str, result: &str) -> &mut Record {
+        self.op(Op::Rename { path: at(from), to: at(to) }, result)
+    }
+
+    fn list(&mut self, directory: &str, names: &[&str]) {
+        let names = names.iter().map(|&name| name.into()).collect();
+        self.op(Op::List { path: at(directory) }, "ok").outcome.seen.names = Some(names);
+    }
+
+    fn stat(&mut self, path: &str, ino: u64, mode: u16) {
+        let seen = &mut self.op(Op::Stat { path: at(path) }, "ok").outcome.seen;
+        (seen.ino, seen.kind, seen.got_mode, seen.nlink) = (Some(ino), Some(Kind::File), Some(mode), Some(1));
+    }
+
+    fn save(&mut self, stamp: u64, result: &str) {
+        self.call(Action::Save { path: DOCUMENT.into(), stamp, blocks: 2, manner: Manner::Close }, result);
+    }
+
+    /// Each block as (stamp, index).
+    fn inspect(&mut self, path: &str, blocks: &[(u64, u64)]) {
+        let mut runs = Vec::<Run>::new();
+        for &(stamp, index) in blocks {
+            crate::blocks::identify(&crate::blocks::make(stamp, index..index + 1), &mut runs);
+        }
+        self.call(Action::Inspect { path: path.into() }, "ok").outcome.runs = runs;
+    }
+
+    fn broken(&self) -> Vec<Promise> {
+        Verdict::on(&self.0).broken.into_keys().collect()
+    }
+}
+
+fn at(path: &str) -> String {
+    format!("{ARENA}/{path}")
+}
+
+#[test]
+fn a_stale_mode_is_wrong_only_once_the_chmod_has_returned() {
+    let mut story = Story::in_an_arena();
+    story.op(Op::Chmod { path: at("a/f0"), mode: 0o600 }, "ok");
+    story.stat("a/f0", 7, 0o644);
+    assert_eq!(story.broken(), [Promise::Linearizable]);
+    story.0.records[4].end += SECOND;
+    assert_eq!(story.broken(), []);
+}
+
+#[test]
+fn a_listing_may_not_show_a_file_under_both_names_of_a_rename_or_neither() {
+    for (names, is_right) in [(&["f0"][..], true), (&["f1"], true), (&["f0", "f1"], false), (&[], false)] {
+        let mut story = Story::in_an_arena();
+        story.rename("a/f0", "a/f1", "ok").end += 5 * SECOND;
+        story.list("a", names);
+        assert_eq!(story.broken().is_empty(), is_right, "{names:?}");
+    }
+}
+
+#[test]
+fn an_unanswered_rename_may_land_late_but_not_be_undone() {
+    let mut story = Story::in_an_arena();
+    story.rename("a/f0", "b/f0", "unknown");
+    story.stat("a/f0", 7, 0o644);
+    story.stat("b/f0", 7, 0o644);
+    assert_eq!(story.broken(), []);
+    story.stat("a/f0", 7, 0o644);
+    assert_eq!(story.broken(), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_create_that_is_retried_into_its_own_name_is_caught() {
+    let mut story = Story::in_an_arena();
+    story.op(Op::Create { path: at("b/f0"), size: 0, seed: 0 }, "EEXIST");
+    assert_eq!(story.broken(), [Promise::Linearizable]);
+}
+
+#[test]
+fn rmdir_and_a_racing_create_cannot_both_succeed() {
+    let mut story = Story::in_an_arena();
+    story.op(Op::Mkdir { path: at("a/d0") }, "ok");
+    story.op(Op::Rmdir { path: at("a/d0") }, "ok").end += 5 * SECOND;
+    story.op(Op::Create { path: at("a/d0/f0"), size: 0, seed: 0 }, "ok");
+    assert_eq!(story.broken(), [Promise::Linearizable]);
+}
+
+#[test]
+fn an_open_after_a_close_must_get_every_block_of_it() {
+    let mut story = Story::default();
+    story.save(1, "ok");
+    story.save(2, "ok");
+    story.inspect(DOCUMENT, &[(2, 0), (2, 1)]);
+    assert_eq!(story.broken(), []);
+    story.inspect(DOCUMENT, &[(2, 0), (1, 1)]);
+    assert_eq!(story.broken(), [Promise::CloseToOpen]);
+}
+
+#[test]
+fn a_dead_writer_s_bytes_are_all_there_or_not_at_all() {
+    for (stamps, is_right) in [([1, 1], true), ([2, 2], true), ([2, 1], false)] {
+        let mut story = Story::default();
+        story.save(1, "ok");
+        story.save(2, "unknown");
+        (0..2).for_each(|_| story.inspect(DOCUMENT, &[(stamps[0], 0), (stamps[1], 1)]));
+        assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Promise::DroppedWhole)));
+    }
+}
+
+#[test]
+fn an_append_counts_once() {
+    for (copies, broken) in [(0, &[Promise::Durable][..]), (1, &[]), (2, &[Promise::ExactlyOnce])] {
+        let mut story = Story::default();
+        story.call(Action::Append { path: LOG.into(), stamp: 5 }, "ok");
+        story.inspect(LOG, &vec![(5, 0); copies]);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_sound_client_may_neither_fail_nor_wait_over_a_minute() {
+    let (mut failing, mut waiting) = (Story::in_an_arena(), Story::in_an_arena());
+    failing.rename("a/f0", "a/f1", "EIO");
+    waiting.rename("a/f0", "a/f1", "ok").end += 61 * SECOND;
+    assert_eq!([failing.broken(), waiting.broken()], [[Promise::Available]; 2]);
+}

@@ -1,0 +1,175 @@
+use std::io::{self, stdin};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::ensure;
+use shoal_check::history::Clock;
+use shoal_check::scenario::{self, Faults, Storm};
+use shoal_check::{Error, Role, Verdict, Way, sandbox};
+
+use crate::output::Output;
+
+/// Hurt a cluster, record what its clients see, and judge that against the promises.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    check: Check,
+}
+
+const EXAMPLES: &str = "\
+Examples, as root. Each starts a cluster of its own, in namespaces of its own:
+  shoal check faults --dir /tmp/faults --count 200 --seed 1
+  shoal check stuck-holder --dir /tmp/stuck
+On a cluster of separate machines, while you inflict the faults:
+  shoal check prepare --config client.toml --history history
+  shoal check record --config client.toml --history history --number 0 --of 8 --seconds 300
+  shoal check judge --config client.toml --history merged --skew-ms 50";
+
+#[derive(clap::Subcommand)]
+enum Check {
+    /// No faults: four mounts fight over the same names.
+    Contention {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        /// Add processes that have this library preloaded.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
+    /// Random, overlapping faults of every kind under a mixed load.
+    Faults {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 200)]
+        count: usize,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Keep every fault under 4 s, and do not wait for orphans to be collected.
+        #[arg(long)]
+        brief: bool,
+    },
+    /// One of eight metadata servers dies silently in mid-checkpoint, and some writers with it.
+    RecoveryStorm {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 19_200)]
+        clients: u32,
+        #[arg(long, default_value_t = 403_200)]
+        ranks: u64,
+    },
+    /// A mount is paused for 40 s with locks on a hot directory and unflushed writes.
+    StuckHolder {
+        #[command(flatten)]
+        stage: Stage,
+        /// The other clients at work in the directory.
+        #[arg(long, default_value_t = 2000)]
+        clients: u32,
+    },
+    /// One metadata server is lost for good and another restarts, until an operator vouches.
+    Vouch {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
+    /// On any cluster: make what `record` works on. Once for each file system.
+    Prepare(Run),
+    /// On any cluster: be one client of the mixed load, and write down all that it sees.
+    Record {
+        #[command(flatten)]
+        run: Run,
+        /// Work through this mount instead of the library.
+        #[arg(long, value_name = "DIR")]
+        mount: Option<PathBuf>,
+        /// Which of the clients this is, from 0.
+        #[arg(long)]
+        number: u32,
+        /// How many clients record, on all machines.
+        #[arg(long)]
+        of: NonZeroU32,
+        #[arg(long)]
+        seconds: u64,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
+    /// On any cluster: read everything back, and judge the files of all clients' histories.
+    Judge {
+        #[command(flatten)]
+        run: Run,
+        /// The most by which the wall clock of a machine that recorded may be off.
+        #[arg(long, default_value_t = 0)]
+        skew_ms: u64,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// One recorded client of a scenario. It plays until its standard input ends.
+    #[command(hide = true)]
+    Actor,
+}
+
+#[derive(clap::Args)]
+struct Stage {
+    /// A new directory for the cluster. Its logs and the history are left there.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// The clients' configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The folder of the history.
+    #[arg(long, value_name = "DIR")]
+    history: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.check {
+        Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
+            scenario::contention(dir, Duration::from_secs(seconds), preload.as_deref(), seed)
+        }),
+        Check::Faults { stage, count, seed, brief } => {
+            stage.play(|dir| scenario::faults(dir, Faults { count, seed, is_brief: brief }))
+        }
+        Check::RecoveryStorm { stage, clients, ranks } => {
+            stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))
+        }
+        Check::StuckHolder { stage, clients } => stage.play(|dir| scenario::stuck_holder(dir, clients)),
+        Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
+        Check::Prepare(Run { config, history }) => Ok(shoal_check::set_up(&config, &history)?),
+        Check::Record { run: Run { config, history }, mount, number, of, seconds, seed } => {
+            let (way, clock) = (mount.map_or(Way::Library(config), Way::Mount), Clock::set_now());
+            let role = Role { way, number, company: of.get(), seed, clock, history };
+            Ok(role.play(|| std::thread::sleep(Duration::from_secs(seconds)))?)
+        }
+        Check::Judge { run: Run { config, history }, skew_ms, output } => {
+            let skew = Duration::from_millis(skew_ms);
+            conclude(output, shoal_check::conclude(&config, &history, Clock::set_now(), skew)?)
+        }
+        Check::Actor => {
+            let role: Role = serde_json::from_str(&stdin().lines().next().unwrap_or(Ok("".into()))?)?;
+            Ok(role.play(|| drop(io::copy(&mut stdin(), &mut io::sink())))?)
+        }
+    }
+}
+
+impl Stage {
+    fn play(self, scenario: impl FnOnce(&Path) -> Result<Verdict, Error>) -> anyhow::Result<()> {
+        sandbox::enter()?;
+        conclude(self.output, scenario(&self.dir)?)
+    }
+}
+
+fn conclude(output: Output, verdict: Verdict) -> anyhow::Result<()> {
+    output.print(&verdict)?;
+    ensure!(verdict.broken.is_empty(), "broken: {:?}", verdict.broken.keys());
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! The main job, through `shoal bench`.
+
+use std::collections::BTreeMap;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Stdio};
+use std::time::{Duration, SystemTime};
+use std::{fs, thread};
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+use shoal_bench::pattern;
+use shoal_testkit::{Role, TestCluster, cluster};
+
+const RANKS: u64 = 20_000;
+
+fn start(cluster: &TestCluster, arguments: &str) -> Child {
+    cluster.shoal(arguments).arg("--json").stdout(Stdio::piped()).process_group(0).spawn().unwrap()
+}
+
+#[track_caller]
+fn finish(bench: Child) -> Value {
+    let output = bench.wait_with_output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{report}");
+    serde_json::from_str(&report).unwrap()
+}
+
+#[test]
+fn twenty_thousand_ranks_spread_evenly_and_are_all_read_back() {
+    let cluster = cluster!(meta: 4);
+    let report = cluster.json(&format!("bench checkpoint --clients 200 --ranks {RANKS} --bytes 4096"));
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(RANKS)));
+
+    let creates = report["rounds"][0]["servers"]["creates"].clone();
+    let creates: BTreeMap<String, u64> = serde_json::from_value(creates).unwrap();
+    assert_eq!(creates.values().sum::<u64>(), RANKS);
+    assert!(creates.keys().eq(cluster.names(Role::Meta)), "{creates:?}");
+    assert!(creates.values().all(|&count| count * 10 <= RANKS / 4 * 13), "{creates:?}");
+}
+
+/// Runs a checkpoint in a new directory, and does `harm` when it is under way. No create may then
+/// fail, as one applied twice would, and no file may be lost.
+fn survives(cluster: &TestCluster, name: &str, ranks: u64, bytes: u64, harm: impl FnOnce()) {
+    let directory = cluster.mount(0).join(name);
+    fs::create_dir(&directory).unwrap();
+    let job = format!("--clients 200 --ranks {ranks} --bytes {bytes} --under /{name} --workers 1");
+    let mut bench = start(cluster, &format!("bench checkpoint {job}"));
+
+    // The clients run in short steps and stand still while we look, or they would outrun us.
+    let group = Pid::from_raw(bench.id() as i32);
+    let entries = |path: &_| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    while entries(&directory).next().is_none_or(|run| entries(&run).nth(100).is_none()) {
+        killpg(group, Signal::SIGCONT).unwrap();
+        thread::sleep(Duration::from_millis(2));
+        killpg(group, Signal::SIGSTOP).unwrap();
+        assert_eq!(bench.try_wait().unwrap(), None);
+    }
+    let harmed = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    killpg(group, Signal::SIGCONT).unwrap();
+    harm();
+
+    let report = finish(bench);
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(ranks)));
+    let seconds = |field| report["rounds"][0][field].as_f64().unwrap();
+    assert!(seconds("barrier_unix_s") + seconds("total_s") > harmed, "it was over before the harm");
+}
+
+#[track_caller]
+fn assert_stored(cluster: &TestCluster, files: u64) {
+    let found = cluster.json("fsck");
+    let counts = ["files", "dangling_names", "missing_objects"].map(|field| &found[field]);
+    assert_eq!(counts, [files, 0, 0], "{found}");
+}
+
+#[test]
+fn it_finishes_without_a_server_that_is_killed_in_its_middle() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    let mut files = 0;
+    // Only large files go to object servers. One of the three managers is the leader.
+    let managers = cluster.names(Role::Manager).into_iter().map(|name| (name, RANKS / 4, 4096));
+    for (victim, ranks, bytes) in managers.chain([("meta1", RANKS, 4096), ("object1", 2000, 100_000)]) {
+        survives(&cluster, victim, ranks, bytes, || cluster.kill(victim));
+        cluster.up();
+        files += ranks;
+    }
+    assert_stored(&cluster, files);
+}
+
+#[test]
+fn it_finishes_when_every_server_is_killed_and_started_again() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    survives(&cluster, "all", RANKS, 4096, || {
+        let servers = [Role::Meta, Role::Manager, Role::Object].map(|role| cluster.names(role));
+        servers.concat().iter().for_each(|name| cluster.kill(name));
+        cluster.up();
+    });
+    assert_stored(&cluster, RANKS);
+}
+
+/// An address for a barrier that no other test has.
+fn barrier(cluster: &TestCluster) -> String {
+    format!("{}:9999", cluster.node("manager0").address.ip())
+}
+
+#[test]
+fn two_parts_and_a_mount_share_rounds_beside_analysis_and_cleaning() {
+    let cluster = cluster!(mounts: 1);
+    let job = format!(
+        "bench checkpoint --clients 9 --ranks 200 --rounds 3 --cached --cleaners 2 --pause 0.3 \
+         --analysis --analysis-rate 2000 --analysis-files 500 --barrier {}",
+        barrier(&cluster)
+    );
+    let follower = start(&cluster, &format!("{job} --part 1/2 --mount {}", cluster.mount(0).display()));
+    let report = finish(start(&cluster, &format!("{job} --part 0/2")));
+    assert_eq!(finish(follower)["directory"], report["directory"]);
+
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(600)));
+    assert!(report["rounds"][2]["analysis_before"]["operations"].as_u64() > Some(100), "{report}");
+    assert_stored(&cluster, 200 + 500);
+}
+
+#[test]
+fn every_kind_of_operation_can_be_timed() {
+    let cluster = cluster!();
+    let report = cluster.json("bench ops --clients 8 --ranks 64 --count 1000");
+    let phases = report["phases"].as_array().unwrap();
+    let operations: Vec<_> = phases.iter().map(|phase| &phase["operations"]).collect();
+    assert_eq!(operations, [1000, 1000, 64, 1000, 1000, 1000]);
+    assert!(phases[1]["servers"]["requests"]["lookup"].as_u64() >= Some(1000), "stats were cached");
+    assert_stored(&cluster, 0);
+}
+
+#[test]
+fn a_replay_writes_down_what_each_operation_got() {
+    let cluster = cluster!();
+    let crc32 = pattern::crc32(9, 100);
+    // Each line of the workload, with what the history must add to it.
+    let script = [
+        (json!({"workload": "tour", "clients": 2, "ranks": 4}), json!(null)),
+        (json!({"phase": "make"}), json!(null)),
+        (json!({"rank": 0, "op": "mkdir", "path": "/d", "note": [1]}), json!({"client": 0, "phase": "make"})),
+        (json!({"rank": 0, "op": "create", "path": "/d/f", "size": 61, "seed": 9}), json!({})),
+        (json!({"rank": 0, "op": "write", "path": "/d/f", "offset": 61, "size": 70, "seed": 9}), json!({})),
+        (json!({"rank": 0, "op": "truncate", "path": "/d/f", "size": 100}), json!({})),
+        (json!({"rank": 0, "op": "chmod", "path": "/d/f", "mode": 0o600}), json!({})),
+        (json!({"rank": 0, "op": "link", "path": "/d/f", "to": "/g"}), json!({})),
+        (json!({"rank": 0, "op": "rename", "path": "/d/f", "to": "/d/h"}), json!({})),
+        (json!({"phase": "look"}), json!(null)),
+        (json!({"rank": 2, "op": "read", "path": "/g"}), json!({"client": 1, "got_size": 100, "crc32": crc32})),
+        (json!({"rank": 2, "op": "stat", "path": "/g"}), json!({"kind": "file", "got_mode": 0o600, "nlink": 2})),
+        (json!({"rank": 2, "op": "unlink", "path": "/g"}), json!({})),
+        (json!({"rank": 3, "op": "rmdir", "path": "/d"}), json!({"result": "ENOTEMPTY"})),
+        (json!({"rank": 3, "op": "read", "path": "/d/f"}), json!({"result": "ENOENT", "opened_ns": null})),
+        (json!({"rank": 3, "op": "list", "path": "/d", "at_ms": 200}), json!({"names": ["h"]})),
+    ];
+    let workload = cluster.scratch("workload");
+    fs::write(&workload, script.iter().map(|(line, _)| format!("{line}\n")).collect::<String>()).unwrap();
+
+    let parts = [0, 1].map(|part| {
+        let history = cluster.scratch(&format!("history{part}"));
+        let (workload, path, barrier) = (workload.display(), history.display(), barrier(&cluster));
+        let replay = format!("bench replay {workload} --history {path} --part {part}/2 --barrier {barrier}");
+        (start(&cluster, &replay), history)
+    });
+    let histories = parts.map(|(bench, history)| (finish(bench), fs::read_to_string(history).unwrap()).1);
+    let history: Vec<Value> = histories.concat().lines().map(|line| line.parse().unwrap()).collect();
+
+    let fields = |object: &Value| object.as_object().unwrap().clone().into_iter();
+    assert_eq!(history.len(), 13);
+    for (line, added) in script.iter().filter(|(_, added)| added.is_object()) {
+        let got = history.iter().find(|got| fields(line).all(|(key, value)| got[key] == value)).unwrap();
+        assert_eq!(&got["result"], added.get("result").unwrap_or(&json!("ok")), "{got}");
+        assert!(fields(added).all(|(key, value)| got[key] == value), "{got}");
+    }
+    let nanos = |index: usize, field| history[index][field].as_u64().unwrap();
+    assert!(nanos(12, "start_ns") >= nanos(6, "end_ns") + 200_000_000);
+}
