@@ -22,17 +22,34 @@ const LOCK_HELD: Duration = Duration::from_millis(150);
 pub enum Action {
     Name(Op),
     /// Writes all of a file, in several calls.
-    Save { path: String, stamp: Stamp, blocks: u64, manner: Manner },
+    Save {
+        path: String,
+        stamp: Stamp,
+        blocks: u64,
+        manner: Manner,
+    },
     /// Adds one block with `O_APPEND`.
-    Append { path: String, stamp: Stamp },
+    Append {
+        path: String,
+        stamp: Stamp,
+    },
     /// Reads all of a file.
-    Inspect { path: String },
+    Inspect {
+        path: String,
+    },
     /// Lists a directory, keeping the names with this prefix and counting the rest.
-    Survey { path: String, prefix: String },
+    Survey {
+        path: String,
+        prefix: String,
+    },
     /// Finds every path below a directory of directories.
-    Walk { path: String },
+    Walk {
+        path: String,
+    },
     /// Takes an exclusive `flock` if it is free, and holds it for a moment.
-    Hold { path: String },
+    Hold {
+        path: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +110,12 @@ impl Action {
         outcome
     }
 
-    async fn attempt(&self, calls: &impl Calls, clock: Clock, got: &mut Outcome) -> Result<(), Errno> {
+    async fn attempt(
+        &self,
+        calls: &impl Calls,
+        clock: Clock,
+        got: &mut Outcome,
+    ) -> Result<(), Errno> {
         match self {
             Self::Name(op) => {
                 got.seen = op.perform(calls).await;
@@ -150,7 +172,12 @@ impl Action {
     }
 }
 
-pub async fn fill<C: Calls>(calls: &C, file: &C::File, stamp: Stamp, blocks: u64) -> Result<(), Errno> {
+pub async fn fill<C: Calls>(
+    calls: &C,
+    file: &C::File,
+    stamp: Stamp,
+    blocks: u64,
+) -> Result<(), Errno> {
     let step = blocks.div_ceil(WRITES_TO_A_FILE).min(CHUNK_BYTES / BLOCK_BYTES);
     for first in (0..blocks).step_by(step as usize) {
         let bytes = blocks::make(stamp, first..blocks.min(first + step));

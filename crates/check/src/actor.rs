@@ -72,8 +72,15 @@ impl Role {
 }
 
 impl Actor {
-    pub fn enter(way: &Way, number: u32, company: u32, history: &Path, clock: Clock) -> Result<Self, Error> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    pub fn enter(
+        way: &Way,
+        number: u32,
+        company: u32,
+        history: &Path,
+        clock: Clock,
+    ) -> Result<Self, Error> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let door = match way {
             Way::Library(config) => Door::Library(runtime.block_on(Library::connect(config))?),
             Way::Mount(root) => Door::Mount(Mount(root.clone()).into()),

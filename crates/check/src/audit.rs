@@ -24,19 +24,26 @@ pub fn set_up(config: &Path, history: &Path) -> Result<(), Error> {
 }
 
 /// Has a new client read back all that the history mentions, and then judges the whole.
-pub fn conclude(config: &Path, history: &Path, clock: Clock, skew: Duration) -> Result<Verdict, Error> {
+pub fn conclude(
+    config: &Path,
+    history: &Path,
+    clock: Clock,
+    skew: Duration,
+) -> Result<Verdict, Error> {
     let before = History::load(history, skew)?;
     let auditor = Actor::outsider(config, history, clock)?;
     let subjects = before.subjects();
-    subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(|action| {
-        let patience = if matches!(action, Action::Hold { .. }) { EVICTION_WAIT } else { 0 };
-        for _ in 0..=patience {
-            if auditor.act(action.clone()).result != "EAGAIN" {
-                break;
+    subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(
+        |action| {
+            let patience = if matches!(action, Action::Hold { .. }) { EVICTION_WAIT } else { 0 };
+            for _ in 0..=patience {
+                if auditor.act(action.clone()).result != "EAGAIN" {
+                    break;
+                }
+                sleep(Duration::from_secs(1));
             }
-            sleep(Duration::from_secs(1));
-        }
-    });
+        },
+    );
     auditor.leave();
     drop(before);
     Ok(Verdict::on(&History::load(history, skew)?))

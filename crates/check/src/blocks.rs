@@ -33,10 +33,13 @@ pub fn identify(bytes: &[u8], runs: &mut Vec<Run>) {
     for found in bytes.chunks(BLOCK_BYTES as usize) {
         let word = |at| Some(u64::from_le_bytes(*found.get(at..)?.first_chunk()?));
         let header = word(0).zip(word(8));
-        let known = header.filter(|&(stamp, index)| index < 1 << 32 && block(stamp, index) == found);
+        let known =
+            header.filter(|&(stamp, index)| index < 1 << 32 && block(stamp, index) == found);
         let (stamp, first) = known.map_or((None, 0), |(stamp, index)| (Some(stamp), index));
         match runs.last_mut() {
-            Some(run) if run.stamp == stamp && (stamp.is_none() || run.first + run.count == first) => {
+            Some(run)
+                if run.stamp == stamp && (stamp.is_none() || run.first + run.count == first) =>
+            {
                 run.count += 1;
             }
             _ => runs.push(Run { stamp, first, count: 1 }),

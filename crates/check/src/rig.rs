@@ -85,7 +85,13 @@ impl Rig {
     }
 
     /// Runs a fault from beginning to end, and writes it into the history.
-    pub fn disturb<T>(&self, what: &str, victim: &str, excuse: Excuse, fault: impl FnOnce() -> T) -> T {
+    pub fn disturb<T>(
+        &self,
+        what: &str,
+        victim: &str,
+        excuse: Excuse,
+        fault: impl FnOnce() -> T,
+    ) -> T {
         tracing::info!("{victim}: {what}");
         let start = self.journal.clock.now();
         let result = fault();
@@ -107,13 +113,20 @@ impl Rig {
     /// Reports a time, which must be under the `limit`.
     pub fn time(&self, what: &str, time: Duration, promise: Promise, limit: Duration) {
         self.verdict.lock().time(what, time.as_secs_f64());
-        self.require(promise, time < limit, format!("{what}: {time:.2?}, and the limit is {limit:?}"));
+        self.require(
+            promise,
+            time < limit,
+            format!("{what}: {time:.2?}, and the limit is {limit:?}"),
+        );
     }
 
     /// `shoal ARGUMENTS --config CONFIG`.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.shoal);
-        command.args(arguments.split_whitespace()).arg("--config").arg(self.cluster.client_config());
+        command
+            .args(arguments.split_whitespace())
+            .arg("--config")
+            .arg(self.cluster.client_config());
         command
     }
 
@@ -127,7 +140,8 @@ impl Rig {
     }
 
     pub fn status(&self) -> Status {
-        self.json("status").unwrap_or_else(|error| Status { healthy: false, problems: vec![error.to_string()] })
+        self.json("status")
+            .unwrap_or_else(|error| Status { healthy: false, problems: vec![error.to_string()] })
     }
 
     /// Starts a server, as its service manager would. A disk with flipped bytes that the server
@@ -157,7 +171,9 @@ impl Rig {
             }
             let Status { healthy, problems } = self.status();
             if healthy || began.elapsed() > HEALING_LIMIT {
-                self.verdict.lock().time("longest way back to health", began.elapsed().as_secs_f64());
+                self.verdict
+                    .lock()
+                    .time("longest way back to health", began.elapsed().as_secs_f64());
                 self.require(Promise::Heals, healthy, format!("still unwell: {problems:?}"));
                 return Ok(healthy);
             }
@@ -168,7 +184,11 @@ impl Rig {
     /// Runs fsck, which must find every name's inode and every inode's data.
     pub fn fsck(&self) -> Result<Fsck, Error> {
         let found: Fsck = self.json("fsck")?;
-        self.require(Promise::Tidy, found.dangling_names + found.missing_objects == 0, format!("{found:?}"));
+        self.require(
+            Promise::Tidy,
+            found.dangling_names + found.missing_objects == 0,
+            format!("{found:?}"),
+        );
         Ok(found)
     }
 
@@ -180,7 +200,12 @@ impl Rig {
             asked = Instant::now();
         }
         let taken = asked.saturating_duration_since(evicted);
-        self.time("from the eviction until no orphan is left", taken, Promise::Tidy, COLLECTION_LIMIT);
+        self.time(
+            "from the eviction until no orphan is left",
+            taken,
+            Promise::Tidy,
+            COLLECTION_LIMIT,
+        );
         Ok(())
     }
 

@@ -77,7 +77,8 @@ impl Topic {
         };
         let make = async |op: &Op| actor.door.perform(op).await;
         actor.runtime.block_on(async {
-            let mut is_made = make(&Op::Mkdir { path: self.directory().into() }).await.error.is_none();
+            let mut is_made =
+                make(&Op::Mkdir { path: self.directory().into() }).await.error.is_none();
             let (first, rest) = own.split_at(own.len().min(1));
             for step in std::iter::once(first).chain(rest.chunks(200)) {
                 let made = futures_util::future::join_all(step.iter().map(make)).await;

@@ -108,10 +108,12 @@ impl Verdict {
             let mut verdict = Self::default();
             topic.judge(&subject, &mut verdict);
             subject.records.iter().for_each(|record| verdict.judge_service(topic, record, history));
-            verdict.count(&format!("calls on {topic:?}").to_lowercase(), subject.records.len() as u64);
+            verdict
+                .count(&format!("calls on {topic:?}").to_lowercase(), subject.records.len() as u64);
             verdict
         };
-        let mut verdict = history.subjects().into_par_iter().map(judge).reduce(Self::default, Self::merge);
+        let mut verdict =
+            history.subjects().into_par_iter().map(judge).reduce(Self::default, Self::merge);
         for disturbance in &history.disturbances {
             *verdict.faults.entry(disturbance.what.clone()).or_default() += 1;
         }
@@ -122,7 +124,8 @@ impl Verdict {
     fn judge_service(&mut self, topic: Topic, record: &Record, history: &History) {
         let (own, end) = (Excuse::Client(record.client), history.given_up(record));
         let faults = history.excusing(own).chain(history.excusing(Excuse::Outage));
-        let excused: Nanos = faults.map(|it| (it.end.min(end) - it.start.max(record.start)).max(0)).sum();
+        let excused: Nanos =
+            faults.map(|it| (it.end.min(end) - it.start.max(record.start)).max(0)).sum();
         let stall = end - record.start - excused;
         if stall > SECOND {
             self.count("calls that stalled over 1 s", 1);

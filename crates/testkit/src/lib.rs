@@ -13,6 +13,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use cluster::TestCluster;
+pub use room::Room;
 pub use shoal_local::{Node, Role, Shape};
 
 /// What [`cluster!`] starts unless told otherwise.

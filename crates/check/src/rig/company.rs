@@ -50,7 +50,8 @@ impl<'a> Company<'a> {
         let mut seats: Vec<_> = mounts.iter().map(|node| on_mount(node, None)).collect();
         if let Some(preload) = preload {
             let preload = preload.canonicalize()?;
-            seats.extend(mounts.iter().step_by(2).map(|node| on_mount(node, Some(preload.clone()))));
+            seats
+                .extend(mounts.iter().step_by(2).map(|node| on_mount(node, Some(preload.clone()))));
         }
         for number in 0..libraries {
             let address = Ipv4Addr::new(127, 0, 1, number).into();
@@ -83,7 +84,8 @@ impl<'a> Company<'a> {
             let mut command = Command::new(&self.rig.shoal);
             command.args(["check", "actor"]).stdin(Stdio::piped()).stdout(Stdio::null());
             command.stderr(File::options().create(true).append(true).open(log)?);
-            let mut child = command.envs(member.preload.iter().map(|path| ("LD_PRELOAD", path))).spawn()?;
+            let mut child =
+                command.envs(member.preload.iter().map(|path| ("LD_PRELOAD", path))).spawn()?;
             let role = serde_json::to_string(&member.role).expect("a role has a JSON form");
             writeln!(child.stdin.as_mut().expect("it was piped"), "{role}")?;
             *member.process.lock() = Some(child);
@@ -93,7 +95,8 @@ impl<'a> Company<'a> {
 
     /// Lets the calls in flight end. Returns how many actors did not come to a good end.
     pub fn dismiss(self) -> Result<usize, Error> {
-        let mut children: Vec<_> = self.members.iter().filter_map(|it| it.process.lock().take()).collect();
+        let mut children: Vec<_> =
+            self.members.iter().filter_map(|it| it.process.lock().take()).collect();
         children.iter_mut().for_each(|child| drop(child.stdin.take()));
         let (deadline, mut good) = (Instant::now() + LAST_CALLS, 0);
         for child in &mut children {

@@ -27,7 +27,10 @@ impl Cut {
         let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
         let others = match others {
             [] => format!("!= {victim}"),
-            some => format!("{{ {} }}", some.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(", ")),
+            some => format!(
+                "{{ {} }}",
+                some.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(", ")
+            ),
         };
         let mut rules = String::from("type filter hook input priority 0;");
         if direction != Direction::Outward {

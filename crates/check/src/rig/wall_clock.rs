@@ -32,7 +32,8 @@ exec "{shoal}" "$@"
 
 fn library() -> Result<PathBuf, Error> {
     let path = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-    let missing = |_| Error::Tool { command: "libfaketime".into(), why: format!("{path} is missing") };
+    let missing =
+        |_| Error::Tool { command: "libfaketime".into(), why: format!("{path} is missing") };
     fs::canonicalize(&path).map_err(missing)
 }
 

@@ -10,7 +10,12 @@ use crate::rig::Rig;
 use crate::rig::company::Company;
 use crate::{Error, Verdict};
 
-pub fn contention(dir: &Path, span: Duration, preload: Option<&Path>, seed: u64) -> Result<Verdict, Error> {
+pub fn contention(
+    dir: &Path,
+    span: Duration,
+    preload: Option<&Path>,
+    seed: u64,
+) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, Shape { meta: 4, object: 3, mounts: 4 })?;
     let company = Company::start(&rig, 1, preload, seed)?;
     std::thread::sleep(span);

@@ -95,7 +95,9 @@ impl Ordeal<'_> {
             thread::scope(|scope| {
                 let run = |&fault: &Fault| scope.spawn(move || self.inflict(fault));
                 let threads: Vec<_> = episode.iter().map(run).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("a fault does not panic"))
+                threads
+                    .into_iter()
+                    .try_for_each(|thread| thread.join().expect("a fault does not panic"))
             })?;
             if !self.heal(&episode)? {
                 break;

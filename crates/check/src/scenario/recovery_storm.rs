@@ -33,7 +33,8 @@ pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
     let victim = rig.cluster.node("meta3")?;
     let Storm { clients, ranks } = storm;
-    let job = format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --pause 3");
+    let job =
+        format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --pause 3");
     let (report, Death { cut, unix_s: died_unix_s, at: died }) = thread::scope(|scope| {
         let job = scope.spawn(|| rig.json::<checkpoint::Report>(&job));
         let death = strike(&rig, victim, ranks / 50, || job.is_finished())?;
@@ -42,10 +43,18 @@ pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
 
     let round = &report.rounds[0];
     let is_exact = report.errors == 0 && report.verified == ranks;
-    rig.require(Promise::ExactlyOnce, is_exact, format!("{} verified, {:?}", report.verified, round.failed));
-    let steps_before = ((died_unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
+    rig.require(
+        Promise::ExactlyOnce,
+        is_exact,
+        format!("{} verified, {:?}", report.verified, round.failed),
+    );
+    let steps_before =
+        ((died_unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
     let unanswered: u64 = round.creates_over_time.iter().skip(steps_before as usize).sum();
-    rig.count("creates unanswered when the server died, its even share", unanswered / SHAPE.meta as u64);
+    rig.count(
+        "creates unanswered when the server died, its even share",
+        unanswered / SHAPE.meta as u64,
+    );
     // With 403,200 ranks, this is 30,000 creates for each server.
     rig.require(Promise::Exercised, unanswered * 10 >= ranks * 6, "the server died too late");
     rig.count("files verified", report.verified);
@@ -55,7 +64,11 @@ pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
 
     let found = rig.fsck()?;
     let files = ranks + SHAPE.mounts as u64;
-    rig.require(Promise::ExactlyOnce, found.files == files, format!("{files} files were made: {found:?}"));
+    rig.require(
+        Promise::ExactlyOnce,
+        found.files == files,
+        format!("{files} files were made: {found:?}"),
+    );
     rig.count("orphans at first", found.orphan_objects);
     rig.require(Promise::Exercised, found.orphan_objects > 0, "the dead writers left no orphan");
     // The earliest that they can have been evicted.
@@ -73,7 +86,12 @@ struct Death {
 }
 
 /// Waits until this many creates are done. Then it silences the victim and kills the mounts.
-fn strike(rig: &Rig, victim: &Node, creates: u64, is_over: impl Fn() -> bool) -> Result<Death, Error> {
+fn strike(
+    rig: &Rig,
+    victim: &Node,
+    creates: u64,
+    is_over: impl Fn() -> bool,
+) -> Result<Death, Error> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let watcher = runtime.block_on(Library::connect(&rig.cluster.client_config()))?;
     let wait_until = |condition: &dyn Fn() -> bool| {

@@ -45,12 +45,18 @@ struct Scene<'a> {
 /// What the holder asks, and so caches.
 fn questions() -> [Op; 4] {
     let [doomed, unborn, mode] = ["/hot/doomed", "/hot/unborn", "/hot/mode"].map(String::from);
-    [Op::Read { path: doomed.clone() }, Op::Stat { path: doomed }, Op::Stat { path: unborn }, Op::Stat { path: mode }]
+    [
+        Op::Read { path: doomed.clone() },
+        Op::Stat { path: doomed },
+        Op::Stat { path: unborn },
+        Op::Stat { path: mode },
+    ]
 }
 
 pub fn stuck_holder(dir: &Path, bystanders: u32) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, Shape { meta: 4, object: 6, mounts: 2 })?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let rival = runtime.block_on(Library::connect(&rig.cluster.client_config()))?;
     let holder = Mount(rig.cluster.node("mount0")?.place.path().into());
     let scene = Scene { rig: &rig, runtime, holder, rival };
@@ -69,7 +75,12 @@ impl Scene<'_> {
             for path in ["/hot/doomed", "/hot/mode"] {
                 self.rival.with_file(path, Opening::Create, async |_| Ok(())).await?;
             }
-            let save = Action::Save { path: DRAFT.into(), stamp: OLD, blocks: DRAFT_BLOCKS, manner: Manner::Replace };
+            let save = Action::Save {
+                path: DRAFT.into(),
+                stamp: OLD,
+                blocks: DRAFT_BLOCKS,
+                manner: Manner::Replace,
+            };
             save.perform(&self.rival, self.rig.journal.clock).await.seen.error.map_or(Ok(()), Err)
         })
     }
@@ -93,14 +104,20 @@ impl Scene<'_> {
                 let waiter = scope.spawn(|| self.await_flock(paused));
                 self.runtime.block_on(self.conflict());
                 // Asked after the changes were acknowledged, and answered the moment it wakes.
-                let asked = questions().map(|question| scope.spawn(move || Mount::block(question.perform(&self.holder))));
+                let asked = questions().map(|question| {
+                    scope.spawn(move || Mount::block(question.perform(&self.holder)))
+                });
                 sleep(PAUSE.saturating_sub(paused.elapsed()));
                 rig.cluster.resume("mount0")?;
                 let seen = asked.map(|answer| answer.join().expect("a call does not panic"));
                 let seen = seen.map(|seen| (seen.error, seen.got_mode));
                 let gone = (Some(Errno::ENOENT), None);
                 let fresh = [gone, gone, (None, Some(0o644)), (None, Some(0o600))];
-                rig.require(Promise::Linearizable, seen == fresh, format!("on waking it saw {seen:?}"));
+                rig.require(
+                    Promise::Linearizable,
+                    seen == fresh,
+                    format!("on waking it saw {seen:?}"),
+                );
                 waiter.join().expect("the waiter does not panic")
             })
         })?;
@@ -110,14 +127,20 @@ impl Scene<'_> {
         drop(draft);
         self.expect_old(&self.holder, "the holder, after its eviction");
         self.expect_old(&self.rival, "another client, after the eviction");
-        let goes_on = Mount::block(self.holder.with_file("/hot/later", Opening::Create, async |_| Ok(())));
-        rig.require(Promise::Available, goes_on.is_ok(), format!("the woken mount says {goes_on:?}"));
+        let goes_on =
+            Mount::block(self.holder.with_file("/hot/later", Opening::Create, async |_| Ok(())));
+        rig.require(
+            Promise::Available,
+            goes_on.is_ok(),
+            format!("the woken mount says {goes_on:?}"),
+        );
 
         for bystander in self.runtime.block_on(future::join_all(crowd)) {
-            let (calls, longest) = bystander.expect("a bystander does not panic").unwrap_or_else(|errno| {
-                rig.require(Promise::Available, false, format!("a bystander got {errno}"));
-                (0, Duration::ZERO)
-            });
+            let (calls, longest) =
+                bystander.expect("a bystander does not panic").unwrap_or_else(|errno| {
+                    rig.require(Promise::Available, false, format!("a bystander got {errno}"));
+                    (0, Duration::ZERO)
+                });
             rig.count("calls by bystanders during the pause", calls);
             rig.time("longest call of a bystander", longest, Promise::Prompt, BYSTANDER_LIMIT);
         }
@@ -141,7 +164,11 @@ impl Scene<'_> {
         let proof = async {
             tokio::time::sleep(LEASE / 10).await;
             let census = Census::take(&self.rival).await;
-            census.reports().flat_map(|(_, report)| &report.blockers).map(|(_, waiting)| waiting).sum()
+            census
+                .reports()
+                .flat_map(|(_, report)| &report.blockers)
+                .map(|(_, waiting)| waiting)
+                .sum()
         };
         let (_, waiting) = tokio::join!(future::join_all(changes.iter().map(change)), proof);
         rig.count("calls that the servers said were waiting for the holder", waiting);
@@ -155,7 +182,11 @@ impl Scene<'_> {
         Mount::block(other.open(DRAFT, Opening::Read))?.lock()?;
         let waited = paused.elapsed();
         let was_evicted = waited > EVICTION_TIMEOUT - HEARTBEAT_PERIOD;
-        self.rig.require(Promise::FileLocks, was_evicted, format!("its flock was taken after {waited:?}"));
+        self.rig.require(
+            Promise::FileLocks,
+            was_evicted,
+            format!("its flock was taken after {waited:?}"),
+        );
         self.rig.time("wait for the holder's flock", waited, Promise::FileLocks, PAUSE);
         Ok(())
     }

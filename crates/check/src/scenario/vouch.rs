@@ -28,21 +28,36 @@ pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
     rig.disturb("meta: lost for good", "meta0", Excuse::Nothing, || rig.cluster.kill("meta0"))?;
     sleep(UNDISTURBED);
     std::thread::scope(|scope| {
-        let probe = rig.disturb("meta: restarted with a peer gone", "meta1", Excuse::Outage, || {
-            rig.cluster.kill("meta1")?;
-            rig.cluster.start("meta1")?;
-            let probe = scope.spawn(|| prober.op(Op::Mkdir { path: "/after-the-restart".into() }));
-            sleep(UNVOUCHED);
-            rig.require(Promise::Durable, !probe.is_finished(), "a disk that may be old has voted");
-            let problems = rig.status().problems;
-            let is_told = problems.iter().any(|problem| problem.contains("vouch"));
-            rig.require(Promise::Heals, is_told, format!("status does not say to vouch: {problems:?}"));
-            run(&mut rig.command("vouch meta0")).map(|()| probe)
-        })?;
+        let probe =
+            rig.disturb("meta: restarted with a peer gone", "meta1", Excuse::Outage, || {
+                rig.cluster.kill("meta1")?;
+                rig.cluster.start("meta1")?;
+                let probe =
+                    scope.spawn(|| prober.op(Op::Mkdir { path: "/after-the-restart".into() }));
+                sleep(UNVOUCHED);
+                rig.require(
+                    Promise::Durable,
+                    !probe.is_finished(),
+                    "a disk that may be old has voted",
+                );
+                let problems = rig.status().problems;
+                let is_told = problems.iter().any(|problem| problem.contains("vouch"));
+                rig.require(
+                    Promise::Heals,
+                    is_told,
+                    format!("status does not say to vouch: {problems:?}"),
+                );
+                run(&mut rig.command("vouch meta0")).map(|()| probe)
+            })?;
         let vouched = Instant::now();
         let result = probe.join().expect("the probe does not panic").result;
         rig.require(Promise::Available, result == "ok", format!("the waiting mkdir got {result}"));
-        rig.time("from vouching to service", vouched.elapsed(), Promise::Available, Duration::from_secs(60));
+        rig.time(
+            "from vouching to service",
+            vouched.elapsed(),
+            Promise::Available,
+            Duration::from_secs(60),
+        );
         Ok::<_, Error>(())
     })?;
     prober.leave();

@@ -47,7 +47,9 @@ pub fn play(player: &mut Player) {
     while player.tick(tick) {
         let listing = actor.act(survey());
         let mut tokens = listing.names().iter().filter_map(|name| parse(name));
-        let Some((owner, from)) = tokens.find(|(owner, _)| *owner == actor.number) else { continue };
+        let Some((owner, from)) = tokens.find(|(owner, _)| *owner == actor.number) else {
+            continue;
+        };
         for moves in from..from + MOVES_TO_A_LISTING {
             let rename = Op::Rename { path: token(owner, moves), to: token(owner, moves + 1) };
             if !player.tick(tick) || actor.op(rename).result != "ok" {
@@ -67,7 +69,11 @@ pub fn judge(crowd: &Subject, verdict: &mut Verdict) {
         // Only an unanswered attempt at the same move can have taken the token away.
         let mut attempts = earlier.iter().rev().take_while(|(to, _)| *to == moves);
         if record.outcome.result == "ENOENT" && attempts.all(|(_, attempt)| attempt.is_ok()) {
-            verdict.contradicted(Promise::ExactlyOnce, "a name that only we move is gone", [record]);
+            verdict.contradicted(
+                Promise::ExactlyOnce,
+                "a name that only we move is gone",
+                [record],
+            );
         }
         earlier.push((moves, record));
     }

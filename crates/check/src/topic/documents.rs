@@ -39,7 +39,8 @@ pub fn write(player: &mut Player) {
     while player.tick(Duration::from_millis(200)) {
         let size = player.any_of(&POPULARITY);
         let path = draft(actor.number, size);
-        let mut manner = player.any_of(&[Manner::Close, Manner::Close, Manner::Sync, Manner::Replace]);
+        let mut manner =
+            player.any_of(&[Manner::Close, Manner::Close, Manner::Sync, Manner::Replace]);
         if !is_known[size] {
             // What an interrupted write left must be seen, and seen to stay, before it is replaced.
             actor.act(Action::Inspect { path: path.clone() });
@@ -117,7 +118,11 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
         let Some(&&Version { record: write, promised, .. }) = newest else { continue };
         let had_landed = *first_seen.entry(write.start).or_insert(record.end) < record.start;
         if found.len() > 1 && promised == Nanos::MAX && had_landed && !may_be_partial(file, write) {
-            verdict.contradicted(Promise::DroppedWhole, "part of an unflushed write", [write, record]);
+            verdict.contradicted(
+                Promise::DroppedWhole,
+                "part of an unflushed write",
+                [write, record],
+            );
         }
     }
 }
@@ -146,7 +151,8 @@ fn sources<'a, 'v>(
 fn may_be_partial(file: &Subject, write: &Record) -> bool {
     let end = file.history.given_up(write);
     let asked_for_it = |other: &&Record| {
-        let is_reader = matches!(other.action, Action::Inspect { .. }) && other.client != write.client;
+        let is_reader =
+            matches!(other.action, Action::Inspect { .. }) && other.client != write.client;
         is_reader && other.start < end && other.end > write.start
     };
     write.outcome.result == "ENOSPC"

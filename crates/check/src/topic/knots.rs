@@ -30,7 +30,8 @@ pub fn play(player: &mut Player) {
         if !paths.is_empty() && player.tick(Duration::from_millis(50)) {
             let path = player.any_of(&paths);
             let parent = if player.chance(0.4) { &knot } else { player.any_of(&paths) };
-            actor.op(Op::Rename { path: path.clone(), to: format!("{parent}/{}", last_name(path)) });
+            actor
+                .op(Op::Rename { path: path.clone(), to: format!("{parent}/{}", last_name(path)) });
         }
     }
 }
@@ -46,7 +47,8 @@ pub fn judge(knot: &Subject, verdict: &mut Verdict) {
         match &record.action {
             Action::Name(Op::Rename { .. }) => verdict.count("moves of nested directories", 1),
             Action::Name(Op::Mkdir { path }) if path != knot.path => {
-                let found = audit.outcome.names().iter().filter(|it| last_name(it) == last_name(path));
+                let found =
+                    audit.outcome.names().iter().filter(|it| last_name(it) == last_name(path));
                 if found.count() != 1 {
                     let why = "a directory is cut off or doubled";
                     verdict.contradicted(Promise::Linearizable, why, [record, audit]);

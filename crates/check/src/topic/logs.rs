@@ -40,7 +40,9 @@ pub fn judge(log: &Subject, verdict: &mut Verdict) {
                 Some((&append, None)) => {
                     verdict.contradicted(Promise::ExactlyOnce, "appended twice", [append]);
                 }
-                None => verdict.contradicted(Promise::CloseToOpen, "bytes that nobody appended", [read]),
+                None => {
+                    verdict.contradicted(Promise::CloseToOpen, "bytes that nobody appended", [read])
+                }
             }
         }
         let lost = unseen.into_values().filter(|append| append.acknowledged() < read.start);

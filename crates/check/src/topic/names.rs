@@ -114,9 +114,9 @@ fn change(player: &mut Player, arena: &str) -> Op {
 
 pub fn audit(arena: &str) -> Vec<Action> {
     let inside = ["", "/f0", "/f1", "/d0", "/d1", "/d0/f0", "/d1/f0"];
-    let stats = PARENTS.iter().flat_map(|parent| {
-        inside.map(|rest| Op::Stat { path: format!("{arena}/{parent}{rest}") })
-    });
+    let stats = PARENTS
+        .iter()
+        .flat_map(|parent| inside.map(|rest| Op::Stat { path: format!("{arena}/{parent}{rest}") }));
     let lists = PARENTS.map(|parent| Op::List { path: format!("{arena}/{parent}") });
     stats.chain(lists).map(Action::Name).collect()
 }

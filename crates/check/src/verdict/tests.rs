@@ -21,7 +21,8 @@ impl Story {
         for directory in ["", "/a", "/b"] {
             story.op(Op::Mkdir { path: format!("{ARENA}{directory}") }, "ok");
         }
-        story.op(Op::Create { path: at("a/f0"), size: 0, seed: 0 }, "ok").outcome.seen.ino = Some(7);
+        story.op(Op::Create { path: at("a/f0"), size: 0, seed: 0 }, "ok").outcome.seen.ino =
+            Some(7);
         story
     }
 
@@ -51,11 +52,15 @@ impl Story {
 
     fn stat(&mut self, path: &str, ino: u64, mode: u16) {
         let seen = &mut self.op(Op::Stat { path: at(path) }, "ok").outcome.seen;
-        (seen.ino, seen.kind, seen.got_mode, seen.nlink) = (Some(ino), Some(Kind::File), Some(mode), Some(1));
+        (seen.ino, seen.kind, seen.got_mode, seen.nlink) =
+            (Some(ino), Some(Kind::File), Some(mode), Some(1));
     }
 
     fn save(&mut self, stamp: u64, result: &str) {
-        self.call(Action::Save { path: DOCUMENT.into(), stamp, blocks: 2, manner: Manner::Close }, result);
+        self.call(
+            Action::Save { path: DOCUMENT.into(), stamp, blocks: 2, manner: Manner::Close },
+            result,
+        );
     }
 
     /// Each block as (stamp, index).
@@ -88,7 +93,9 @@ fn a_stale_mode_is_wrong_only_once_the_chmod_has_returned() {
 
 #[test]
 fn a_listing_may_not_show_a_file_under_both_names_of_a_rename_or_neither() {
-    for (names, is_right) in [(&["f0"][..], true), (&["f1"], true), (&["f0", "f1"], false), (&[], false)] {
+    for (names, is_right) in
+        [(&["f0"][..], true), (&["f1"], true), (&["f0", "f1"], false), (&[], false)]
+    {
         let mut story = Story::in_an_arena();
         story.rename("a/f0", "a/f1", "ok").end += 5 * SECOND;
         story.list("a", names);

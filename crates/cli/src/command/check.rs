@@ -142,7 +142,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Check::RecoveryStorm { stage, clients, ranks } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))
         }
-        Check::StuckHolder { stage, clients } => stage.play(|dir| scenario::stuck_holder(dir, clients)),
+        Check::StuckHolder { stage, clients } => {
+            stage.play(|dir| scenario::stuck_holder(dir, clients))
+        }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
         Check::Prepare(Run { config, history }) => Ok(shoal_check::set_up(&config, &history)?),
         Check::Record { run: Run { config, history }, mount, number, of, seconds, seed } => {
@@ -155,7 +157,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             conclude(output, shoal_check::conclude(&config, &history, Clock::set_now(), skew)?)
         }
         Check::Actor => {
-            let role: Role = serde_json::from_str(&stdin().lines().next().unwrap_or(Ok("".into()))?)?;
+            let role: Role =
+                serde_json::from_str(&stdin().lines().next().unwrap_or(Ok("".into()))?)?;
             Ok(role.play(|| drop(io::copy(&mut stdin(), &mut io::sink())))?)
         }
     }

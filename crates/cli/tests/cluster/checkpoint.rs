@@ -29,7 +29,8 @@ fn finish(bench: Child) -> Value {
 #[test]
 fn twenty_thousand_ranks_spread_evenly_and_are_all_read_back() {
     let cluster = cluster!(meta: 4);
-    let report = cluster.json(&format!("bench checkpoint --clients 200 --ranks {RANKS} --bytes 4096"));
+    let report =
+        cluster.json(&format!("bench checkpoint --clients 200 --ranks {RANKS} --bytes 4096"));
     assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(RANKS)));
 
     let creates = report["rounds"][0]["servers"]["creates"].clone();
@@ -79,7 +80,9 @@ fn it_finishes_without_a_server_that_is_killed_in_its_middle() {
     let mut files = 0;
     // Only large files go to object servers. One of the three managers is the leader.
     let managers = cluster.names(Role::Manager).into_iter().map(|name| (name, RANKS / 4, 4096));
-    for (victim, ranks, bytes) in managers.chain([("meta1", RANKS, 4096), ("object1", 2000, 100_000)]) {
+    for (victim, ranks, bytes) in
+        managers.chain([("meta1", RANKS, 4096), ("object1", 2000, 100_000)])
+    {
         survives(&cluster, victim, ranks, bytes, || cluster.kill(victim));
         cluster.up();
         files += ranks;
@@ -111,7 +114,8 @@ fn two_parts_and_a_mount_share_rounds_beside_analysis_and_cleaning() {
          --analysis --analysis-rate 2000 --analysis-files 500 --barrier {}",
         barrier(&cluster)
     );
-    let follower = start(&cluster, &format!("{job} --part 1/2 --mount {}", cluster.mount(0).display()));
+    let follower =
+        start(&cluster, &format!("{job} --part 1/2 --mount {}", cluster.mount(0).display()));
     let report = finish(start(&cluster, &format!("{job} --part 0/2")));
     assert_eq!(finish(follower)["directory"], report["directory"]);
 
@@ -139,37 +143,57 @@ fn a_replay_writes_down_what_each_operation_got() {
     let script = [
         (json!({"workload": "tour", "clients": 2, "ranks": 4}), json!(null)),
         (json!({"phase": "make"}), json!(null)),
-        (json!({"rank": 0, "op": "mkdir", "path": "/d", "note": [1]}), json!({"client": 0, "phase": "make"})),
+        (
+            json!({"rank": 0, "op": "mkdir", "path": "/d", "note": [1]}),
+            json!({"client": 0, "phase": "make"}),
+        ),
         (json!({"rank": 0, "op": "create", "path": "/d/f", "size": 61, "seed": 9}), json!({})),
-        (json!({"rank": 0, "op": "write", "path": "/d/f", "offset": 61, "size": 70, "seed": 9}), json!({})),
+        (
+            json!({"rank": 0, "op": "write", "path": "/d/f", "offset": 61, "size": 70, "seed": 9}),
+            json!({}),
+        ),
         (json!({"rank": 0, "op": "truncate", "path": "/d/f", "size": 100}), json!({})),
         (json!({"rank": 0, "op": "chmod", "path": "/d/f", "mode": 0o600}), json!({})),
         (json!({"rank": 0, "op": "link", "path": "/d/f", "to": "/g"}), json!({})),
         (json!({"rank": 0, "op": "rename", "path": "/d/f", "to": "/d/h"}), json!({})),
         (json!({"phase": "look"}), json!(null)),
-        (json!({"rank": 2, "op": "read", "path": "/g"}), json!({"client": 1, "got_size": 100, "crc32": crc32})),
-        (json!({"rank": 2, "op": "stat", "path": "/g"}), json!({"kind": "file", "got_mode": 0o600, "nlink": 2})),
+        (
+            json!({"rank": 2, "op": "read", "path": "/g"}),
+            json!({"client": 1, "got_size": 100, "crc32": crc32}),
+        ),
+        (
+            json!({"rank": 2, "op": "stat", "path": "/g"}),
+            json!({"kind": "file", "got_mode": 0o600, "nlink": 2}),
+        ),
         (json!({"rank": 2, "op": "unlink", "path": "/g"}), json!({})),
         (json!({"rank": 3, "op": "rmdir", "path": "/d"}), json!({"result": "ENOTEMPTY"})),
-        (json!({"rank": 3, "op": "read", "path": "/d/f"}), json!({"result": "ENOENT", "opened_ns": null})),
+        (
+            json!({"rank": 3, "op": "read", "path": "/d/f"}),
+            json!({"result": "ENOENT", "opened_ns": null}),
+        ),
         (json!({"rank": 3, "op": "list", "path": "/d", "at_ms": 200}), json!({"names": ["h"]})),
     ];
     let workload = cluster.scratch("workload");
-    fs::write(&workload, script.iter().map(|(line, _)| format!("{line}\n")).collect::<String>()).unwrap();
+    fs::write(&workload, script.iter().map(|(line, _)| format!("{line}\n")).collect::<String>())
+        .unwrap();
 
     let parts = [0, 1].map(|part| {
         let history = cluster.scratch(&format!("history{part}"));
         let (workload, path, barrier) = (workload.display(), history.display(), barrier(&cluster));
-        let replay = format!("bench replay {workload} --history {path} --part {part}/2 --barrier {barrier}");
+        let replay =
+            format!("bench replay {workload} --history {path} --part {part}/2 --barrier {barrier}");
         (start(&cluster, &replay), history)
     });
-    let histories = parts.map(|(bench, history)| (finish(bench), fs::read_to_string(history).unwrap()).1);
-    let history: Vec<Value> = histories.concat().lines().map(|line| line.parse().unwrap()).collect();
+    let histories =
+        parts.map(|(bench, history)| (finish(bench), fs::read_to_string(history).unwrap()).1);
+    let history: Vec<Value> =
+        histories.concat().lines().map(|line| line.parse().unwrap()).collect();
 
     let fields = |object: &Value| object.as_object().unwrap().clone().into_iter();
     assert_eq!(history.len(), 13);
     for (line, added) in script.iter().filter(|(_, added)| added.is_object()) {
-        let got = history.iter().find(|got| fields(line).all(|(key, value)| got[key] == value)).unwrap();
+        let got =
+            history.iter().find(|got| fields(line).all(|(key, value)| got[key] == value)).unwrap();
         assert_eq!(&got["result"], added.get("result").unwrap_or(&json!("ok")), "{got}");
         assert!(fields(added).all(|(key, value)| got[key] == value), "{got}");
     }

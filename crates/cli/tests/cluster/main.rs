@@ -5,8 +5,10 @@
 //! closing them flushes them. So a test that pauses a mount, or counts on writes staying unflushed,
 //! holds its files open in a child process.
 
+mod checkpoint;
 mod data;
 mod library;
 mod local;
 mod objects;
 mod posix;
+mod promises;

@@ -10,7 +10,12 @@ use shoal_testkit::Room;
 pub fn check(scenario: &str) -> Value {
     let (_room, dir) = (Room::take(), tempfile::tempdir().unwrap());
     let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
-    command.arg("check").args(scenario.split_whitespace()).arg("--json").arg("--dir").arg(dir.path());
+    command
+        .arg("check")
+        .args(scenario.split_whitespace())
+        .arg("--json")
+        .arg("--dir")
+        .arg(dir.path());
     let output = command.output().unwrap();
     let verdict: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     if !verdict["broken"].as_object().is_some_and(|broken| broken.keys().all(|it| it == "prompt")) {

@@ -29,7 +29,8 @@ impl Ordeal<'_> {
         match fault.victim {
             Victim::Node(role, number) => {
                 let node = rig.cluster.node(&format!("{}{number}", role.name()))?;
-                let excuse = if fault.kind == Kind::FullDisk { Excuse::NoSpace } else { Excuse::Nothing };
+                let excuse =
+                    if fault.kind == Kind::FullDisk { Excuse::NoSpace } else { Excuse::Nothing };
                 rig.disturb(&label, &node.name, excuse, || self.strike_node(node, fault, random))
             }
             Victim::Client(number) => {
@@ -37,13 +38,21 @@ impl Ordeal<'_> {
                 let excuse = Excuse::Client(member.role.number);
                 rig.disturb(&label, &name, excuse, || self.strike_client(member, fault, random))
             }
-            Victim::AllManagers | Victim::AllServers => rig.disturb(&label, "all", Excuse::Nothing, || {
-                let is_hit = |node: &&Node| fault.victim == Victim::AllServers || node.role == Role::Manager;
-                rig.servers().filter(is_hit).try_for_each(|node| rig.cluster.pause(&node.name))?;
-                rig.servers().filter(is_hit).try_for_each(|node| rig.cluster.kill(&node.name))?;
-                sleep(fault.lasts);
-                rig.servers().filter(is_hit).try_for_each(|node| self.rig.start_server(node))
-            }),
+            Victim::AllManagers | Victim::AllServers => {
+                rig.disturb(&label, "all", Excuse::Nothing, || {
+                    let is_hit = |node: &&Node| {
+                        fault.victim == Victim::AllServers || node.role == Role::Manager
+                    };
+                    rig.servers()
+                        .filter(is_hit)
+                        .try_for_each(|node| rig.cluster.pause(&node.name))?;
+                    rig.servers()
+                        .filter(is_hit)
+                        .try_for_each(|node| rig.cluster.kill(&node.name))?;
+                    sleep(fault.lasts);
+                    rig.servers().filter(is_hit).try_for_each(|node| self.rig.start_server(node))
+                })
+            }
         }
     }
 
@@ -83,7 +92,8 @@ impl Ordeal<'_> {
                 sleep(fault.lasts);
                 disk.make_room()?;
                 if cluster.pid(node).is_none() {
-                    self.rig.count("servers that stopped on a full disk, and were started again", 1);
+                    self.rig
+                        .count("servers that stopped on a full disk, and were started again", 1);
                     self.rig.start_server(node)?;
                 }
                 Ok(())
@@ -111,7 +121,12 @@ impl Ordeal<'_> {
         }
     }
 
-    fn strike_client(&self, member: &Member, fault: Fault, random: &mut SmallRng) -> Result<(), Error> {
+    fn strike_client(
+        &self,
+        member: &Member,
+        fault: Fault,
+        random: &mut SmallRng,
+    ) -> Result<(), Error> {
         match (fault.kind, member.mount) {
             (Kind::Kill, mount) => {
                 // The daemon first: a program's death alone would close its files, and flush them.
@@ -135,8 +150,10 @@ impl Ordeal<'_> {
         if fault.kind == Kind::OneWayPartition {
             direction = if random.random() { Direction::Inward } else { Direction::Outward };
         } else if fault.kind == Kind::PartialPartition {
-            let own = self.rig.servers().find(|node| node.address.ip() == victim).map(|node| node.role);
-            let role = if random.random_bool(0.3) { Role::Manager } else { own.unwrap_or(Role::Meta) };
+            let own =
+                self.rig.servers().find(|node| node.address.ip() == victim).map(|node| node.role);
+            let role =
+                if random.random_bool(0.3) { Role::Manager } else { own.unwrap_or(Role::Meta) };
             let role = if role == Role::Object { Role::Meta } else { role };
             let peers = self.rig.cluster.of_role(role).map(|node| node.address.ip());
             let count = if random.random() { 1 } else { self.rig.cluster.nodes().len() };

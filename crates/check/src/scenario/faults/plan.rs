@@ -75,7 +75,13 @@ pub struct Planner {
 
 impl Planner {
     pub fn new(seed: u64, shape: Shape, clients: usize, longest: Duration) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), shape, clients, longest, decks: Default::default() }
+        Self {
+            random: SmallRng::seed_from_u64(seed),
+            shape,
+            clients,
+            longest,
+            decks: Default::default(),
+        }
     }
 
     pub fn episode(&mut self) -> Vec<Fault> {
@@ -86,7 +92,8 @@ impl Planner {
             self.strike_servers(&mut faults);
         }
         if self.random.random_bool(0.7) {
-            let (kind, client) = (self.deal(Role::Mount), self.random.random_range(0..self.clients));
+            let (kind, client) =
+                (self.deal(Role::Mount), self.random.random_range(0..self.clients));
             let lasts = if self.random.random_bool(0.25) { LONG } else { SHORT };
             faults.push(self.fault(kind, Victim::Client(client), lasts));
         }

@@ -66,12 +66,19 @@ impl Call {
         let result = match op {
             // The name was made, whatever the close said.
             Op::Create { .. } if outcome.seen.ino.is_some() => Some("ok".into()),
-            _ if record.is_ok() || REFUSALS.contains(&&*outcome.result) => Some(outcome.result.clone()),
+            _ if record.is_ok() || REFUSALS.contains(&&*outcome.result) => {
+                Some(outcome.result.clone())
+            }
             Op::Stat { .. } | Op::Read { .. } | Op::List { .. } => return None,
             _ => None,
         };
         let mut walked = names(op.path());
-        if let Op::Create { .. } | Op::Mkdir { .. } | Op::Unlink { .. } | Op::Rmdir { .. } | Op::Rename { .. } = op {
+        if let Op::Create { .. }
+        | Op::Mkdir { .. }
+        | Op::Unlink { .. }
+        | Op::Rmdir { .. }
+        | Op::Rename { .. } = op
+        {
             walked.pop();
         }
         let mut legs = vec![Vec::new()];
@@ -104,7 +111,10 @@ pub fn steps(records: &[&Record]) -> Vec<Operation<Tree>> {
 }
 
 /// The index of the first record to end that the longest order found leaves out.
-pub fn first_unexplained(steps: &[Operation<Tree>], search: &LinearizationInfo<Tree>) -> Option<usize> {
+pub fn first_unexplained(
+    steps: &[Operation<Tree>],
+    search: &LinearizationInfo<Tree>,
+) -> Option<usize> {
     let longest = search.partial_linearizations.iter().flatten().max_by_key(|order| order.len())?;
     let left_out = steps.iter().enumerate().filter(|(index, _)| !longest.contains(index));
     left_out.min_by_key(|(_, step)| step.return_time).map(|(_, step)| step.op.call.index)
@@ -174,7 +184,9 @@ impl Tree {
             Op::Stat { .. } => {
                 let inode = self.inodes[&at];
                 let links_fit = inode.kind != Kind::File || *nlink == Some(self.links(at));
-                (*kind, *got_mode) == (Some(inode.kind), Some(inode.mode)) && links_fit && self.tell(call, at)
+                (*kind, *got_mode) == (Some(inode.kind), Some(inode.mode))
+                    && links_fit
+                    && self.tell(call, at)
             }
             Op::Read { .. } => call.got(Ok(())) && self.tell(call, at),
             Op::List { .. } => match listed.clone() {
@@ -189,7 +201,8 @@ impl Tree {
                 call.got(Ok(()))
             }
             Op::Create { .. } => {
-                call.got(self.make(slot(), call.index, Kind::File, 0o644)) && self.tell(call, call.index)
+                call.got(self.make(slot(), call.index, Kind::File, 0o644))
+                    && self.tell(call, call.index)
             }
             Op::Mkdir { .. } => call.got(self.make(slot(), call.index, Kind::Dir, 0o755)),
             Op::Unlink { .. } | Op::Rmdir { .. } => call.got(self.remove(&slot())),
@@ -202,8 +215,10 @@ impl Tree {
     /// An inode has one number, which no other has.
     fn tell(&mut self, call: &Call, id: InodeId) -> bool {
         let Some(told) = call.seen.ino else { return true };
-        let is_taken = self.inodes.iter().any(|(&other, it)| other != id && it.number == Some(told));
-        !is_taken && self.inodes.get_mut(&id).is_some_and(|it| *it.number.get_or_insert(told) == told)
+        let is_taken =
+            self.inodes.iter().any(|(&other, it)| other != id && it.number == Some(told));
+        !is_taken
+            && self.inodes.get_mut(&id).is_some_and(|it| *it.number.get_or_insert(told) == told)
     }
 
     fn make(&mut self, slot: (InodeId, Arc<str>), id: InodeId, kind: Kind, mode: u16) -> Answer {
