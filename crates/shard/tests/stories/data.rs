@@ -73,7 +73,7 @@ fn an_object_that_is_judged_dead_can_never_be_committed() {
     assert_eq!(world.change(write(file, skipped, 0, 1000)), Err(Errno::Stale.into()));
 
     assert_eq!(judge(&mut world, late), Verdict::Pending);
-    let evicted = || [1..2].into_iter().collect();
+    let evicted = || std::iter::once(1..2).collect();
     world.input(
         SHARD,
         Input::Fences(Arc::new(Fences { version: 1, ended: evicted(), settled: evicted() })),

@@ -303,7 +303,7 @@ impl World {
                 for row in self.view(shard).rows(table, None, usize::MAX).0 {
                     match row {
                         Row::Inode(attr) if attr.file.shard() == shard => {
-                            drop(inodes.insert(attr.file, attr))
+                            inodes.insert(attr.file, attr);
                         }
                         Row::Inode(stripe) => {
                             assert!(self.view(stripe.file.shard()).attr(stripe.file).is_some())
