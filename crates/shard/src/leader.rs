@@ -75,7 +75,8 @@ pub struct Leader {
     pub listings: Listings,
 
     pub heat: Heat,
-    pub splitting: HashSet<FileId>,
+    /// Directories that are being split, and until when new names wait for that.
+    pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
     /// Files whose access time is to be logged.
     pub accessed: Vec<FileId>,
@@ -104,7 +105,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             listings: Listings::default(),
             heat: Heat::default(),
-            splitting: HashSet::default(),
+            splitting: HashMap::default(),
             collector: Collector::default(),
             accessed: Vec::new(),
             fences_proposed: namespace.fences().version,

@@ -14,6 +14,7 @@ mod coordinator;
 mod reply;
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use coordinator::Ballot;
@@ -36,7 +37,10 @@ use crate::waits::{Event, OpId};
 /// A request that has made no headway for this long is dropped. Its client sends it again if it
 /// still cares.
 const LIFETIME: Duration = Duration::from_secs(90);
-/// While its split is held up, a directory may grow to this many names.
+/// New names wait this long for a split that is recalling locks. Each one let in would tell its
+/// client that the directory has not split, and bring all that client's other creates here.
+const SPLIT_HEAD_START: Duration = Duration::from_millis(100);
+/// If a silent holder delays the split for longer, the directory may grow to this many names.
 const NAMES_BEFORE_SPLIT: u64 = 8 * SPLIT_NAMES;
 const _: () = assert!(2 * NAMES_BEFORE_SPLIT <= MAX_NAMES_TO_SPLIT);
 /// The pause after a failed attempt doubles from the first of these to the second.
@@ -261,15 +265,21 @@ impl Turn<'_, '_> {
         if !can_split || self.config.shards == 1 || attr.size > MAX_NAMES_TO_SPLIT {
             return Ok(());
         }
-        if self.leader.heat.note(dir, attr.size, asker.session) && self.leader.splitting.insert(dir)
+        let now = self.cx.now;
+        if self.leader.heat.note(dir, attr.size, asker.session)
+            && let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
         {
-            self.start(Task::Split(dir), self.cx.now);
+            splitting.insert(now + SPLIT_HEAD_START);
+            self.start(Task::Split(dir), now);
         }
-        if attr.size >= NAMES_BEFORE_SPLIT {
-            self.unclaim(&mut op.holdings);
-            return Err(self.block_on(id, Event::Split(dir)));
+        let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
+        if now < until {
+            self.leader.waits.wake_at(id, until);
+        } else if attr.size < NAMES_BEFORE_SPLIT {
+            return Ok(());
         }
-        Ok(())
+        self.unclaim(&mut op.holdings);
+        Err(self.block_on(id, Event::Split(dir)))
     }
 
     fn fetch(&mut self, id: OpId, op: &mut ChangeOp, probes: Vec<(ShardId, Probe)>) -> Blocked {
