@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
-use shoal_proto::meta::{Answer, Query, Report};
-use shoal_proto::{Caller, ShardId, manager};
-use tokio::time::{sleep, timeout};
+use shoal_proto::meta::Report;
+use shoal_proto::ShardId;
+use tokio::time::sleep;
 
 use crate::door::Library;
 
-/// A shard or manager that takes longer to answer is left out.
+/// A shard that takes longer to answer is left out.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Long enough for followers to apply what their leaders have acknowledged.
 const SETTLING: Duration = Duration::from_millis(500);
@@ -36,16 +35,7 @@ pub struct Census(BTreeMap<ShardId, Report>);
 
 impl Census {
     pub async fn take(library: &Library) -> Self {
-        let session = library.client.session();
-        let ask = async |shard| {
-            let asked = session.query(shard, Caller::root(), Vec::new(), Query::Report);
-            match timeout(PATIENCE, asked).await.ok()?.result {
-                Ok(Answer::Report(report)) => Some((shard, *report)),
-                _ => None,
-            }
-        };
-        let shards = (0..session.map().shards.len() as u16).map(ShardId);
-        Self(join_all(shards.map(ask)).await.into_iter().flatten().collect())
+        Self(library.client.session().reports(PATIENCE).await)
     }
 
     pub fn reports(&self) -> impl Iterator<Item = (ShardId, &Report)> {
@@ -85,12 +75,8 @@ impl Census {
 
 /// The name of each shard's leader, as far as the managers know.
 pub async fn leaders(library: &Library) -> BTreeMap<ShardId, String> {
-    let session = library.client.session();
-    let asked = session.managers().call_within(PATIENCE, &manager::Request::Status).await;
-    let Ok(manager::Answer::Status(status)) = asked else { return BTreeMap::new() };
-    let name = |id| Some(status.servers.iter().find(|server| server.id == id)?.node.name.clone());
-    let shards = (0..).map(ShardId).zip(&status.shards);
-    shards.filter_map(|(id, shard)| Some((id, name(shard.leader?)?))).collect()
+    let status = library.client.session().managers().status().await;
+    status.map(|status| status.leaders()).unwrap_or_default()
 }
 
 /// Server processes on the conductor's machine, whose CPU time is counted.

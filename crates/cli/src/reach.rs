@@ -1,30 +1,40 @@
 //! How a command reaches a cluster.
 
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::join_all;
+use nix::unistd::{getegid, geteuid, getgroups};
+use serde::de::DeserializeOwned;
+use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
-use shoal_proto::manager::{self, Request, Status};
-use shoal_proto::meta::{Answer, Query, Report};
-use shoal_proto::{Caller, NodeId, ShardId};
+use shoal_proto::manager::{Request, Status};
+use shoal_proto::{Caller, FileId, NodeId, codec};
 use shoal_rpc::{Endpoint, Env};
-use shoal_session::{ManagerError, Managers, Session};
-use tokio::time::timeout;
+use shoal_session::Managers;
 
-/// Time enough for the managers to elect a leader.
-pub const MANAGER_PATIENCE: Duration = Duration::from_secs(6);
 /// How long a shard has to report before it is left out.
-const SHARD_PATIENCE: Duration = Duration::from_millis(1500);
+pub const SHARD_PATIENCE: Duration = Duration::from_millis(1500);
 /// No server has this id.
 const OPERATOR: NodeId = NodeId(0);
 
+/// For a command about the whole cluster.
 #[derive(clap::Args)]
 pub struct Reach {
     /// A client's configuration.
     #[arg(long, global = true, env = "SHOAL_CONFIG", default_value = "/etc/shoal/client.toml")]
     config: PathBuf,
+}
+
+/// For a command about a directory.
+#[derive(clap::Args)]
+pub struct Place {
+    /// A mounted path or, with --config, one from the file system's root.
+    pub path: PathBuf,
+    /// Go to the servers with this client configuration, and not through a mount.
+    #[arg(long)]
+    pub config: Option<PathBuf>,
 }
 
 impl Reach {
@@ -39,7 +49,7 @@ impl Reach {
             .context("this takes the servers' key, so run it as root on a server")?;
         let endpoint = Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys);
         let managers = Managers::new(&endpoint, config.managers);
-        block_on(async { Ok(managers.call_within(MANAGER_PATIENCE, request).await.map(drop)?) })
+        block_on(async { Ok(managers.call_within(Managers::PATIENCE, request).await.map(drop)?) })
     }
 }
 
@@ -48,21 +58,33 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
 }
 
 pub async fn status(config: &ClientConfig) -> anyhow::Result<Status> {
-    let managers = Managers::new(&Endpoint::for_client(config)?, &config.managers);
-    match managers.call_within(MANAGER_PATIENCE, &Request::Status).await? {
-        manager::Answer::Status(status) => Ok(*status),
-        _ => Err(ManagerError::Unexpected.into()),
-    }
+    Ok(Managers::new(&Endpoint::for_client(config)?, &config.managers).status().await?)
 }
 
-/// The report of each shard that answers promptly.
-pub async fn shard_reports(session: &Session) -> Vec<(ShardId, Report)> {
-    let reports = (0..session.map().shards.len() as u16).map(ShardId).map(|shard| async move {
-        let asked = session.query(shard, Caller::root(), Vec::new(), Query::Report);
-        match timeout(SHARD_PATIENCE, asked).await.ok()?.result {
-            Ok(Answer::Report(report)) => Some((shard, *report)),
-            _ => None,
-        }
-    });
-    join_all(reports).await.into_iter().flatten().collect()
+/// Runs `work` with a client of its own, on behalf of the user who runs this program.
+pub fn with_client<T>(
+    config: &Path,
+    work: impl AsyncFnOnce(&Client, &Caller) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let config = ClientConfig::load(config)?;
+    let groups = getgroups()?.into_iter().map(u32::from).collect();
+    let caller = Caller { groups, ..Caller::new(geteuid().into(), getegid().into()) };
+    block_on(async {
+        let client = Client::connect(&config).await?;
+        let result = work(&client, &caller).await;
+        client.close().await;
+        result
+    })
+}
+
+pub async fn directory(client: &Client, caller: &Caller, path: &Path) -> anyhow::Result<FileId> {
+    let found = client.paths(caller).directory(path.as_os_str().as_bytes()).await;
+    found.with_context(|| path.display().to_string())
+}
+
+/// Reads one of a mount's virtual attributes, which takes no key.
+pub fn ask_mount<T: DeserializeOwned>(path: &Path, attribute: &str) -> anyhow::Result<T> {
+    let trouble = || format!("cannot ask about {}, which must be on a Shoal mount", path.display());
+    let answer = xattr::get_deref(path, attribute).with_context(trouble)?.with_context(trouble)?;
+    Ok(codec::decode(&answer)?)
 }

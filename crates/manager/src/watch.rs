@@ -120,13 +120,8 @@ impl Watch {
 
     /// The object servers' disks together. A new leader must hear from them first.
     pub fn space(&self, map: &ClusterMap) -> Result<Space, Refusal> {
-        let mut sum = Space::default();
-        for (&id, _) in map.nodes.iter().filter(|(_, node)| node.role == Role::Object && node.up) {
-            let space = self.last_heartbeat(id).ok_or(Refusal::NotReady)?.space;
-            sum.total_bytes = sum.total_bytes.saturating_add(space.total_bytes);
-            sum.free_bytes = sum.free_bytes.saturating_add(space.free_bytes);
-        }
-        Ok(sum)
+        let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Object && node.up);
+        servers.map(|(&id, _)| Ok(self.last_heartbeat(id).ok_or(Refusal::NotReady)?.space)).sum()
     }
 
     fn is_heard(&self, now: Time, server: NodeId) -> bool {

@@ -3,6 +3,8 @@
 //! Each request has one reply. Only the leader answers; any request may be sent again. An
 //! operator is anyone with a server's key.
 
+use std::collections::BTreeMap;
+use std::iter::Sum;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -130,6 +132,15 @@ pub struct Space {
     pub free_bytes: u64,
 }
 
+impl Sum for Space {
+    fn sum<I: Iterator<Item = Self>>(disks: I) -> Self {
+        disks.fold(Self::default(), |sum, disk| Self {
+            total_bytes: sum.total_bytes.saturating_add(disk.total_bytes),
+            free_bytes: sum.free_bytes.saturating_add(disk.free_bytes),
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
     Manager(ReplicaState),
@@ -206,6 +217,18 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// What keeps the cluster from being healthy, in words that name the culprit.
     pub problems: Vec<String>,
+}
+
+impl Status {
+    pub fn name(&self, server: NodeId) -> Option<String> {
+        self.servers.iter().find(|it| it.id == server).map(|it| it.node.name.clone())
+    }
+
+    /// The name of each shard's leader, for those that have one.
+    pub fn leaders(&self) -> BTreeMap<ShardId, String> {
+        let shards = (0..).map(ShardId).zip(&self.shards);
+        shards.filter_map(|(id, shard)| Some((id, self.name(shard.leader?)?))).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 mod calls;
 mod courier;
 mod driver;
+mod inspect;
 mod keeper;
 mod links;
 mod managers;

@@ -18,6 +18,13 @@ macro_rules! commands {
     };
 }
 
+mod top;
+mod df;
+mod getdirstripe;
+mod setdirstripe;
+mod find;
+mod manpages;
+mod completions;
 mod bench;
 mod check;
 mod evict;
@@ -36,6 +43,13 @@ mod status;
 
 commands! {
     Local => local,
+    Top => top,
+    Df => df,
+    Getdirstripe => getdirstripe,
+    Setdirstripe => setdirstripe,
+    Find => find,
+    Manpages => manpages,
+    Completions => completions,
     Mount => mount,
     Status => status,
     Getstripe => getstripe,

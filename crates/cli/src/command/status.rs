@@ -103,7 +103,7 @@ async fn examine(config: &ClientConfig) -> anyhow::Result<Verdict> {
 async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
     let (session, _recalls) = Session::connect(config).await.ok()?;
     let mut waiting = BTreeMap::<SessionId, u64>::new();
-    for (_, report) in reach::shard_reports(&session).await {
+    for (_, report) in session.reports(reach::SHARD_PATIENCE).await {
         report.blockers.iter().for_each(|(holder, n)| *waiting.entry(*holder).or_default() += n);
     }
     let hosts = session.managers().call(&Request::Hosts(waiting.keys().copied().collect())).await;
@@ -118,10 +118,8 @@ async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
 
 impl Verdict {
     fn new(status: Status, blockers: Vec<Blocker>) -> Self {
-        let Status { sessions, servers, shards, problems, .. } = status;
-        let names: BTreeMap<_, _> =
-            servers.iter().map(|it| (it.id, it.node.name.clone())).collect();
-        let name = |id: &NodeId| names.get(id).cloned();
+        let name = |&id: &NodeId| status.name(id);
+        let Status { sessions, servers, shards, problems, .. } = status.clone();
         let server = |ServerStatus { id, node, has_answered, space, holds, .. }| Server {
             state: state(&node, has_answered, holds),
             name: node.name,

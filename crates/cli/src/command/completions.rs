@@ -1,0 +1,13 @@
+use clap::CommandFactory;
+
+/// Print a script that teaches a shell to complete this program's arguments.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  source <(shoal completions bash)")]
+pub struct Args {
+    shell: clap_complete::Shell,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    clap_complete::generate(args.shell, &mut crate::Cli::command(), "shoal", &mut std::io::stdout());
+    Ok(())
+}

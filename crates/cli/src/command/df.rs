@@ -1,0 +1,74 @@
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use serde::Serialize;
+use shoal_client::Disk;
+use shoal_proto::manager::Space;
+use shoal_proto::map::Role;
+
+use crate::output::{Output, table};
+use crate::reach;
+
+/// Show how full each server's disk is. Sizes are raw: copies and parity count as used.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  shoal df -h /scratch", disable_help_flag = true)]
+pub struct Args {
+    /// A mounted path [default: the first Shoal mount].
+    path: Option<PathBuf>,
+    /// Go to the servers with this client configuration, and not through a mount.
+    #[arg(long, conflicts_with = "path")]
+    config: Option<PathBuf>,
+    /// Show sizes with units, and not in KiB.
+    #[arg(short, long)]
+    human_readable: bool,
+    #[command(flatten)]
+    output: Output,
+    /// Print help.
+    #[arg(long, action = clap::ArgAction::Help)]
+    help: Option<bool>,
+}
+
+#[derive(Serialize)]
+struct Usage {
+    servers: Vec<Disk>,
+    /// Of the object servers that are up.
+    total: Space,
+    #[serde(skip)]
+    has_units: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let servers: Vec<Disk> = match (args.config, args.path) {
+        (Some(config), _) => reach::with_client(&config, async |it, _| Ok(it.disks().await?))?,
+        (None, Some(path)) => reach::ask_mount(&path, shoal_fuse::DISKS_XATTR)?,
+        (None, None) => {
+            let mounts = shoal_fuse::table::mounts()?;
+            let mount = mounts.first().context("Shoal is not mounted here; use --config")?;
+            reach::ask_mount(&mount.mountpoint, shoal_fuse::DISKS_XATTR)?
+        }
+    };
+    let data = servers.iter().filter(|disk| disk.role == Role::Object && disk.is_up);
+    let total = data.map(|disk| disk.space).sum();
+    args.output.print(&Usage { servers, total, has_units: args.human_readable })
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let size = |bytes: u64| match self.has_units {
+            true => ByteSize(bytes).display().iec_short().to_string(),
+            false => (bytes >> 10).to_string(),
+        };
+        let row = |name: String, Space { total_bytes, free_bytes }| {
+            let used = total_bytes.saturating_sub(free_bytes);
+            let share = format!("{:.0}%", 100.0 * used as f64 / total_bytes.max(1) as f64);
+            [name, size(total_bytes), size(used), size(free_bytes), share]
+        };
+        let servers = self.servers.iter().map(|Disk { server, is_up, space, .. }| {
+            row(format!("{server}{}", if *is_up { "" } else { " (down)" }), *space)
+        });
+        let rows = servers.chain([row("all file data".into(), self.total)]);
+        table(["SERVER", "SIZE", "USED", "FREE", "USE"], rows).fmt(f)
+    }
+}

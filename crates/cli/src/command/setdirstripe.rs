@@ -1,0 +1,55 @@
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use anyhow::Context;
+use shoal_proto::Errno;
+
+use super::getdirstripe::Spread;
+use crate::output::Output;
+use crate::reach::{self, Place};
+
+/// Spread a directory's names over several shards, making the directory if there is none.
+///
+/// This is seldom needed: a directory spreads itself when it grows, or when many clients write to
+/// it. It splits only once, so a count that is set here is for good.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// How many stripes. -1 is one on every shard.
+    #[arg(short = 'c', long, default_value_t = -1, allow_negative_numbers = true)]
+    #[arg(value_parser = clap::value_parser!(i16).range(-1..))]
+    count: i16,
+    #[command(flatten)]
+    place: Place,
+    #[command(flatten)]
+    output: Output,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  shoal setdirstripe /scratch/run7
+  shoal setdirstripe -c 4 /scratch/logs";
+
+pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
+    let (path, count) = (&place.path, count.max(0).unsigned_abs());
+    match &place.config {
+        None => split_mounted(path, count),
+        Some(config) => reach::with_client(config, async |client, caller| {
+            match client.paths(caller).mkdir(path.as_os_str().as_bytes(), 0o755).await {
+                Ok(_) | Err(Errno::Exists) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+            Ok(client.split(caller, reach::directory(client, caller, path).await?, count).await?)
+        }),
+    }
+    .with_context(|| format!("cannot stripe {}; it must be your own, on Shoal", path.display()))?;
+    if output.json { output.print(&Spread::of(&place)?) } else { Ok(()) }
+}
+
+fn split_mounted(path: &Path, count: u16) -> anyhow::Result<()> {
+    match std::fs::create_dir(path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(xattr::set_deref(path, shoal_fuse::STRIPES_XATTR, count.to_string().as_bytes())?),
+    }
+}

@@ -1,0 +1,39 @@
+//! Questions that operators and benchmarks ask about the cluster as a whole.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_proto::manager::{self, Request, Status};
+use shoal_proto::meta::{Answer, Query, Report};
+use shoal_proto::{Caller, ShardId};
+use tokio::time::timeout;
+
+use crate::{ManagerError, Managers, Session};
+
+impl Managers {
+    /// Time enough for the managers to elect a leader.
+    pub const PATIENCE: Duration = Duration::from_secs(6);
+
+    pub async fn status(&self) -> Result<Status, ManagerError> {
+        match self.call_within(Self::PATIENCE, &Request::Status).await? {
+            manager::Answer::Status(status) => Ok(*status),
+            _ => Err(ManagerError::Unexpected),
+        }
+    }
+}
+
+impl Session {
+    /// The report of each shard that answers in time.
+    pub async fn reports(&self, patience: Duration) -> BTreeMap<ShardId, Report> {
+        let ask = async |shard| {
+            let asked = self.query(shard, Caller::root(), Vec::new(), Query::Report);
+            match timeout(patience, asked).await.ok()?.result {
+                Ok(Answer::Report(report)) => Some((shard, *report)),
+                _ => None,
+            }
+        };
+        let shards = (0..self.map().shards.len() as u16).map(ShardId);
+        join_all(shards.map(ask)).await.into_iter().flatten().collect()
+    }
+}
