@@ -6,8 +6,8 @@ use std::time::Duration;
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
-use shoal_proto::meta::Report;
 use shoal_proto::ShardId;
+use shoal_proto::meta::Report;
 use tokio::time::sleep;
 
 use crate::door::Library;

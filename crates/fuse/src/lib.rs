@@ -30,7 +30,7 @@ use fuser::{Session, SessionACL};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-pub use xattrs::LAYOUT_XATTR;
+pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
 
 #[derive(Clone, Debug)]
 pub struct Options {

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use bytes::Bytes;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
-use shoal_proto::{Caller, Errno, FileId, Rights};
+use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
 use crate::dispatch::Sized;
 use crate::volume::Volume;
@@ -14,16 +14,22 @@ use crate::volume::Volume;
 const USER: &[u8] = b"user.";
 /// The kernel lets only root get and set these, but leaves their listing to us.
 const TRUSTED: &[u8] = b"trusted.";
-/// Shows and sets a [`Layout`], with the caller's own rights and no key. It is never listed, so
-/// that programs which copy attributes leave it alone.
+
+// These let `shoal`'s commands work with the caller's own rights and no key. They are never listed,
+// so that programs which copy attributes leave them alone.
+/// Shows and sets a [`Layout`].
 pub const LAYOUT_XATTR: &str = "shoal.layout";
+/// Shows a directory's encoded `DirStripe`s. Setting it to a count splits the directory.
+pub const STRIPES_XATTR: &str = "shoal.stripes";
+/// Shows every server's encoded `Disk`.
+pub const DISKS_XATTR: &str = "shoal.disks";
 
 /// Refuses ACLs, labels and capabilities, which nothing here would enforce. The kernel asks for
 /// the last before every write, so this must need no server.
 pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
-    let is_kept =
-        name.starts_with(USER) || name.starts_with(TRUSTED) || name == LAYOUT_XATTR.as_bytes();
+    let is_ours = matches!(str::from_utf8(name), Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR));
+    let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
 
@@ -38,11 +44,17 @@ impl Volume {
         if name.starts_with(USER) {
             self.client.access(caller, file, Rights::READ).await?;
         }
-        if name == LAYOUT_XATTR.as_bytes() {
-            return fit(self.client.stat(caller, file).await?.layout.to_string().into(), room);
-        }
-        let all = self.client.xattrs(caller, file).await?;
-        fit(all.get(name).ok_or(Errno::NoAttribute)?.clone(), room)
+        let value = match str::from_utf8(name) {
+            Ok(LAYOUT_XATTR) => self.client.stat(caller, file).await?.layout.to_string().into(),
+            Ok(STRIPES_XATTR) => {
+                codec::encode(&self.client.dir_stripes(caller, file).await?).into()
+            }
+            Ok(DISKS_XATTR) => codec::encode(&self.client.disks().await?).into(),
+            _ => {
+                self.client.xattrs(caller, file).await?.get(name).ok_or(Errno::NoAttribute)?.clone()
+            }
+        };
+        fit(value, room)
     }
 
     /// `None` removes it.
@@ -54,12 +66,20 @@ impl Volume {
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<(), Errno> {
-        if name != LAYOUT_XATTR {
-            return self.client.set_xattr(caller, file, name, value, mode).await;
+        match str::from_utf8(&name) {
+            Ok(LAYOUT_XATTR) => {
+                let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
+                let set =
+                    SetAttr { layout: Some(layout.ok_or(Errno::Invalid)?), ..SetAttr::default() };
+                self.client.set_attr(caller, file, set).await.map(drop)
+            }
+            Ok(STRIPES_XATTR) => {
+                let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
+                self.client.split(caller, file, count.ok_or(Errno::Invalid)?).await
+            }
+            Ok(DISKS_XATTR) => Err(Errno::Unsupported),
+            _ => self.client.set_xattr(caller, file, name, value, mode).await,
         }
-        let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
-        let set = SetAttr { layout: Some(layout.ok_or(Errno::Invalid)?), ..SetAttr::default() };
-        self.client.set_attr(caller, file, set).await.map(drop)
     }
 
     pub async fn xattr_names(

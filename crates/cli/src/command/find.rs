@@ -134,9 +134,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .context("that path is not on a Shoal mount")?,
     };
     let (mut out, mut paths) = (BufWriter::new(io::stdout().lock()), Vec::new());
-    let print = |path: PathBuf| match args.output.json {
-        true => Ok(paths.push(path.to_string_lossy().into_owned())),
-        false => out.write_all(&[path.as_os_str().as_bytes(), &[args.terminator()]].concat()),
+    let print = |path: PathBuf| {
+        if args.output.json {
+            paths.push(path.to_string_lossy().into_owned());
+            return Ok(());
+        }
+        out.write_all(path.as_os_str().as_bytes())?;
+        out.write_all(if args.print0 { b"\0" } else { b"\n" })
     };
     let unread = reach::with_client(&start.config, async |client, caller| {
         let file = reach::directory(client, caller, &start.path).await?;
@@ -148,12 +152,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     out.flush()?;
     ensure!(unread == 0, "{unread} directories could not be read");
     Ok(())
-}
-
-impl Args {
-    fn terminator(&self) -> u8 {
-        if self.print0 { 0 } else { b'\n' }
-    }
 }
 
 impl Search<'_> {

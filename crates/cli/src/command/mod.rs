@@ -18,50 +18,50 @@ macro_rules! commands {
     };
 }
 
-mod top;
-mod df;
-mod getdirstripe;
-mod setdirstripe;
-mod find;
-mod manpages;
-mod completions;
 mod bench;
 mod check;
+mod completions;
+mod df;
 mod evict;
+mod find;
 mod fsck;
+mod getdirstripe;
 mod getstripe;
 mod init;
 mod keys;
 mod local;
 mod manager;
+mod manpages;
 mod meta;
 mod mount;
 mod object;
 mod server;
+mod setdirstripe;
 mod setstripe;
 mod status;
+mod top;
 
 commands! {
     Local => local,
-    Top => top,
-    Df => df,
-    Getdirstripe => getdirstripe,
-    Setdirstripe => setdirstripe,
-    Find => find,
-    Manpages => manpages,
-    Completions => completions,
     Mount => mount,
-    Status => status,
+    Df => df,
+    Find => find,
     Getstripe => getstripe,
     Setstripe => setstripe,
-    Server => server,
+    Getdirstripe => getdirstripe,
+    Setdirstripe => setdirstripe,
+    Status => status,
+    Top => top,
     Evict => evict,
-    Manager => manager,
-    Meta => meta,
+    Server => server,
+    Fsck => fsck,
     Bench => bench,
     Check => check,
     Init => init,
     Keys => keys,
-    Fsck => fsck,
+    Manager => manager,
+    Meta => meta,
     Object => object,
+    Completions => completions,
+    Manpages => manpages,
 }

@@ -119,12 +119,14 @@ impl Sample {
             let Some((now, then)) = self.reports.get(&shard).zip(before.reports.get(&shard)) else {
                 continue;
             };
-            let load = meta.entry(server.clone()).or_insert(MetaLoad { server, ..Default::default() });
+            let load =
+                meta.entry(server.clone()).or_insert(MetaLoad { server, ..Default::default() });
             load.requests += rate(now.requests.values().sum(), then.requests.values().sum());
             load.creates += rate(now.creates, then.creates);
             load.recalls += rate(now.recalls, then.recalls);
             load.pending += now.pending;
-            let then: BTreeMap<_, _> = then.jobs.iter().map(|(uid, job, n)| ((uid, job), *n)).collect();
+            let then: BTreeMap<_, _> =
+                then.jobs.iter().map(|(uid, job, n)| ((uid, job), *n)).collect();
             for (uid, job, count) in &now.jobs {
                 let earlier = then.get(&(uid, job)).copied().unwrap_or(0);
                 *jobs.entry((*uid, job)).or_default() += rate(*count, earlier);
@@ -133,7 +135,8 @@ impl Sample {
 
         let object = self.status.servers.iter().filter(|server| server.node.role == Role::Object);
         let object = object.filter_map(|now| {
-            let then = before.status.servers.iter().find(|it| it.id == now.id && it.has_answered)?;
+            let then =
+                before.status.servers.iter().find(|it| it.id == now.id && it.has_answered)?;
             let bytes = rate(now.served_bytes, then.served_bytes);
             Some(ObjectLoad { server: now.node.name.clone(), bytes })
         });
@@ -160,11 +163,15 @@ fn busiest<T>(all: impl Iterator<Item = T>, count: usize, load: impl Fn(&T) -> u
 
 impl fmt::Display for Load {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let meta = self.meta.iter().map(|MetaLoad { server, requests, creates, recalls, pending }| {
-            [server as &dyn fmt::Display, requests, creates, recalls, pending].map(ToString::to_string)
-        });
-        let object = self.object.iter().map(|it| [it.server.clone(), ByteSize(it.bytes).to_string()]);
-        let jobs = self.jobs.iter().map(|it| [it.user.clone(), it.job.clone(), it.requests.to_string()]);
+        let meta =
+            self.meta.iter().map(|MetaLoad { server, requests, creates, recalls, pending }| {
+                [server as &dyn fmt::Display, requests, creates, recalls, pending]
+                    .map(ToString::to_string)
+            });
+        let object =
+            self.object.iter().map(|it| [it.server.clone(), ByteSize(it.bytes).to_string()]);
+        let jobs =
+            self.jobs.iter().map(|it| [it.user.clone(), it.job.clone(), it.requests.to_string()]);
         let heading = ["METADATA SERVER", "REQUESTS/S", "CREATES/S", "RECALLS/S", "PENDING"];
         writeln!(f, "{}\n", table(heading, meta))?;
         writeln!(f, "{}\n", table(["OBJECT SERVER", "BYTES/S"], object))?;
