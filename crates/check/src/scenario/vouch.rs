@@ -47,7 +47,7 @@ pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
                     is_told,
                     format!("status does not say to vouch: {problems:?}"),
                 );
-                run(&mut rig.command("vouch meta0")).map(|()| probe)
+                run(&mut rig.command("server vouch meta0")).map(|()| probe)
             })?;
         let vouched = Instant::now();
         let result = probe.join().expect("the probe does not panic").result;
