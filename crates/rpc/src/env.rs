@@ -94,7 +94,7 @@ impl Env {
         self.0.connections.load(Relaxed) >= self.0.net.connection_limit()
     }
 
-    pub(crate) fn net(&self) -> &dyn Net {
+    pub fn net(&self) -> &dyn Net {
         &*self.0.net
     }
 
