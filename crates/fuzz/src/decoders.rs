@@ -75,7 +75,10 @@ fn configuration(input: &[u8]) {
 /// last of its real fragments give it back.
 pub fn fragments(input: &[u8]) {
     let mut inventor = Inventor::new(input);
-    let Some((object, index, blocks, forged)) = inventor.invent::<(Object, u8, _, Fragment)>() else { return };
+    let Some((object, index, blocks, forged)) = inventor.invent::<(Object, u8, _, Fragment)>()
+    else {
+        return;
+    };
     if !(object::Part { object, index }).is_well_formed() {
         return;
     }

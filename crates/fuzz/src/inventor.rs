@@ -76,9 +76,13 @@ impl<'de> Source<'de, '_> {
         }
     }
 
-    fn sample(&mut self, wanted: &str) -> Option<postcard::Deserializer<'de, postcard::de_flavors::Slice<'de>>> {
+    fn sample(
+        &mut self,
+        wanted: &str,
+    ) -> Option<postcard::Deserializer<'de, postcard::de_flavors::Slice<'de>>> {
         let shown: Vec<_> = self.samples.iter().filter(|(name, _)| *name == wanted).collect();
-        let choice = if shown.is_empty() { None } else { Some(self.byte()).filter(|byte| *byte < 240) };
+        let choice =
+            if shown.is_empty() { None } else { Some(self.byte()).filter(|byte| *byte < 240) };
         Some(postcard::Deserializer::from_bytes(&shown[usize::from(choice?) % shown.len()].1))
     }
 }
@@ -132,7 +136,11 @@ impl<'de> Deserializer<'de> for &mut Source<'de, '_> {
         visitor.visit_map(Items { left: usize::from(self.byte() % 4), source: self })
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_tuple<V: Visitor<'de>>(
+        self,
+        left: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_seq(Items { source: self, left })
     }
 
@@ -171,7 +179,10 @@ impl<'de> Deserializer<'de> for &mut Source<'de, '_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_enum(Variant { index: u32::from(self.byte()) % variants.len() as u32, source: self })
+        visitor.visit_enum(Variant {
+            index: u32::from(self.byte()) % variants.len() as u32,
+            source: self,
+        })
     }
 
     fn is_human_readable(&self) -> bool {
@@ -187,7 +198,10 @@ struct Items<'s, 'de, 'a> {
 impl<'de> SeqAccess<'de> for Items<'_, 'de, '_> {
     type Error = Error;
 
-    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, item: T) -> Result<Option<T::Value>, Error> {
+    fn next_element_seed<T: DeserializeSeed<'de>>(
+        &mut self,
+        item: T,
+    ) -> Result<Option<T::Value>, Error> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
         item.deserialize(&mut *self.source).map(Some)
@@ -197,7 +211,10 @@ impl<'de> SeqAccess<'de> for Items<'_, 'de, '_> {
 impl<'de> MapAccess<'de> for Items<'_, 'de, '_> {
     type Error = Error;
 
-    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, key: K) -> Result<Option<K::Value>, Error> {
+    fn next_key_seed<K: DeserializeSeed<'de>>(
+        &mut self,
+        key: K,
+    ) -> Result<Option<K::Value>, Error> {
         self.next_element_seed(key)
     }
 

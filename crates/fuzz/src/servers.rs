@@ -28,7 +28,8 @@ impl Shards for NoShards {
 }
 
 fn simulate(test: impl AsyncFnOnce(Endpoint)) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.expect("it needs no resources").block_on(async {
         let (env, keys) = (Env::in_memory(0), ServerKeys::from_seed(0));
         test(Endpoint::server(env, ClusterId::default(), NodeId(1), keys)).await;
@@ -49,7 +50,8 @@ pub fn port(input: &[u8]) {
         relay.dispatch(ShardId(0), [Outbound::Leading(Term(1))]);
         let keys = server.server_keys().expect("it is a server");
         let session = |id| server.with_session(SessionId(id), keys.session_secret(SessionId(id)));
-        let peer = Endpoint::server(server.env().clone(), ClusterId::default(), NodeId(2), keys.clone());
+        let peer =
+            Endpoint::server(server.env().clone(), ClusterId::default(), NodeId(2), keys.clone());
 
         let mut stream = server.env().net().connect(SERVER).await.expect("it listens");
         let mut bytes = Vec::new();
@@ -94,8 +96,10 @@ async fn introduce(stream: &mut Box<dyn Stream>, party: &Endpoint, lane: Lane) {
 async fn expect_service(session: &Endpoint) {
     let (target, outbox) = (Target::any(SERVER), Outbox::new(1));
     outbox.send(&ToRelay::Heartbeat { epoch: 0 }, &Bytes::new()).expect("there is room");
-    let mut connection = session.dial(&target, Lane::Session, &outbox, PATIENCE).await.expect("it still listens");
-    let answer = connection.receive().await.expect("it still answers").next().map(|frame| frame.open());
+    let mut connection =
+        session.dial(&target, Lane::Session, &outbox, PATIENCE).await.expect("it still listens");
+    let answer =
+        connection.receive().await.expect("it still answers").next().map(|frame| frame.open());
     assert!(matches!(answer, Some(Ok((FromRelay::Heartbeat { .. }, _)))));
 }
 

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use shoal_machine::{Context, Machine, MemoryStore};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Answer, Body, Change, Found, FromShard, Query, Reply, Request, ToShard};
+use shoal_proto::meta::{
+    Answer, Body, Change, Found, FromShard, NewNode, Query, Reply, Request, ToShard,
+};
 use shoal_proto::{
-    Caller, CapabilityKey, FileId, NameKey, RequestSeq, Rights, SessionId, ShardId, Term, Time,
-    Timestamp,
+    Caller, CapabilityKey, Entry, FileId, Kind, NameKey, RequestSeq, Rights, SessionId, ShardId,
+    Term, Time, Timestamp,
 };
 use shoal_shard::{Config, Input, Output, Shard};
 
@@ -51,8 +53,20 @@ impl<'a> World<'a> {
     fn new(input: &'a [u8]) -> Self {
         let replica = |id| {
             let (id, name_key) = (ShardId(id), NameKey(0));
-            let config = Config { id, name_key, shards: SHARDS, capability_key: KEY, squash_root: false, seed: 0 };
-            Replica { shard: Shard::new(config), store: MemoryStore::default(), log: Vec::new(), term: Term(0) }
+            let config = Config {
+                id,
+                name_key,
+                shards: SHARDS,
+                capability_key: KEY,
+                squash_root: false,
+                seed: 0,
+            };
+            Replica {
+                shard: Shard::new(config),
+                store: MemoryStore::default(),
+                log: Vec::new(),
+                term: Term(0),
+            }
         };
         let mut world = Self {
             inventor: Inventor::new(input),
@@ -64,7 +78,7 @@ impl<'a> World<'a> {
         };
         world.inventor.show(&Caller::root());
         world.inventor.show(&MAIN_SESSION);
-        world.reveal(FileId::ROOT);
+        world.inventor.show(&FileId::ROOT);
         (0..SHARDS).for_each(|id| world.fail_over(ShardId(id)));
         world.pass(Duration::from_secs(2));
         world
@@ -93,9 +107,10 @@ impl<'a> World<'a> {
     fn request(&mut self, choice: u8) -> Option<Request> {
         let body = match choice % 4 {
             0 => Body::Query(self.inventor.invent::<Query>()?),
-            // Files to work on.
+            // Something to work on.
             1 => {
-                let (slot, dir, name, node, open) = self.inventor.invent()?;
+                let (slot, dir, name, open, is_file) = self.inventor.invent()?;
+                let node = NewNode::new(if is_file { Kind::File } else { Kind::Directory }, 0o777);
                 Body::Change(slot, Change::Create { dir, name, node, open })
             }
             _ => Body::Change(self.inventor.invent()?, self.inventor.invent()?),
@@ -143,28 +158,43 @@ impl<'a> World<'a> {
     }
 
     fn turn(&mut self, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context<'_, Output>)) {
-        let (Replica { shard, store, log, .. }, mut outputs) = (&mut self.replicas[usize::from(id.0)], Vec::new());
+        let (Replica { shard, store, log, .. }, mut outputs) =
+            (&mut self.replicas[usize::from(id.0)], Vec::new());
         let wall = Timestamp { seconds: self.now.0.as_secs() as i64, nanos: 0 };
         let (is_confirmed, is_short_of_space) = (true, false);
-        let cx = &mut Context { now: self.now, wall, is_confirmed, is_short_of_space, store, proposals: log, outputs: &mut outputs };
+        let cx = &mut Context {
+            now: self.now,
+            wall,
+            is_confirmed,
+            is_short_of_space,
+            store,
+            proposals: log,
+            outputs: &mut outputs,
+        };
         act(shard, cx);
         shard.flush(cx);
         for output in outputs {
             match output {
-                Output::Peer(to, message) => self.in_flight.push_back((to, Input::Peer(id, message))),
-                Output::Client(_, FromShard::Reply(Reply { result: Ok(answer), .. })) => match answer {
-                    Answer::Found(Found { entry: Some(entry), .. }) => self.reveal(entry.file),
-                    Answer::Page(page) => self.inventor.show(&page.cut),
-                    _ => {}
-                },
+                Output::Peer(to, message) => {
+                    self.in_flight.push_back((to, Input::Peer(id, message)))
+                }
+                Output::Client(_, FromShard::Reply(Reply { result: Ok(answer), .. })) => {
+                    match answer {
+                        Answer::Found(Found { entry: Some(entry), .. }) => self.reveal(entry),
+                        Answer::Page(page) => self.inventor.show(&page.cut),
+                        _ => {}
+                    }
+                }
                 _ => {}
             }
         }
     }
 
-    /// With a capability even for what could never be opened, in case a shard's check is amiss.
-    fn reveal(&mut self, file: FileId) {
+    /// As if the main session had opened it, if it is a regular file.
+    fn reveal(&mut self, Entry { file, kind }: Entry) {
         self.inventor.show(&file);
-        self.inventor.show(&KEY.issue(MAIN_SESSION, file, Rights::READ | Rights::WRITE));
+        if kind == Kind::File {
+            self.inventor.show(&KEY.issue(MAIN_SESSION, file, Rights::READ | Rights::WRITE));
+        }
     }
 }

@@ -9,6 +9,8 @@ mod checkpoint;
 mod data;
 mod library;
 mod local;
+mod mistakes;
 mod objects;
 mod posix;
 mod promises;
+mod security;

@@ -23,7 +23,7 @@ async fn clients<const N: usize>(cluster: &TestCluster) -> [Client; N] {
     clients.try_into().unwrap_or_else(|_| unreachable!())
 }
 
-fn root(client: &Client) -> Paths<'_> {
+pub fn root(client: &Client) -> Paths<'_> {
     client.paths(&ROOT)
 }
 
@@ -31,13 +31,13 @@ async fn create(client: &Client, path: &str) -> File {
     root(client).open(path, NEW_FILE).await.unwrap()
 }
 
-async fn write_new(client: &Client, path: &str, bytes: &[u8]) {
+pub async fn write_new(client: &Client, path: &str, bytes: &[u8]) {
     let file = create(client, path).await;
     file.write(0, bytes).await.unwrap();
     file.close().await.unwrap();
 }
 
-async fn read(client: &Client, path: &str) -> Vec<u8> {
+pub async fn read(client: &Client, path: &str) -> Vec<u8> {
     let file = root(client).open(path, OpenFlags::READ).await.unwrap();
     let bytes = file.read(0, 1 << 24).await.unwrap();
     file.close().await.unwrap();
@@ -45,7 +45,7 @@ async fn read(client: &Client, path: &str) -> Vec<u8> {
 }
 
 /// In order, and with any repeats.
-async fn names(client: &Client, path: &str) -> Vec<String> {
+pub async fn names(client: &Client, path: &str) -> Vec<String> {
     let dir = root(client).directory(path).await.unwrap();
     let listed = client.list_all(&ROOT, dir, false).await.unwrap();
     let mut names: Vec<_> = listed.iter().map(|listed| listed.name.to_string()).collect();

@@ -1,0 +1,227 @@
+//! What `docs/security.md` promises, on real processes. The attacks on the handshake itself are in
+//! the tests of `shoal-rpc`.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use shoal_client::{Client, OpenFlags};
+use shoal_config::{ClientConfig, NodeConfig};
+use shoal_fuzz::{Inventor, noise};
+use shoal_proto::map::Role;
+use shoal_proto::meta::{Change, Intent, Query, Refusal, SetAttr};
+use shoal_proto::{Caller, Errno, FileId, Name, Rights, manager, object};
+use shoal_rpc::{Closed, Endpoint, Lane, Outbox, PATIENCE, Remote, Target};
+use shoal_testkit::{TestCluster, cluster, run};
+
+use crate::library::{read, root, write_new};
+
+/// Too large to live with its inode.
+const LARGE: usize = 3 << 20;
+
+fn pids(cluster: &TestCluster) -> Vec<Option<impl PartialEq + std::fmt::Debug + use<>>> {
+    cluster.local().nodes().iter().map(|node| cluster.local().pid(node)).collect()
+}
+
+fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
+    for node in cluster.local().nodes() {
+        let mut config = NodeConfig::load(&node.config).unwrap();
+        change(&mut config);
+        config.save(&node.config).unwrap();
+        cluster.kill(&node.name);
+    }
+    cluster.up();
+}
+
+async fn expect_service(client: &Client, path: &str) {
+    write_new(client, path, &[7; LARGE]).await;
+    assert!(read(client, path).await == [7; LARGE]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn garbage_idle_connections_and_malformed_frames_do_not_stop_service() {
+    let cluster = cluster!();
+    let (client, before, mut idle) = (cluster.client().await, pids(&cluster), Vec::new());
+    let session = client.session();
+    for node in cluster.local().nodes() {
+        for seed in 0..300 {
+            let mut stream = TcpStream::connect(node.address).unwrap();
+            let lead_in = [&b""[..], b"Shoal\x01\0"][seed as usize % 2];
+            if seed % 3 > 0 {
+                let _ = stream.write_all(&[lead_in, &noise(seed, 1000)].concat());
+            }
+            idle.push(stream);
+        }
+    }
+    for node in client.map().nodes.values() {
+        let lane = match node.role {
+            Role::Manager => Lane::Manager,
+            Role::Meta => Lane::Session,
+            Role::Object => Lane::Object,
+        };
+        let (target, outbox) = (Target::any(&node.address), Outbox::new(1));
+        outbox.send(&[0xff_u8; 12], &Bytes::new()).unwrap();
+        let mut connection =
+            session.endpoint().dial(&target, lane, &outbox, 10 * PATIENCE).await.unwrap();
+        let closed = loop {
+            if let Err(closed) = connection.receive().await {
+                break closed;
+            }
+        };
+        assert!(matches!(closed, Closed::Io(_)), "{} did not hang up: {closed}", node.name);
+    }
+
+    expect_service(&client, "/old").await;
+    expect_service(&cluster.client().await, "/new").await;
+    assert_eq!(pids(&cluster), before);
+    let log = std::fs::read_to_string(&cluster.node("meta0").log).unwrap();
+    assert!(log.contains("the peer sent a malformed message"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_that_a_client_can_make_up_harms_a_server() {
+    let cluster = cluster!();
+    let (honest, hostile, before) =
+        (cluster.client().await, cluster.client().await, pids(&cluster));
+    expect_service(&honest, "/kept").await;
+    let (session, map) = (hostile.session(), hostile.map());
+    let keys = NodeConfig::load(&cluster.node("meta0").config).unwrap().keys().unwrap();
+    let own_file = FileId(12_345);
+    let rights = Rights::READ | Rights::WRITE;
+    let capability = keys.capability_key().issue(session.id(), own_file, rights);
+    let object_server = map.nodes.values().find(|node| node.role == Role::Object).unwrap();
+    let objects = Remote::<object::Request, object::Reply>::new(
+        session.endpoint(),
+        Target::any(&object_server.address),
+        Lane::Object,
+    );
+
+    let attack = async |seed| {
+        let choices = noise(seed, 400);
+        let mut inventor = Inventor::new(&choices);
+        inventor.show(&capability);
+        inventor.show(&own_file);
+        inventor.show(&session.id());
+        if let Some((request, payload)) = inventor.invent() {
+            let _ = objects.call(&request, payload).await;
+        }
+        // Its own end, or thousands of sessions, would only cut the test short.
+        if let Some(request) = inventor.invent()
+            && !matches!(
+                request,
+                manager::Request::EndSession(_)
+                    | manager::Request::OpenSession { .. }
+                    | manager::Request::Status
+            )
+        {
+            let _ = session.managers().call(&request).await;
+        }
+    };
+    stream::iter(0..30_000).for_each_concurrent(32, attack).await;
+
+    assert_eq!(pids(&cluster), before);
+    assert!(read(&cluster.client().await, "/kept").await == [7; LARGE]);
+}
+
+#[tokio::test]
+async fn a_client_has_no_say_over_servers_or_other_sessions() {
+    let cluster = cluster!();
+    let (victim, attacker) = (cluster.client().await, cluster.client().await.session());
+    let drain = manager::Request::Operate { server: "meta0".into(), verb: manager::Verb::Drain };
+
+    for request in [manager::Request::EndSession(victim.session().id()), drain] {
+        let refusal = attacker.managers().call(&request).await.unwrap_err();
+        assert_eq!(refusal.to_string(), manager::Refusal::Denied.to_string());
+    }
+    expect_service(&victim, "/file").await;
+}
+
+#[tokio::test]
+async fn a_user_without_permission_is_refused_by_the_server_itself() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    let private = root(&client).mkdir("/private", 0o700).await.unwrap().file;
+    write_new(&client, "/private/secret", b"x").await;
+    let (session, user, name) =
+        (client.session(), Caller::new(1000, 1000), Name::new("secret").unwrap());
+    let shard = private.shard();
+
+    // Straight to the shard, past the library's own checks.
+    let lookup = Query::Lookup { dir: private, name: name.clone(), intent: Intent::Stat };
+    for query in [lookup, Query::List { dir: private, with_attrs: false }] {
+        let outcome = session.query(shard, user.clone(), Vec::new(), query).await;
+        assert_eq!(outcome.result, Err(Refusal::Errno(Errno::Denied)));
+    }
+    let set = SetAttr { mode: Some(0o777), ..SetAttr::default() };
+    for (change, errno) in [
+        (Change::Unlink { dir: private, name }, Errno::Denied),
+        (Change::SetAttr { file: private, set, capability: None }, Errno::NotPermitted),
+    ] {
+        let outcome = session.change(shard, user.clone(), Vec::new(), change).await;
+        assert_eq!(outcome.result, Err(Refusal::Errno(errno)));
+    }
+}
+
+#[tokio::test]
+async fn a_squashed_root_is_nobody() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    root(&client).mkdir("/private", 0o700).await.unwrap();
+    root(&client).mkdir("/public", 0o777).await.unwrap();
+    write_new(&client, "/private/secret", b"x").await;
+    reconfigure(&cluster, |config| config.squash_root = true);
+
+    let client = cluster.client().await;
+    assert_eq!(
+        root(&client).open("/private/secret", OpenFlags::READ).await.err(),
+        Some(Errno::Denied)
+    );
+    assert_eq!(root(&client).mkdir("/mine", 0o755).await.err(), Some(Errno::Denied));
+    assert_eq!(root(&client).mkdir("/public/mine", 0o755).await.unwrap().access.uid, 65_534);
+}
+
+#[tokio::test]
+async fn tls_is_switched_on_at_the_servers_alone() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    expect_service(&client, "/plain").await;
+    reconfigure(&cluster, |config| config.tls = true);
+
+    expect_service(&client, "/encrypted").await;
+    assert!(read(&cluster.client().await, "/plain").await == [7; LARGE]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_are_rotated_and_revoked_under_a_client_with_an_open_file() {
+    let cluster = cluster!();
+    let (client, before) = (cluster.client().await, pids(&cluster));
+    let file = root(&client).open("/open", OpenFlags::READ_WRITE.create_new(0o644)).await.unwrap();
+    file.write(0, &[1; LARGE]).await.unwrap();
+    let config = ClientConfig::load(&cluster.config()).unwrap();
+    let stolen =
+        Endpoint::guest(client.session().env().clone(), config.cluster, config.keys().unwrap());
+
+    let server_key = NodeConfig::load(&cluster.node("meta0").config).unwrap().key_file;
+    for verb in ["rotate", "revoke"] {
+        let mut keys = Command::new(cluster.local().program());
+        run(keys.args(["keys", verb]).arg(&server_key).arg("--client-key").arg(&config.key_file));
+    }
+    for node in cluster.local().nodes() {
+        let (target, outbox) = (Target::any(node.address.to_string()), Outbox::new(1));
+        let is_shut_out = async || {
+            let dialled = stolen.dial(&target, Lane::Manager, &outbox, PATIENCE).await;
+            dialled.is_err_and(|error| error.to_string().contains("revoked"))
+        };
+        while !is_shut_out().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    file.write(LARGE as u64, &[1; LARGE]).await.unwrap();
+    file.close().await.unwrap();
+    assert!(read(&cluster.client().await, "/open").await == vec![1; 2 * LARGE]);
+    assert_eq!(pids(&cluster), before);
+}
