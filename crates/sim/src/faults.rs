@@ -129,6 +129,9 @@ impl Nemesis {
         let victim = rng.choice(victims).expect("every role has hosts");
         let is_long = rng.u8(..4) == 0 && std::mem::take(&mut self.is_patient);
         let until = now + if is_long { rng.u64(25_000..75_000) } else { rng.u64(1..5000) };
+        if is_long {
+            cluster.workload.long_outage.set(Some((now, until)));
+        }
         let hosts: Vec<_> = cluster.world.hosts().collect();
         let (outward, inward) =
             (hosts.iter().map(|&it| (victim, it)), hosts.iter().map(|&it| (it, victim)));

@@ -17,12 +17,16 @@ use crate::perform::perform;
 use crate::world::{Host, Millis};
 
 pub const BLOCK_BYTES: usize = 1000;
+/// No client may give up on an outage sooner.
+const LEAST_PATIENCE: Millis = 50_000;
 const KINDS_OF_OP: usize = 16;
 
 /// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
 #[derive(Clone)]
 pub struct Workload {
     pub history: Rc<RefCell<History>>,
+    /// The start and the end of the run's one long fault, if it has had it.
+    pub long_outage: Rc<Cell<Option<(Millis, Millis)>>>,
     known: Rc<RefCell<Known>>,
     pace: Rc<Cell<Pace>>,
     stopwatch: Rc<dyn Fn() -> Millis>,
@@ -63,6 +67,7 @@ impl Workload {
         (0..KINDS_OF_OP).for_each(|kind| mix.extend([kind].repeat([0, 1, 1, 4][rng.usize(..4)])));
         Self {
             history: Rc::default(),
+            long_outage: Rc::default(),
             known: Rc::default(),
             pace: Rc::new(Pace::Busy.into()),
             stopwatch: Rc::new(stopwatch),
@@ -134,11 +139,14 @@ impl Workload {
             meet(entry);
         };
         let outcome = perform(client, &op, note).await;
-        // These leave the outcome open, which is allowed only to a client that has been evicted or
-        // has waited longer than any failover takes.
-        let waited = (self.stopwatch)() - self.history.borrow().calls[id].began;
+        // These leave the outcome open. That is allowed only to a client that has been evicted, or
+        // that has sat through an outage longer than any failover.
+        let began = self.history.borrow().calls[id].began;
+        let has_sat_it_out = self.long_outage.get().is_some_and(|(from, until)| {
+            until.min((self.stopwatch)()) >= from.max(began) + LEAST_PATIENCE
+        });
         let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
-            && (session.is_ended() || waited >= crate::STALL_LIMIT);
+            && (session.is_ended() || has_sat_it_out);
         let outcome = (!is_excused).then_some(outcome);
         self.history.borrow_mut().end((self.stopwatch)(), id, outcome.clone());
         outcome

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The chance that a message is lost, and again that it is repeated or much delayed.
     pub mischief: f64,
+    /// The chance that a message has a byte changed. Unless it is zero, answers are not checked.
+    pub garbling: f64,
     /// Each with when it arrives, its sender and its receiver.
     in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
     placement: Placement,
@@ -66,6 +68,7 @@ impl Cluster {
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
             mischief: 0.0,
+            garbling: 0.0,
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), is_new: true },
             history: BTreeMap::new(),
@@ -188,8 +191,14 @@ impl Cluster {
         let arrived =
             self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
         let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };
-        for (_, from, _, bytes) in arrived {
-            replica.receive(now, NodeId(from as u32), codec::decode(&bytes).unwrap());
+        for (_, from, _, mut bytes) in arrived {
+            if self.garbling > 0.0 && self.rng.f64() < self.garbling {
+                let at = self.rng.usize(..bytes.len().min(48));
+                bytes[at] = if self.rng.bool() { self.rng.u8(..) } else { self.rng.u8(..8) };
+            }
+            if let Ok(message) = codec::decode(&bytes) {
+                replica.receive(now, NodeId(from as u32), message);
+            }
         }
         if !node.is_disk_stalled && self.rng.bool() {
             node.disk.sync();
@@ -211,7 +220,7 @@ impl Cluster {
         }
         let outputs: Vec<_> = replica.drain_outputs().collect();
         for output in outputs {
-            self.breach = self.check(output).or(self.breach.take());
+            self.breach = self.check(output).filter(|_| self.garbling == 0.0).or(self.breach.take());
         }
     }
 

@@ -44,7 +44,11 @@ impl Machine for Ledger {
 
     fn load(&mut self, store: &dyn Read) {
         assert!(!self.is_leading, "loaded while leading");
-        self.length = lines(store).len() as u64;
+        self.length = 0;
+        store.scan(&[], &[0xff], &mut |_, _| {
+            self.length += 1;
+            ControlFlow::Continue(())
+        });
     }
 
     fn apply(&mut self, cx: &mut Context<'_, Output>, text: &[u8]) {

@@ -22,7 +22,7 @@ use crate::ledger::{Input, Ledger, Output};
 
 const GROUP: GroupId = GroupId(3);
 
-fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + Duration::from_secs(120);
     loop {
         if let Some(result) = attempt() {
@@ -34,11 +34,15 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
 }
 
 /// Waits for the threads of whoever had the folder before.
-fn open(path: &Path, cluster: &str, node: u32) -> Result<Native, OpenError> {
+pub fn open(path: &Path, cluster: &str, node: u32) -> Result<Native, OpenError> {
     eventually(|| match Native::open(path, cluster, NodeId(node)) {
         Err(OpenError::InUse(_)) => None,
         outcome => Some(outcome),
     })
+}
+
+pub fn wait_until_closed(path: &Path) {
+    eventually(|| fs::File::open(path).unwrap().try_lock().ok());
 }
 
 /// Three nodes that pass messages by calling each other.
@@ -100,7 +104,7 @@ impl Rig {
     /// Returns once its files are closed.
     fn stop(&self, node: usize) {
         self.trio.nodes[node].write().unwrap().take();
-        eventually(|| fs::File::open(self.folders[node].path()).unwrap().try_lock().ok());
+        wait_until_closed(self.folders[node].path());
     }
 
     fn with<T>(&self, node: usize, act: impl FnOnce(&Replicas<Ledger>) -> T) -> T {
@@ -154,7 +158,6 @@ fn acknowledged_lines_survive_a_restart_of_every_node() {
 fn a_node_whose_table_is_damaged_comes_back_by_a_snapshot() {
     let rig = Rig::found();
     assert_eq!(rig.append(0), 3000);
-    // A restart flushes the tables, so that the others can drop the start of their logs.
     (0..3).for_each(|node| rig.stop(node));
     for file in fs::read_dir(rig.folders[2].path().join("table")).unwrap() {
         let path = file.unwrap().path();
@@ -223,5 +226,5 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
         }
     }
     drop((table, neighbour, snapshots, disk));
-    eventually(|| fs::File::open(folder.path()).unwrap().try_lock().ok());
+    wait_until_closed(folder.path());
 }

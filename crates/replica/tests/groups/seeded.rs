@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 
 const NODES: usize = 5;
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let range = std::env::var("SHOAL_SEEDS").unwrap_or("0..150".into());
     let (first, end) = range.split_once("..").expect("a range");
     first.parse().unwrap()..end.parse().unwrap()
@@ -84,5 +84,23 @@ fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         torment(&mut cluster);
         cluster.settle();
+    }
+}
+
+/// Only a server can send them, and it could do worse, so answers may be wrong here. But one that
+/// is faulty must not bring the others down.
+#[test]
+fn garbled_messages_panic_nobody() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        cluster.garbling = 0.05;
+        cluster.place(&[3, 1, 0]);
+        for _ in 0..8 {
+            cluster.run(1500);
+            let node = cluster.rng.usize(..NODES);
+            cluster.crash(node);
+            cluster.start(node);
+        }
     }
 }
