@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_client::Client;
 use shoal_proto::meta::{self, Query};
 use shoal_proto::object::Depth;
-use shoal_proto::{Caller, FileId, Kind, ShardId, manager};
+use shoal_proto::{Caller, Entry, FileId, Kind, ShardId, manager};
 use tokio::time::{Instant, sleep};
 
 use crate::Failure;
@@ -69,15 +69,12 @@ async fn problems(client: &Client) -> Result<(), String> {
 async fn read_everything(workload: &Workload, host: Host, client: &Client) {
     let mut agenda = vec![Op::List(FileId::ROOT)];
     while let Some(op) = agenda.pop() {
-        let meet = |entry: shoal_proto::Entry| {
-            agenda.push(Op::Stat(entry.file));
-            agenda.push(if entry.kind == Kind::Directory {
-                Op::List(entry.file)
-            } else {
-                Op::Read(entry.file)
-            });
-        };
-        workload.call(host, client, op, meet).await;
+        let mut performer = workload.performer(client);
+        workload.call(host, &mut performer, op, None).await;
+        for Entry { file, kind } in performer.met {
+            agenda.push(Op::Stat(file));
+            agenda.push(if kind == Kind::Directory { Op::List(file) } else { Op::Read(file) });
+        }
     }
 }
 

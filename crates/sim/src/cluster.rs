@@ -6,11 +6,14 @@ use std::path::PathBuf;
 use shoal_client::{Client, Options};
 use shoal_config::{ClusterId, Founder, NodeConfig, RoutePolicy, ServerKeys};
 use shoal_proto::NodeId;
+use shoal_proto::manager::{Request, Verb};
 use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
+use shoal_session::Managers;
 
+use crate::history::BLOCK_BYTES;
 use crate::server::{self, Drive};
-use crate::workload::{BLOCK_BYTES, Workload};
+use crate::workload::Workload;
 use crate::world::{Host, Millis, World};
 
 pub struct Cluster {
@@ -41,10 +44,8 @@ impl Cluster {
             [(Role::Manager, 3), (Role::Meta, rng.usize(3..=4)), (Role::Object, rng.usize(3..=6))];
         for (role, count) in counts {
             for number in 0..count {
-                let name = format!("{role:?}{number}").to_lowercase();
-                let host = world.add_host(name.clone());
-                let (id, address) = (NodeId(host.0 as u32), host.address());
-                founders.push(Founder { id, name: name.clone(), role, address, domain: name });
+                let host = world.add_host(format!("{role:?}{number}").to_lowercase());
+                founders.push(founder(&world, host, role));
                 servers.insert(host, Server { role, drive: Drive::empty() });
             }
         }
@@ -61,6 +62,25 @@ impl Cluster {
         };
         cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
         cluster
+    }
+
+    /// Starts a server that the managers have not heard of.
+    pub fn add_server(&mut self, role: Role) {
+        let host = self.world.add_host(format!("{role:?}-new").to_lowercase());
+        self.servers.insert(host, Server { role, drive: Drive::empty() });
+        self.start(host);
+    }
+
+    /// Has an operator say `verb` of a server, as soon as the managers listen.
+    pub fn operate(&mut self, server: Host, verb: Verb) {
+        let request = Request::Operate { server: self.world.name(server).into(), verb };
+        let (id, keys, managers) = (self.id, self.keys.clone(), self.managers());
+        let host = self.world.add_host("operator".into());
+        self.world.start(host, |env| async move {
+            let endpoint = Endpoint::server(env, id, NodeId(host.0 as u32), keys);
+            let answer = Managers::new(&endpoint, managers).call(&request).await;
+            tracing::info!(?request, ?answer, "operated");
+        });
     }
 
     /// The servers of one role, or of all.
@@ -120,7 +140,8 @@ impl Cluster {
     }
 
     fn config(&self, host: Host) -> NodeConfig {
-        let Founder { id, name, role, address, domain } = self.founders[host.0].clone();
+        let Founder { id, name, role, address, domain } =
+            founder(&self.world, host, self.servers[&host].role);
         NodeConfig {
             cluster: self.id,
             id,
@@ -142,4 +163,10 @@ impl Cluster {
             founders: self.founders.clone(),
         }
     }
+}
+
+/// Each server is a failure domain of its own.
+fn founder(world: &World, host: Host, role: Role) -> Founder {
+    let (id, name) = (NodeId(host.0 as u32), world.name(host).to_owned());
+    Founder { id, name: name.clone(), role, address: host.address(), domain: name }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
@@ -32,10 +33,14 @@ pub enum Fault {
     EmptyDisk,
     FlippedBit,
     WallClockJump,
+    /// A metadata server or an object server joins.
+    Growth,
+    /// An operator empties one.
+    Drain,
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = {
+    pub const ALL: [Self; 17] = {
         use Fault::*;
         [
             Kill,
@@ -53,6 +58,8 @@ impl Fault {
             EmptyDisk,
             FlippedBit,
             WallClockJump,
+            Growth,
+            Drain,
         ]
     };
 }
@@ -81,7 +88,7 @@ impl Nemesis {
         cluster.world.network.set_hiccup_odds([50, 500, u32::MAX][rng.usize(..3)]);
         let mut repertoire = Fault::ALL.to_vec();
         rng.shuffle(&mut repertoire);
-        repertoire.truncate(rng.usize(2..=Fault::ALL.len()));
+        repertoire.truncate(rng.usize(3..=Fault::ALL.len()));
         let (old_drives, counts) = (BTreeMap::new(), BTreeMap::new());
         Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), counts }
     }
@@ -117,7 +124,7 @@ impl Nemesis {
 
     fn strike(&mut self, cluster: &mut Cluster) {
         let (now, mut rng) = (cluster.world.now(), cluster.world.rng.fork());
-        let fault = *rng.choice(&self.repertoire).expect("there are at least two");
+        let fault = *rng.choice(&self.repertoire).expect("only two kinds are used up");
         let needs_disk = matches!(fault, Fault::SlowDisk | Fault::OldDisk | Fault::EmptyDisk);
         let victims = match rng.u8(..8) {
             _ if fault == Fault::FlippedBit => cluster.hosts_of(Some(Role::Object)),
@@ -174,6 +181,18 @@ impl Nemesis {
             Fault::OldDisk | Fault::EmptyDisk | Fault::FlippedBit => {
                 if !self.damage(cluster, fault, victim, until) {
                     return;
+                }
+            }
+            Fault::Growth | Fault::Drain => {
+                self.repertoire.retain(|other| *other != fault);
+                let role = if rng.bool() { Role::Meta } else { Role::Object };
+                let servers = cluster.hosts_of(Some(role));
+                match fault {
+                    Fault::Growth => cluster.add_server(role),
+                    _ if servers.len() > 3 => {
+                        cluster.operate(servers[rng.usize(..servers.len())], Verb::Drain)
+                    }
+                    _ => return,
                 }
             }
             Fault::WallClockJump => cluster.world.step_wall_clock(victim, rng.i64(-86_400..86_400)),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Errno, FileId};
@@ -11,14 +12,24 @@ use crate::world::{Host, Millis};
 /// A directory, and a name in it. That is the unit that is promised to be linearizable.
 pub type Place = (FileId, char);
 
+pub const BLOCK_BYTES: usize = 1000;
+
 /// What a block of a file is filled with: the number of the call that wrote it, or 0 for a hole.
 pub type Fill = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Making {
+    Directory,
+    File,
+    /// The `Write` that follows uses the handle.
+    OpenFile,
+}
 
 #[derive(Clone, Debug)]
 pub enum Op {
     Create {
         at: Place,
-        is_directory: bool,
+        what: Making,
     },
     Link {
         file: FileId,
@@ -52,6 +63,15 @@ pub enum Op {
     },
     /// By a user who owns nothing, and so depends on the directory's mode.
     Lookup(Place),
+    /// The lookup within a stat by name. The `Stat` that follows has its attributes.
+    StatAt(Place),
+    /// The lookup within an open by name. The `Read` that follows uses the handle.
+    OpenAt(Place),
+    /// Open, take an exclusive `flock` if it is free, hold it a while, unlock, close.
+    Flock {
+        file: FileId,
+        hold: Millis,
+    },
     Stat(FileId),
     Parent(FileId),
     List(FileId),
@@ -60,9 +80,34 @@ pub enum Op {
 }
 
 impl Op {
+    /// Whether it leaves the tree as it looked.
     pub fn is_query(&self) -> bool {
         use Op::*;
-        matches!(self, Lookup(_) | Stat(_) | Parent(_) | List(_) | Read(_) | Split(_))
+        !matches!(
+            self,
+            Create { .. }
+                | Link { .. }
+                | Remove { .. }
+                | Rename { .. }
+                | Chmod { .. }
+                | Write { .. }
+                | Truncate { .. }
+        )
+    }
+
+    /// Whether it may change or show a file's size or bytes.
+    pub fn touches_data(&self) -> bool {
+        use Op::*;
+        matches!(
+            self,
+            Create { what: Making::OpenFile, .. }
+                | Write { .. }
+                | Truncate { .. }
+                | StatAt(_)
+                | OpenAt(_)
+                | Stat(_)
+                | Read(_)
+        )
     }
 }
 
@@ -70,11 +115,17 @@ impl Op {
 pub enum Seen {
     Done,
     File(FileId),
-    /// A directory's links are merged from its stripes at no one moment, and so are left out.
+    /// A directory's size and links are merged from its stripes at no one moment, so are left out.
+    Directory {
+        mode: u16,
+    },
     Attr {
         mode: u16,
-        links: Option<u32>,
+        links: u32,
+        size: usize,
     },
+    /// From when a lock was granted to when its unlocking began, if it was granted.
+    Held(Option<Range<Millis>>),
     Names(BTreeMap<char, FileId>),
     Blocks(Vec<Fill>),
     /// Bytes that no write put there.
@@ -101,7 +152,7 @@ impl fmt::Display for Call {
 }
 
 /// Indexes a [`Call`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     Begin(usize),
     End(usize),
@@ -123,6 +174,25 @@ impl History {
         self.events.push(Event::Begin(id));
         self.open.push(id);
         id
+    }
+
+    /// The call that has just begun gives what an `earlier` one fetched, so it began with that.
+    pub fn backdate(&mut self, earlier: usize) {
+        let event = self.events.pop().expect("a call has begun");
+        let at = self.events.iter().rposition(|it| *it == Event::Begin(earlier));
+        self.events.insert(at.expect("so has the earlier"), event);
+    }
+
+    /// Two calls that held the same file's lock at once. An evicted holder's call has no outcome.
+    pub fn lock_clash(&self) -> Option<(&Call, &Call)> {
+        let holds = self.calls.iter().filter_map(|call| match (&call.op, &call.outcome) {
+            (Op::Flock { file, .. }, Some(Ok(Seen::Held(Some(span))))) => Some((*file, span, call)),
+            _ => None,
+        });
+        let mut holds: Vec<_> = holds.collect();
+        holds.sort_by_key(|(file, span, _)| (*file, span.start));
+        let clash = holds.array_windows().find(|[a, b]| a.0 == b.0 && b.1.start < a.1.end)?;
+        Some((clash[0].2, clash[1].2))
     }
 
     pub fn end(&mut self, now: Millis, id: usize, outcome: Option<Outcome>) {

@@ -39,6 +39,8 @@ pub enum Failure {
     Unexplained { call: String, state: String },
     #[error("an inode number was given out twice: {0}, and {1}")]
     IdReused(String, String),
+    #[error("an exclusive lock had two holders: {0}, and {1}")]
+    LockShared(String, String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
     #[error("not healthy, though the faults are over: {0}")]
@@ -113,6 +115,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
 
     let history = cluster.workload.history.borrow();
     linearize::check(&history)?;
+    if let Some((first, second)) = history.lock_clash() {
+        return Err(Failure::LockShared(first.to_string(), second.to_string()));
+    }
     aftermath?;
     let count = |test: fn(&history::Call) -> bool| {
         history.calls.iter().filter(|it| test(it)).count() as u64

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Errno, FileId};
 
-use crate::history::{Fill, Op, Outcome, Place, Seen};
+use crate::history::{BLOCK_BYTES, Fill, Making, Op, Outcome, Place, Seen};
 
 pub const NEW_MODE: u16 = 0o755;
 
@@ -29,6 +29,8 @@ pub enum Rule {
     Sees(Seen),
     /// It succeeds, and [`Model::apply`] has its effect.
     Changes,
+    /// It succeeds, and changes nothing that the model has.
+    Succeeds,
     /// It fails with any of these: POSIX does not rank errors.
     Fails(Vec<Errno>),
     /// Its file has been unlinked. That lingers for those who had it open, so anything goes.
@@ -40,8 +42,9 @@ impl Rule {
         match (self, outcome) {
             (Self::Sees(expected), Ok(seen)) => expected == seen,
             (Self::Fails(errors), Err(errno)) => errors.contains(errno),
-            (Self::Changes, Ok(_)) => true,
-            (Self::Unbound, Ok(Seen::Attr { links, .. })) => *links == Some(0),
+            (Self::Changes | Self::Succeeds, Ok(_)) => true,
+            (Self::Unbound, Ok(Seen::Attr { links, .. })) => *links == 0,
+            (Self::Unbound, Ok(Seen::Directory { .. })) => false,
             (Self::Unbound, Ok(seen)) => *seen != Seen::Garbage,
             (Self::Unbound, Err(errno)) => GONE.contains(errno),
             _ => false,
@@ -68,6 +71,7 @@ impl Model {
             Op::Chmod { file, .. }
             | Op::Write { file, .. }
             | Op::Truncate { file, .. }
+            | Op::Flock { file, .. }
             | Op::Stat(file)
             | Op::Read(file) => match self.inodes.get(&file) {
                 None => return Rule::Unbound,
@@ -76,14 +80,17 @@ impl Model {
             _ => None,
         };
         Rule::Sees(match (op, inode) {
-            (Op::Lookup(at), _) => Seen::File(self.names[at]),
+            (Op::Lookup(at) | Op::StatAt(at) | Op::OpenAt(at), _) => Seen::File(self.names[at]),
             (&Op::Parent(dir), _) => Seen::File(self.parent(dir).unwrap_or(dir)),
             (&Op::List(dir), _) => Seen::Names(self.children(dir).collect()),
-            (Op::Split(_), _) => Seen::Done,
+            (Op::Split(_) | Op::Flock { .. }, _) => return Rule::Succeeds,
             (Op::Read(_), Some(inode)) => Seen::Blocks(inode.blocks.clone()),
+            (Op::Stat(_), Some(&Inode { mode, is_directory: true, .. })) => {
+                Seen::Directory { mode }
+            }
             (&Op::Stat(file), Some(inode)) => {
                 let links = self.names.values().filter(|it| **it == file).count() as u32;
-                Seen::Attr { mode: inode.mode, links: (!inode.is_directory).then_some(links) }
+                Seen::Attr { mode: inode.mode, links, size: inode.blocks.len() * BLOCK_BYTES }
             }
             _ => return Rule::Changes,
         })
@@ -137,10 +144,17 @@ impl Model {
                 Some(dir) if dir.mode & 0o001 == 0 => fails(true, &[Errno::Denied]),
                 Some(_) => fails(!self.names.contains_key(&at), &[Errno::NotFound]),
             },
+            Op::StatAt(at) | Op::OpenAt(at) => match self.names.get(&at) {
+                None => fails(true, if is_gone(at.0) { &GONE } else { &[Errno::NotFound] }),
+                Some(&file) => {
+                    fails(matches!(op, Op::OpenAt(_)) && is_directory(file), &[Errno::IsDirectory])
+                }
+            },
             Op::Parent(dir) | Op::List(dir) | Op::Split(dir) => fails(is_gone(dir), &GONE),
             Op::Chmod { .. }
             | Op::Write { .. }
             | Op::Truncate { .. }
+            | Op::Flock { .. }
             | Op::Stat(_)
             | Op::Read(_) => {}
         }
@@ -151,7 +165,8 @@ impl Model {
     pub fn apply(&self, op: &Op, born: FileId) -> Self {
         let mut next = self.clone();
         match *op {
-            Op::Create { at, is_directory } => {
+            Op::Create { at, what } => {
+                let is_directory = what == Making::Directory;
                 next.inodes
                     .insert(born, Inode { mode: NEW_MODE, is_directory, blocks: Vec::new() });
                 next.names.insert(at, born);

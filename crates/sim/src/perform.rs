@@ -3,91 +3,177 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_client::{Client, OpenFlags};
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Caller, Entry, Errno, Kind, Name};
+use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name};
+use tokio::time::sleep;
 
-use crate::history::{Fill, Op, Outcome, Seen};
+use crate::history::{BLOCK_BYTES, Fill, Making, Op, Outcome, Seen};
 use crate::model::NEW_MODE;
-use crate::workload::BLOCK_BYTES;
+use crate::world::Millis;
 
-/// `meet` is shown every entry that the call comes across.
-pub async fn perform(client: &Client, op: &Op, mut meet: impl FnMut(Entry)) -> Outcome {
-    let root = &Caller::root();
-    let mut found = |entry: Entry| {
-        meet(entry);
-        entry.file
-    };
-    match *op {
-        Op::Create { at: (dir, letter), is_directory } => {
-            let node =
-                NewNode::new(if is_directory { Kind::Directory } else { Kind::File }, NEW_MODE);
-            return Ok(Seen::File(found(
-                client.make(root, dir, &name(letter), node).await?.entry(),
-            )));
-        }
-        Op::Link { file, at: (dir, letter) } => client.link(root, file, dir, &name(letter)).await?,
-        Op::Remove { at: (dir, letter), is_directory: true } => {
-            client.remove_dir(root, dir, &name(letter)).await?
-        }
-        Op::Remove { at: (dir, letter), .. } => client.unlink(root, dir, &name(letter)).await?,
-        Op::Rename { from, to, mode } => {
-            client.rename(root, from.0, &name(from.1), to.0, &name(to.1), mode).await?
-        }
-        Op::Chmod { file, mode } => {
-            client.set_attr(root, file, SetAttr { mode: Some(mode), ..SetAttr::default() }).await?;
-        }
-        Op::Truncate { file, blocks } => {
-            let size = Some((blocks * BLOCK_BYTES) as u64);
-            client.set_attr(root, file, SetAttr { size, ..SetAttr::default() }).await?;
-        }
-        Op::Split(dir) => match client.split(root, dir, 0).await {
-            Ok(()) | Err(Errno::Exists) => {}
-            Err(errno) => return Err(errno),
-        },
-        Op::Write { file, at, blocks, fill, hold } => {
-            let file = client
-                .open(root, file, OpenFlags { append: at.is_none(), ..OpenFlags::WRITE })
-                .await?;
-            let offset = (at.unwrap_or_default() * BLOCK_BYTES) as u64;
-            file.write(offset, &block(fill).repeat(blocks)).await?;
-            tokio::time::sleep(Duration::from_millis(hold)).await;
-            file.close().await?;
-        }
-        Op::Lookup((dir, letter)) => {
-            let entry = client.lookup(&Caller::new(1000, 1000), dir, &name(letter)).await?;
-            return Ok(Seen::File(found(entry)));
-        }
-        Op::Stat(file) => {
-            let attr = client.stat(root, file).await?;
-            let links = (attr.kind != Kind::Directory).then_some(attr.links);
-            return Ok(Seen::Attr { mode: attr.access.mode, links });
-        }
-        Op::Parent(dir) => return client.parent(root, dir).await.map(Seen::File),
-        Op::List(dir) => {
-            let mut names = BTreeMap::new();
-            for listed in client.list_all(root, dir, true).await? {
-                if names
-                    .insert(char::from(listed.name.as_bytes()[0]), found(listed.entry))
-                    .is_some()
-                {
-                    return Ok(Seen::Garbage);
-                }
+/// One program's calls.
+pub struct Performer<'a> {
+    pub client: &'a Client,
+    pub stopwatch: &'a dyn Fn() -> Millis,
+    /// What the last call fetched for the next.
+    pub in_hand: Option<InHand>,
+    /// The entries that calls have come across.
+    pub met: Vec<Entry>,
+}
+
+pub enum InHand {
+    Attr(Attr),
+    Reader(File),
+    Writer(File),
+}
+
+impl Performer<'_> {
+    pub async fn perform(&mut self, op: &Op) -> Outcome {
+        let (client, root, in_hand) = (self.client, &Caller::root(), self.in_hand.take());
+        match *op {
+            Op::Create { at: (dir, letter), what: Making::OpenFile } => {
+                let flags = OpenFlags::WRITE.create_new(NEW_MODE);
+                let file = client.open_at(root, dir, &name(letter), flags).await?;
+                return Ok(self.hold(file.attr().entry(), InHand::Writer(file)));
             }
-            return Ok(Seen::Names(names));
+            Op::Create { at: (dir, letter), what } => {
+                let kind = if what == Making::Directory { Kind::Directory } else { Kind::File };
+                let attr =
+                    client.make(root, dir, &name(letter), NewNode::new(kind, NEW_MODE)).await?;
+                return Ok(Seen::File(self.meet(attr.entry())));
+            }
+            Op::Link { file, at: (dir, letter) } => {
+                client.link(root, file, dir, &name(letter)).await?
+            }
+            Op::Remove { at: (dir, letter), is_directory: true } => {
+                client.remove_dir(root, dir, &name(letter)).await?
+            }
+            Op::Remove { at: (dir, letter), .. } => client.unlink(root, dir, &name(letter)).await?,
+            Op::Rename { from, to, mode } => {
+                client.rename(root, from.0, &name(from.1), to.0, &name(to.1), mode).await?
+            }
+            Op::Chmod { file, mode } => {
+                client
+                    .set_attr(root, file, SetAttr { mode: Some(mode), ..SetAttr::default() })
+                    .await?;
+            }
+            Op::Truncate { file, blocks } => {
+                let size = Some((blocks * BLOCK_BYTES) as u64);
+                client.set_attr(root, file, SetAttr { size, ..SetAttr::default() }).await?;
+            }
+            Op::Split(dir) => match client.split(root, dir, 0).await {
+                Ok(()) | Err(Errno::Exists) => {}
+                Err(errno) => return Err(errno),
+            },
+            Op::Write { file, at, blocks, fill, hold } => {
+                let file = match in_hand {
+                    Some(InHand::Writer(file)) => file,
+                    _ => {
+                        client
+                            .open(
+                                root,
+                                file,
+                                OpenFlags { append: at.is_none(), ..OpenFlags::WRITE },
+                            )
+                            .await?
+                    }
+                };
+                let offset = (at.unwrap_or_default() * BLOCK_BYTES) as u64;
+                file.write(offset, &block(fill).repeat(blocks)).await?;
+                sleep(Duration::from_millis(hold)).await;
+                file.close().await?;
+            }
+            Op::Lookup((dir, letter)) => {
+                let entry = client.lookup(&Caller::new(1000, 1000), dir, &name(letter)).await?;
+                return Ok(Seen::File(self.meet(entry)));
+            }
+            Op::StatAt((dir, letter)) => {
+                let attr = client.stat_at(root, dir, &name(letter)).await?;
+                return Ok(self.hold(attr.entry(), InHand::Attr(attr)));
+            }
+            Op::OpenAt((dir, letter)) => {
+                let file = client.open_at(root, dir, &name(letter), OpenFlags::READ).await?;
+                return Ok(self.hold(file.attr().entry(), InHand::Reader(file)));
+            }
+            Op::Flock { file, hold } => {
+                return self.flock(client.open(root, file, OpenFlags::READ).await?, hold).await;
+            }
+            Op::Stat(file) => {
+                let Attr { kind, access: Access { mode, .. }, links, size, .. } = match in_hand {
+                    Some(InHand::Attr(attr)) => attr,
+                    _ => client.stat(root, file).await?,
+                };
+                return Ok(match kind {
+                    Kind::Directory => Seen::Directory { mode },
+                    _ => Seen::Attr { mode, links, size: size as usize },
+                });
+            }
+            Op::Parent(dir) => return client.parent(root, dir).await.map(Seen::File),
+            Op::List(dir) => {
+                let mut names = BTreeMap::new();
+                for listed in client.list_all(root, dir, true).await? {
+                    if names
+                        .insert(char::from(listed.name.as_bytes()[0]), self.meet(listed.entry))
+                        .is_some()
+                    {
+                        return Ok(Seen::Garbage);
+                    }
+                }
+                return Ok(Seen::Names(names));
+            }
+            Op::Read(file) => {
+                let file = match in_hand {
+                    Some(InHand::Reader(file)) => file,
+                    _ => client.open(root, file, OpenFlags::READ).await?,
+                };
+                let bytes = file.read(0, 16 << 20).await?;
+                file.close().await?;
+                let fills = bytes.chunks(BLOCK_BYTES).map(|bytes| {
+                    let fill = Fill::from_le_bytes(*bytes.first_chunk()?);
+                    (bytes == block(fill)).then_some(fill)
+                });
+                return Ok(fills.collect::<Option<_>>().map_or(Seen::Garbage, Seen::Blocks));
+            }
         }
-        Op::Read(file) => {
-            let file = client.open(root, file, OpenFlags::READ).await?;
-            let bytes = file.read(0, 16 << 20).await?;
-            file.close().await?;
-            let fills = bytes.chunks(BLOCK_BYTES).map(|bytes| {
-                let fill = Fill::from_le_bytes(*bytes.first_chunk()?);
-                (bytes == block(fill)).then_some(fill)
-            });
-            return Ok(fills.collect::<Option<_>>().map_or(Seen::Garbage, Seen::Blocks));
-        }
+        Ok(Seen::Done)
     }
-    Ok(Seen::Done)
+
+    async fn flock(&self, file: File, hold: Millis) -> Outcome {
+        let (session, owner) = (self.client.session(), self.client.session().env().random());
+        let lock = |mode| FileLock {
+            family: LockFamily::Flock,
+            mode,
+            owner,
+            pid: 1,
+            first: 0,
+            last: u64::MAX,
+        };
+        let span = match file.try_lock(lock(LockMode::Exclusive)).await {
+            Err(Errno::WouldBlock) => None,
+            granted => {
+                granted?;
+                let from = (self.stopwatch)();
+                sleep(Duration::from_millis(hold)).await;
+                let span = from..(self.stopwatch)();
+                file.try_lock(lock(LockMode::Unlocked)).await?;
+                Some(span)
+            }
+        };
+        file.close().await?;
+        if session.is_ended() { Err(Errno::Io) } else { Ok(Seen::Held(span)) }
+    }
+
+    fn meet(&mut self, entry: Entry) -> FileId {
+        self.met.push(entry);
+        entry.file
+    }
+
+    fn hold(&mut self, entry: Entry, fetched: InHand) -> Seen {
+        self.in_hand = Some(fetched);
+        Seen::File(self.meet(entry))
+    }
 }
 
 fn name(letter: char) -> Name {

@@ -12,14 +12,13 @@ use shoal_proto::{Entry, Errno, FileId, Kind};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::history::{History, Op, Outcome, Place};
-use crate::perform::perform;
+use crate::history::{History, Making, Op, Place};
+use crate::perform::{InHand, Performer};
 use crate::world::{Host, Millis};
 
-pub const BLOCK_BYTES: usize = 1000;
 /// No client may give up on an outage sooner.
 const LEAST_PATIENCE: Millis = 50_000;
-const KINDS_OF_OP: usize = 16;
+const KINDS_OF_OP: usize = 20;
 
 /// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
 #[derive(Clone)]
@@ -115,30 +114,39 @@ impl Workload {
             last_query = op.is_query().then(|| op.clone()).or(last_query);
             // A client sees its own unflushed writes before others do, which is not linearizable
             // and is not promised to be.
-            let touches_data = matches!(op, Op::Write { .. } | Op::Truncate { .. } | Op::Read(_));
-            let _alone = if touches_data { Some(data.lock().await) } else { None };
-            self.call(host, client, op, |_| {}).await;
+            let _alone = if op.touches_data() { Some(data.lock().await) } else { None };
+            let mut performer = self.performer(client);
+            let first = self.call(host, &mut performer, op, None).await;
+            let (op, began_with) = match &performer.in_hand {
+                None => continue,
+                Some(InHand::Attr(attr)) => (Op::Stat(attr.file), Some(first)),
+                Some(InHand::Reader(file)) => (Op::Read(file.id()), Some(first)),
+                Some(InHand::Writer(file)) => (write(&mut rng, file.id(), Some(0)), None),
+            };
+            self.call(host, &mut performer, op, began_with).await;
         }
     }
 
-    /// Makes a call, and records it.
+    pub fn performer<'a>(&'a self, client: &'a Client) -> Performer<'a> {
+        Performer { client, stopwatch: &*self.stopwatch, in_hand: None, met: Vec::new() }
+    }
+
+    /// Makes a call, records it, and returns its number.
     pub async fn call(
         &self,
         host: Host,
-        client: &Client,
+        performer: &mut Performer<'_>,
         mut op: Op,
-        mut meet: impl FnMut(Entry),
-    ) -> Option<Outcome> {
+        began_with: Option<usize>,
+    ) -> usize {
         if let Op::Write { fill, .. } = &mut op {
             *fill = self.history.borrow().calls.len() as u32 + 1;
         }
         let id = self.history.borrow_mut().begin((self.stopwatch)(), host, op.clone());
-        let session = client.session();
-        let note = |entry| {
-            self.known.borrow_mut().note(entry);
-            meet(entry);
-        };
-        let outcome = perform(client, &op, note).await;
+        began_with.into_iter().for_each(|earlier| self.history.borrow_mut().backdate(earlier));
+        let session = performer.client.session();
+        let outcome = performer.perform(&op).await;
+        performer.met.iter().for_each(|entry| self.known.borrow_mut().note(*entry));
         // These leave the outcome open. That is allowed only to a client that has been evicted, or
         // that has sat through an outage longer than any failover.
         let began = self.history.borrow().calls[id].began;
@@ -148,8 +156,8 @@ impl Workload {
         let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
             && (session.is_ended() || has_sat_it_out);
         let outcome = (!is_excused).then_some(outcome);
-        self.history.borrow_mut().end((self.stopwatch)(), id, outcome.clone());
-        outcome
+        self.history.borrow_mut().end((self.stopwatch)(), id, outcome);
+        id
     }
 
     fn draw(&self, rng: &mut Rng) -> Op {
@@ -162,11 +170,15 @@ impl Workload {
             |rng: &mut Rng| -> Place { (directory(rng), char::from(b'a' + rng.u8(..self.names))) };
         let (at, dir) = (place(rng), directory(rng));
         let Some(&file) = rng.choice(&known.files) else {
-            return Op::Create { at, is_directory: rng.bool() };
+            return Op::Create {
+                at,
+                what: if rng.bool() { Making::File } else { Making::Directory },
+            };
         };
         let any = if rng.bool() { file } else { dir };
         match self.mix[rng.usize(..self.mix.len())] {
-            kind @ (0 | 1) => Op::Create { at, is_directory: kind == 1 },
+            0 => Op::Create { at, what: Making::File },
+            1 => Op::Create { at, what: Making::Directory },
             kind @ (2 | 3) => Op::Remove { at, is_directory: kind == 3 },
             4 => Op::Link { file, at },
             5 => Op::Rename { from: at, to: place(rng), mode: RenameMode::Replace },
@@ -176,19 +188,25 @@ impl Workload {
             }
             7 => Op::Chmod { file: any, mode: 0o700 | rng.u16(..0o100) | u16::from(rng.bool()) },
             8 => Op::Split(dir),
-            9 => Op::Write {
-                file,
-                at: (rng.u8(..4) > 0).then(|| rng.usize(..6)),
-                blocks: rng.usize(1..4),
-                fill: 0,
-                hold: if rng.u8(..4) == 0 { rng.u64(..1500) } else { 0 },
-            },
+            9 => {
+                let at = (rng.u8(..4) > 0).then(|| rng.usize(..6));
+                write(rng, file, at)
+            }
             10 if rng.u8(..4) == 0 => Op::Truncate { file, blocks: rng.usize(..6) },
             10 | 11 => Op::Read(file),
             12 => Op::Lookup(at),
             13 => Op::Stat(any),
             14 => Op::Parent(dir),
+            15 => Op::Create { at, what: Making::OpenFile },
+            16 => Op::StatAt(at),
+            17 => Op::OpenAt(at),
+            18 => Op::Flock { file, hold: rng.u64(..500) },
             _ => Op::List(dir),
         }
     }
+}
+
+fn write(rng: &mut Rng, file: FileId, at: Option<usize>) -> Op {
+    let hold = if rng.u8(..4) == 0 { rng.u64(..1500) } else { 0 };
+    Op::Write { file, at, blocks: rng.usize(1..4), fill: 0, hold }
 }

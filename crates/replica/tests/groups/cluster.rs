@@ -220,7 +220,8 @@ impl Cluster {
         }
         let outputs: Vec<_> = replica.drain_outputs().collect();
         for output in outputs {
-            self.breach = self.check(output).filter(|_| self.garbling == 0.0).or(self.breach.take());
+            self.breach =
+                self.check(output).filter(|_| self.garbling == 0.0).or(self.breach.take());
         }
     }
 
