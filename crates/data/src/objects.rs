@@ -48,8 +48,8 @@ impl Drop for Load<'_> {
 impl Objects {
     pub fn new(cluster: Box<dyn Cluster>) -> Self {
         let servers = Servers::new(cluster.endpoint());
-        let turn = AtomicU64::new(cluster.endpoint().env().random() >> 32);
-        Self { cluster, servers, health: Mutex::default(), next_serial: AtomicU64::new(1), turn }
+        let (next_serial, turn) = (AtomicU64::new(1), AtomicU64::new(0));
+        Self { cluster, servers, health: Mutex::default(), next_serial, turn }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

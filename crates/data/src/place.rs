@@ -7,7 +7,7 @@
 use shoal_proto::data::{BLOCK_BYTES, GroupId, Layout, MAX_FRAGMENT_BYTES, Placement};
 use shoal_proto::group::{Group, losses_to_survive};
 use shoal_proto::map::ClusterMap;
-use shoal_proto::{FileId, NodeId};
+use shoal_proto::{FileId, NodeId, SessionId};
 
 use crate::health::Condition;
 
@@ -24,7 +24,8 @@ pub struct Wish {
     pub file: FileId,
     pub layout: Layout,
     pub len: usize,
-    /// Rises by one with each object of the client, from a random start.
+    pub session: SessionId,
+    /// How many objects the session has placed before.
     pub turn: u64,
 }
 
@@ -67,7 +68,7 @@ pub fn choose(
     let is_pinned = (1..map.groups.servers.len()).contains(&count);
     let first = match is_pinned {
         true => wish.file.0 as usize + wish.turn as usize % count.div_ceil(MOST_DATA_FRAGMENTS),
-        false => wish.turn as usize,
+        false => first_group(wish.session, groups.len()) + wish.turn as usize,
     };
     let condition = |server| match condition(server) {
         Condition::Fit { .. } if is_pinned => Condition::Fit { load: 0 },
@@ -77,8 +78,9 @@ pub fn choose(
     let mut best: Option<Seating> = None;
     for tried in 0..groups.len() {
         let id = (first + tried) % groups.len();
-        // Ties go to neighbouring positions, from a start that moves on with each turn.
-        let start = first / groups.len() + id;
+        // Every server owns each position equally often. So ties go to the same positions for a
+        // whole round of the groups: a different choice in each would only add noise.
+        let start = if is_pinned { id } else { first / groups.len() };
         let seating = Seating::new(GroupId(id as u32), &groups[id], start, condition);
         if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
             best = Some(seating);
@@ -135,6 +137,13 @@ impl Seating {
         let better_than = |bound| self.owners.partition_point(|&(condition, _)| condition < bound);
         (better_than(Condition::Doubtful), better_than(Condition::Full))
     }
+}
+
+/// Sessions are numbered in order, and steps of the golden ratio spread any run of numbers evenly.
+/// Random starts would leave some groups used twice as often as others.
+fn first_group(session: SessionId, groups: usize) -> usize {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    ((u128::from(session.0.wrapping_mul(GOLDEN_RATIO)) * groups as u128) >> 64) as usize
 }
 
 fn width(map: &ClusterMap) -> usize {

@@ -32,11 +32,11 @@ impl Objects {
         layout: Layout,
         bytes: Bytes,
     ) -> Result<Object, Errno> {
-        let (file, len) = (capability.file, bytes.len());
+        let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
         let (mut backoff, mut troubled_since) = (BACKOFF, None);
         loop {
             let map = self.map();
-            let wish = Wish { file, layout, len, turn: self.turn.fetch_add(1, Relaxed) };
+            let wish = Wish { file, layout, len, session, turn: self.turn.fetch_add(1, Relaxed) };
             match self.plan(&map, wish) {
                 Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
                     Ok(object) => return Ok(object),
@@ -76,7 +76,7 @@ impl Objects {
         bytes: &Bytes,
     ) -> Result<Object, Trouble> {
         let serial = self.next_serial.fetch_add(1, Relaxed);
-        let id = ObjectId { file: wish.file, session: self.cluster.session(), serial };
+        let id = ObjectId { file: wish.file, session: wish.session, serial };
         let object = Object { id, len: bytes.len() as u32, placement: plan.placement };
         let capability = Some(capability);
         let is_skipped = |part: &Part| plan.skipped >> part.position() & 1 == 1;

@@ -1,5 +1,6 @@
 //! Object servers that keep fragments in memory, take time over it, and misbehave on request.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 pub struct Servers {
     guest: Endpoint,
     keys: ServerKeys,
+    sessions: Cell<u64>,
     pub map: watch::Sender<Arc<ClusterMap>>,
     servers: Vec<(Arc<Server>, JoinHandle<()>)>,
 }
@@ -77,11 +79,17 @@ impl Servers {
         }
         map.groups = shoal_placement::plan(&map, &reports).unwrap();
         let guest = Endpoint::guest(env, cluster, keys.client());
-        Self { guest, keys, map: watch::Sender::new(Arc::new(map)), servers }
+        Self {
+            guest,
+            keys,
+            sessions: Cell::new(1),
+            map: watch::Sender::new(Arc::new(map)),
+            servers,
+        }
     }
 
     pub fn client(&self, settings: Settings) -> Data {
-        let id = SessionId(self.guest.env().random());
+        let id = SessionId(self.sessions.replace(self.sessions.get() + 1));
         let endpoint = self.guest.with_session(id, self.keys.session_secret(id));
         Data::new(Session { id, endpoint, map: self.map.subscribe() }, settings)
     }

@@ -53,8 +53,9 @@ async fn a_stripe_count_keeps_a_file_to_that_many_servers_and_parity() {
 #[tokio::test(start_paused = true)]
 async fn files_from_many_clients_fill_300_servers_evenly() {
     let servers = Servers::start(300);
-    let bytes = noise(1, 8 * MIB);
-    for id in 0..40 {
+    // Small stripes stand in for large ones: these are the objects of 128 files of 64 MiB.
+    let bytes = noise(1, MIB);
+    for id in 0..128 {
         let shard = Shard::new(id);
         shard.file().layout.stripe_bytes = 16 << 10;
         Handle::open(&servers, &shard).save(0, &bytes).await;
