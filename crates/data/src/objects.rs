@@ -18,8 +18,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::Cluster;
 use crate::health::Health;
 
-/// How long an operation waits for enough servers to come back, before it fails with `EIO`.
-const PATIENCE: Duration = Duration::from_secs(55);
+/// How long a read waits for enough servers to come back. It fails with `EIO`, and may be tried again.
+const READ_PATIENCE: Duration = Duration::from_secs(55);
+/// A write that gives up loses all since the last commit, so it outlasts any failover.
+const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
@@ -78,7 +80,7 @@ impl Objects {
         let (asked, mut backoff) = (Instant::now(), BACKOFF);
         let result = loop {
             match call().await {
-                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < PATIENCE => {}
+                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < READ_PATIENCE => {}
                 result => break result,
             }
             sleep(backoff.next(self.env())).await;

@@ -15,7 +15,7 @@ use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, GLANCE, Objects, PATIENCE};
+use super::{BACKOFF, GLANCE, Objects, READ_PATIENCE};
 use crate::health::Condition;
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
@@ -77,7 +77,7 @@ impl Objects {
             self.ask_around(&map, capability, row, &mut progress).await?;
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            if pieces.is_some() || hope < row.needed() || began.elapsed() > PATIENCE {
+            if pieces.is_some() || hope < row.needed() || began.elapsed() > READ_PATIENCE {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {
                     tracing::warn!(object = ?row.object, "too few good fragments can be read");

@@ -14,7 +14,7 @@ use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, GLANCE, Objects, PATIENCE};
+use super::{BACKOFF, GLANCE, Objects, WRITE_PATIENCE};
 use crate::place::{self, Plan, Unplaceable, Wish};
 
 /// Why an attempt was given up.
@@ -53,7 +53,7 @@ impl Objects {
                 Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
                 Err(Unplaceable::TooFewServers) => {}
             }
-            if troubled_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            if troubled_since.get_or_insert_with(Instant::now).elapsed() > WRITE_PATIENCE {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(Errno::Io);
             }
