@@ -14,18 +14,6 @@ use shoal_proto::{Attr, Errno, FileId, Kind, Name, Rights, Timestamp};
 pub const IO_BYTES: u32 = 1 << 20;
 /// Marks the open that `execve` makes. It is in no header of user space.
 const OPEN_TO_EXECUTE: i32 = 0o40;
-/// No file id has this bit.
-const ALIAS: u64 = 1 << 63;
-
-/// A file's id is its inode number, so the daemon keeps no table of the kernel's inodes.
-pub fn file(inode: INodeNo) -> FileId {
-    FileId(inode.0 & !ALIAS)
-}
-
-/// A second number for a file, which the kernel takes for another file. `stat` shows the first.
-pub fn alias(file: FileId) -> INodeNo {
-    INodeNo(file.0 | ALIAS)
-}
 
 pub fn name(name: &OsStr) -> Result<Name, Errno> {
     Name::new(name.as_bytes())

@@ -20,7 +20,7 @@ use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Errno, Kind, Rights};
 use tokio::runtime::Handle;
 
-use crate::convert::{self, file, permissions};
+use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::files::Pages;
 use crate::listing::OpenDirectory;
@@ -61,7 +61,7 @@ impl Kernel {
     ) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.make(&caller, file(dir), &name?, node?).await
+            volume.make(&caller, (dir, name?), node?).await
         });
     }
 
@@ -76,7 +76,7 @@ impl Kernel {
     ) {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_xattr(&caller, file(inode), name?, value, mode?).await
+            volume.set_xattr(&caller, volume.file(inode), name?, value, mode?).await
         });
     }
 
@@ -122,14 +122,18 @@ impl Filesystem for Kernel {
         let name = convert::name(name);
         let walk = (request.pid(), self.0.volume.walks.take(request.pid()));
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.lookup(&caller, walk, file(dir), name?).await
+            volume.lookup(&caller, walk, (dir, name?)).await
         });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, replies: u64) {
+        self.0.volume.inodes.lock().forget(inode, replies);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let previous = self.0.volume.walks.take(request.pid());
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.stat(&caller, previous, file(inode)).await
+            volume.stat(&caller, previous, inode).await
         });
     }
 
@@ -156,19 +160,19 @@ impl Filesystem for Kernel {
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_attr(&caller, file(inode), handle, set).await
+            volume.set_attr(&caller, volume.file(inode), handle, set).await
         });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.access(&caller, file(inode), Rights(wanted.bits() as u8)).await
+            volume.client.access(&caller, volume.file(inode), Rights(wanted.bits() as u8)).await
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.read_link(&caller, file(inode)).await
+            volume.client.read_link(&caller, volume.file(inode)).await
         });
     }
 
@@ -224,21 +228,21 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.link(&caller, file(inode), file(dir), &name?).await
+            volume.link(&caller, volume.file(inode), volume.file(dir), &name?).await
         });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.unlink(&caller, file(dir), &name?).await
+            volume.client.unlink(&caller, volume.file(dir), &name?).await
         });
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.remove_dir(&caller, file(dir), &name?).await
+            volume.client.remove_dir(&caller, volume.file(dir), &name?).await
         });
     }
 
@@ -256,13 +260,13 @@ impl Filesystem for Kernel {
         let (name, to_name) = (convert::name(name), convert::name(to_name));
         self.0.serve_caller(request, reply, move |volume, caller| async move {
             let mode = convert::rename_mode(flags)?;
-            volume.client.rename(&caller, file(dir), &name?, file(to_dir), &to_name?, mode).await
+            volume.rename(&caller, (dir, name?), (to_dir, to_name?), mode).await
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.open(&caller, file(inode), flags.0).await
+            volume.open(&caller, volume.file(inode), flags.0).await
         });
     }
 
@@ -280,7 +284,7 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.create(&caller, file(dir), &name?, permissions(mode), flags).await
+            volume.create(&caller, volume.file(dir), &name?, permissions(mode), flags).await
         });
     }
 
@@ -358,8 +362,8 @@ impl Filesystem for Kernel {
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.access(&caller, file(dir), Rights::READ).await?;
-            let handle = volume.directories.insert(OpenDirectory::new(file(dir), caller).into());
+            let directory = OpenDirectory::open(&volume.client, caller, volume.file(dir)).await?;
+            let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
         });
     }
@@ -408,7 +412,7 @@ impl Filesystem for Kernel {
     ) {
         match xattrs::name(name) {
             Ok(name) => self.0.serve_caller(request, reply, move |volume, caller| async move {
-                volume.xattr(&caller, file(inode), &name, room).await
+                volume.xattr(&caller, volume.file(inode), &name, room).await
             }),
             Err(error) => reply.send(Err(error)),
         }
@@ -416,7 +420,7 @@ impl Filesystem for Kernel {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.xattr_names(&caller, file(inode), room).await
+            volume.xattr_names(&caller, volume.file(inode), room).await
         });
     }
 

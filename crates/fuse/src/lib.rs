@@ -11,6 +11,7 @@ mod caller;
 mod convert;
 mod dispatch;
 mod files;
+mod inodes;
 mod kernel;
 mod listing;
 mod locks;

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use bytes::Bytes;
 use fuser::{INodeNo, ReplyDirectory};
 use shoal_client::{Client, Listing};
-use shoal_proto::{Caller, Entry, Errno, FileId, Kind};
+use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Rights};
 
 use crate::convert;
 
@@ -27,8 +27,12 @@ struct Snapshot {
 }
 
 impl OpenDirectory {
-    pub fn new(dir: FileId, opener: Caller) -> Self {
-        Self { dir, opener, snapshot: None }
+    pub async fn open(client: &Client, opener: Caller, dir: FileId) -> Result<Self, Errno> {
+        match client.access(&opener, dir, Rights::READ).await {
+            // Removed since its lookup. It will read as empty, as it was just before.
+            Ok(()) | Err(Errno::Stale) => Ok(Self { dir, opener, snapshot: None }),
+            Err(errno) => Err(errno),
+        }
     }
 
     /// Fills `page` from `position` on. Going back, as `rewinddir` does, takes a new snapshot.

@@ -2,60 +2,86 @@
 
 use std::time::Duration;
 
-use fuser::FileHandle;
-use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Attr, Caller, Errno, FileId, Name};
+use fuser::{FileAttr, FileHandle, FileType, INodeNo};
+use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
+use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name};
 
 use crate::convert;
 use crate::dispatch::Inode;
+use crate::inodes::Place;
 use crate::volume::Volume;
 use crate::walks::Step;
 
 impl Volume {
-    /// Every path is walked through here, so a directory's attributes are not fetched: they change
-    /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
     pub async fn lookup(
         &self,
         caller: &Caller,
         (thread, previous): (u32, Option<Step>),
-        dir: FileId,
-        name: Name,
+        (parent, name): Place,
     ) -> Result<Inode, Errno> {
-        let (entry, attr) = self.client.walk(caller, dir, &name).await?;
-        let attr = match attr {
-            Some(attr) => convert::attributes(&attr),
-            None => convert::bare_attributes(entry.file, entry.kind),
-        };
-        // Even a file's are only as last committed, which is not good enough for a `stat`.
-        let mut inode = Inode { attr, name_for: self.kernel_cache, attr_for: Duration::ZERO };
-
-        let step = Step { dir, name, found: entry.file };
-        match previous.filter(|previous| previous.is_twin_of(&step)) {
+        let dir = self.file(parent);
+        let mut inode = self.walk(caller, dir, &name).await?;
+        let step = Step { dir, name: name.clone(), found: FileId(inode.attr.ino.0) };
+        let is_directory = inode.attr.kind == FileType::Directory;
+        match previous.filter(|previous| !is_directory && previous.is_twin_of(&step)) {
             // `rename` looks up both names, and if they give one inode it succeeds without asking
             // us. Had another client made the same rename in between, both would be told that they
             // had moved the file. So the kernel is shown two inodes, and the shard decides.
             Some(source) => {
-                (inode.attr.ino, inode.name_for) = (convert::alias(entry.file), Duration::ZERO);
+                inode.attr.ino = self.inodes.lock().alias(step.found);
+                inode.name_for = Duration::ZERO;
                 self.walks.record(thread, source);
             }
             None => self.walks.record(thread, step),
         }
-        Ok(inode)
+        Ok(self.placed(inode, (parent, name)))
     }
 
+    /// Every path is walked through here, so a directory's attributes are not fetched: they change
+    /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
+    async fn walk(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Inode, Errno> {
+        let attr = match self.client.walk(caller, dir, name).await? {
+            (_, Some(attr)) => convert::attributes(&attr),
+            (entry, None) => convert::bare_attributes(entry.file, entry.kind),
+        };
+        // Even a file's are only as last committed, which is not good enough for a `stat`.
+        Ok(Inode { attr, name_for: self.kernel_cache, attr_for: Duration::ZERO })
+    }
+
+    fn placed(&self, mut inode: Inode, place: Place) -> Inode {
+        if inode.attr.kind == FileType::Directory {
+            inode.attr.ino = self.inodes.lock().directory(FileId(inode.attr.ino.0), place);
+        }
+        inode
+    }
+
+    /// If `previous` found this inode, this is the second half of a `stat` by name, and another
+    /// client may have removed or replaced it since the first.
     pub async fn stat(
         &self,
         caller: &Caller,
         previous: Option<Step>,
-        file: FileId,
+        inode: INodeNo,
     ) -> Result<Inode, Errno> {
-        let mut attr = self.client.stat(caller, file).await?;
-        // It has lost its last name since the lookup of this same `stat`. Show it as it was in
-        // between, for no path leads to a file without links.
-        if attr.links == 0 && previous.is_some_and(|step| step.found == file) {
-            attr.links = 1;
+        let file = self.file(inode);
+        let by_name = previous.filter(|step| step.found == file);
+        let is_directory = || self.inodes.lock().is_directory(inode);
+        match (self.client.stat(caller, file).await, by_name) {
+            // No path leads to a file without links, so show it as it was just before.
+            (Ok(attr), Some(_)) => Ok(self.inode(&Attr { links: attr.links.max(1), ..attr })),
+            // Shards keep nothing of a directory that is gone. The kernel would take ESTALE as a
+            // hint to walk the path again, but only once.
+            (Err(Errno::Stale), Some(Step { dir, name, .. })) if is_directory() => {
+                let successor = self.client.stat_at(caller, dir, &name).await?;
+                let inode = Inode { attr_for: Duration::ZERO, ..self.inode(&successor) };
+                (successor.kind == Kind::Directory).then_some(inode).ok_or(Errno::Stale)
+            }
+            (Err(Errno::Stale), None) if is_directory() => {
+                let attr = FileAttr { nlink: 0, ..convert::bare_attributes(file, Kind::Directory) };
+                Ok(Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO })
+            }
+            (attr, _) => Ok(self.inode(&attr?)),
         }
-        Ok(self.inode(&attr))
     }
 
     pub async fn set_attr(
@@ -75,14 +101,23 @@ impl Volume {
         Ok(self.inode(&attr))
     }
 
-    pub async fn make(
+    pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
+        let attr = self.client.make(caller, self.file(place.0), &place.1, node).await?;
+        Ok(self.placed(self.inode(&attr), place))
+    }
+
+    pub async fn rename(
         &self,
         caller: &Caller,
-        dir: FileId,
-        name: &Name,
-        node: NewNode,
-    ) -> Result<Inode, Errno> {
-        Ok(self.inode(&self.client.make(caller, dir, name, node).await?))
+        from: Place,
+        to: Place,
+        mode: RenameMode,
+    ) -> Result<(), Errno> {
+        self.client
+            .rename(caller, self.file(from.0), &from.1, self.file(to.0), &to.1, mode)
+            .await?;
+        self.inodes.lock().renamed(from, to, mode == RenameMode::Exchange);
+        Ok(())
     }
 
     pub async fn link(

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_client::Client;
-use shoal_proto::{Errno, HashMap};
+use shoal_proto::{Errno, FileId, HashMap};
 
 use crate::caller::Callers;
 use crate::files::{OpenFile, Pages};
+use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
 use crate::walks::Walks;
@@ -20,6 +21,7 @@ pub struct Volume {
     pub kernel_cache: Duration,
     pub pages: Pages,
     pub callers: Callers,
+    pub inodes: Mutex<Inodes>,
     pub walks: Walks,
     pub files: Handles<OpenFile>,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
@@ -33,11 +35,16 @@ impl Volume {
             kernel_cache,
             pages: Pages::Revalidated,
             callers: Callers::default(),
+            inodes: Mutex::default(),
             walks: Walks::default(),
             files: Handles::default(),
             directories: Handles::default(),
             waits: Waits::default(),
         }
+    }
+
+    pub fn file(&self, inode: INodeNo) -> FileId {
+        inodes::plain(inode).unwrap_or_else(|| self.inodes.lock().file(inode))
     }
 }
 

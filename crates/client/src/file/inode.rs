@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shoal_data::{Data, FileData, Link, SegmentPage};
 use shoal_proto::lock::Release;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Query};
-use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
 use super::keeper::TICK;
@@ -72,6 +72,8 @@ struct Writing {
     permit: Option<Permit>,
     /// When a reply last gave us the `Write` lock.
     locked_at: Time,
+    /// When the latest write began, by our wall clock.
+    written_at: Timestamp,
     /// When the keeper first saw the writes that are now unflushed.
     dirty_since: Option<Time>,
     /// How many commits are under way. Nobody has been told that those writes are visible.
@@ -118,6 +120,7 @@ impl OpenInode {
     /// The lock is for such readers, not for safety. So a shard that grants none does not keep us
     /// from writing, and the keeper goes on asking.
     pub(super) async fn enter(&self, permit: &Permit) -> Result<RwLockReadGuard<'_, ()>, Errno> {
+        self.writing.lock().written_at = permit.tenure.session.env().wall();
         for _ in 0..2 {
             let gate = self.gate.read().await;
             if self.is_locked(&permit.tenure) {
@@ -172,6 +175,11 @@ impl OpenInode {
             self.writing.lock().is_recalled = false;
             session.release(self.file.shard(), vec![recall]);
         });
+    }
+
+    /// The time of the latest write, if the shard does not know of it yet.
+    pub(super) fn unflushed_write(&self) -> Option<Timestamp> {
+        self.data.is_dirty().then(|| self.writing.lock().written_at)
     }
 
     /// For how long there have been writes that no commit is seeing to, as the keeper reckons it.

@@ -51,7 +51,13 @@ impl File {
             return self.bound().unlock(lock).await;
         }
         let binding = self.binding().await?;
-        binding.lock(lock).await?;
+        let taken = binding.lock(lock).await;
+        // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both want
+        // the file alone would wait for each other for ever.
+        if taken == Err(Errno::WouldBlock) && lock.family == LockFamily::Flock {
+            binding.unlock(FileLock { mode: LockMode::Unlocked, ..lock }).await?;
+        }
+        taken?;
         self.state.lock().loss.take_if(|loss| *loss == Loss::Locks);
         match self.client.node(&binding.permit.caller, self.id(), Intent::Walk).await {
             Ok(node) => binding.inode.data.refresh(&node.attr, None),

@@ -38,11 +38,15 @@ impl OpenFiles {
         self.0.lock().rows.get(&file).map(|row| row.inode.clone())
     }
 
-    /// If the file is open, tells it what its shard said, and adds our own writes to the size.
+    /// If the file is open, tells it what its shard said, and adds our own writes to size and times.
     pub fn reconcile(&self, attr: &mut Attr) {
         if let Some(inode) = self.get(attr.file) {
             inode.data.refresh(attr, None);
             attr.size = inode.data.size();
+            if let Some(written) = inode.unflushed_write() {
+                attr.modified = attr.modified.max(written);
+                attr.changed = attr.changed.max(written);
+            }
         }
     }
 

@@ -3,10 +3,11 @@
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::process::Command;
 use std::sync::Barrier;
 use std::thread;
 
-use shoal_testkit::cluster;
+use shoal_testkit::{cluster, run};
 
 use super::{errno, on_both};
 
@@ -78,6 +79,46 @@ fn of_two_mounts_that_make_the_same_rename_only_one_succeeds() {
         outcomes.sort();
         assert_eq!(outcomes, [Ok(()), Err(ErrorKind::NotFound)]);
     }
+}
+
+#[test]
+fn directories_that_other_mounts_move_and_replace_never_turn_stale() {
+    let cluster = cluster!(meta: 4, mounts: 3);
+    ["a", "b"].iter().for_each(|dir| fs::create_dir(cluster.mount(0).join(dir)).unwrap());
+    let churn = |seed: usize| {
+        let (root, mut random) = (cluster.mount(seed % 3), fastrand::Rng::with_seed(seed as u64));
+        for _ in 0..1500 {
+            let mut pick = || root.join(random.choice(["a/x", "a/y", "b/x", "b/x/z"]).unwrap());
+            let (path, other) = (pick(), pick());
+            let call = random.u8(..6);
+            let result = match call {
+                0 => fs::create_dir(&path),
+                1 => fs::remove_dir(&path),
+                2 => fs::symlink_metadata(&path).map(|attr| assert!(attr.nlink() >= 2)),
+                3 => {
+                    fs::read_dir(&path).and_then(|mut names| names.try_for_each(|it| it.map(drop)))
+                }
+                _ => fs::rename(&path, other),
+            };
+            let expected = [libc::ENOENT, libc::EEXIST, libc::ENOTEMPTY, libc::EINVAL];
+            let errno = result.err().and_then(|error| error.raw_os_error());
+            assert!(
+                errno.is_none_or(|it| expected.contains(&it)),
+                "call {call}, {path:?}: {errno:?}"
+            );
+        }
+    };
+    thread::scope(|threads| (0..9).for_each(|seed| _ = threads.spawn(move || churn(seed))));
+}
+
+#[test]
+fn a_working_directory_follows_its_rename() {
+    let cluster = cluster!(mounts: 2);
+    let script = r#"mkdir -p "$0/a/deep" && cd "$0/a/deep" && echo kept > notes
+        mv "$0/a" "$0/b" && ls "$0/b/deep" && realpath . --relative-to "$0"
+        mv "$1/b" "$1/c" && ls "$0/c/deep" && cat notes"#;
+    let said = run(Command::new("sh").args(["-ec", script]).args(on_both(&cluster, "")));
+    assert_eq!(said, "notes\nb/deep\nnotes\nkept\n");
 }
 
 #[test]

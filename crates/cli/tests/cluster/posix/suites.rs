@@ -5,7 +5,7 @@ use shoal_testkit::{cluster, run};
 use super::{Launcher, fixture};
 
 #[test]
-fn pjdfstest_passes_all_that_it_passes_on_ext4() {
+fn pjdfstest_passes() {
     pjdfstest(&Launcher::default());
 }
 
@@ -19,7 +19,10 @@ pub fn pjdfstest(launcher: &Launcher) {
     let mut suite = launcher.command("pjdfstest");
     suite.arg("-c").arg(fixture("pjdfstest.toml")).arg("-p").arg(cluster.mount(0));
     let report = run(suite.env("NO_COLOR", "1"));
-    assert!(report.contains("0 failed, 15 skipped, 383 passed"), "{report}");
+    // On ext4 it also runs `link_count_max`. Here it cannot: the C library knows that limit only
+    // for file systems that it has heard of, and to it all of FUSE is one. The shard's own
+    // tests have that case.
+    assert!(report.contains("0 failed, 16 skipped, 382 passed"), "{report}");
 }
 
 pub fn fsx(launcher: &Launcher) {
