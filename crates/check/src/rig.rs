@@ -230,8 +230,10 @@ impl Rig {
         *verdict = std::mem::take(&mut *verdict).merge(more);
     }
 
+    /// Leaves the logs and the history, and gives back the space of the rest.
     pub fn finish(self) -> Result<Verdict, Error> {
         self.cluster.down()?;
+        self.servers().try_for_each(|node| Disk(node.place.path()).empty())?;
         Ok(self.verdict.into_inner())
     }
 }

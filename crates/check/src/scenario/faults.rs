@@ -21,6 +21,8 @@ use crate::{Error, Promise, Verdict};
 
 const SHAPE: Shape = Shape { meta: 4, object: 7, mounts: 4 };
 const LIBRARY_CLIENTS: u8 = 4;
+/// Where, in the cluster's directory, the copies for old disks are kept.
+const BACKUPS: &str = "backup";
 const CHECKPOINTS: &str =
     "bench checkpoint --clients 40 --ranks 1000 --bytes 256 --rounds 10 --cleaners 4 --pause 1";
 
@@ -41,6 +43,7 @@ struct Ordeal<'a> {
 pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
     let rig = Rig::plan(dir, SHAPE, wall_clock::wrap)?;
     rig.servers().try_for_each(|node| Disk(node.place.path()).insert())?;
+    Disk(&rig.cluster.dir().join(BACKUPS)).insert()?;
     for node in ROLES.iter().filter_map(|&role| rig.cluster.of_role(role).nth(WITH_A_CLOCK)) {
         wall_clock::set(rig.cluster.dir(), node, 0)?;
     }

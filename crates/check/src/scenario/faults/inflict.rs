@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use shoal_local::{Node, Role};
 
-use super::Ordeal;
+use super::{BACKUPS, Ordeal};
 use super::plan::{Fault, Kind, Victim};
 use crate::Error;
 use crate::history::Excuse;
@@ -77,7 +77,7 @@ impl Ordeal<'_> {
             Kind::EmptyDisk => while_down(&mut || disk.empty()),
             Kind::OldDisk => {
                 // Either a copy from an earlier episode, or one that is about to be two seconds old.
-                let backup = cluster.dir().join("backup").join(&node.name);
+                let backup = cluster.dir().join(BACKUPS).join(&node.name);
                 if random.random_bool(0.5) || !backup.exists() {
                     cluster.pause(&node.name)?;
                     sleep(Duration::from_millis(100));
