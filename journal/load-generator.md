@@ -28,3 +28,9 @@ client library. For the same reason analysis is an open loop, timed from when an
 sleeps and then kills mostly kills an idle server. The tests let the clients run in steps of 2 ms
 until some names exist, kill as they resume, and then assert from the report that the checkpoint
 ended after the kill.
+
+**Page faults were a quarter of the generator.** `perf` on 2,000 clients of 200 ranks put the kernel's
+zeroing of pages first: the allocator gave the ranks' memory back between batches. With purging off in
+the workers, three rounds took 43 CPU-seconds instead of 57, and 9,000 page faults instead of 2.6
+million (one run each, load average about 80). A rank's future is 2.1 KiB, so there was little to gain
+there, which had been the first guess.

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -79,6 +80,14 @@ pub struct Disturbance {
     pub start: Nanos,
     pub end: Nanos,
     pub excuse: Excuse,
+}
+
+impl Disturbance {
+    /// Whether a span of time overlaps the fault, or the moments after it in which news spreads.
+    pub fn meets(&self, span: &Range<Nanos>) -> bool {
+        const AFTERMATH: Nanos = 10 * SECOND;
+        self.start <= span.end && span.start <= self.end + AFTERMATH
+    }
 }
 
 /// What a fault may cost beyond a stall of 60 s. No fault excuses a wrong answer.
@@ -191,10 +200,8 @@ impl History {
         self.disturbances.iter().filter(move |disturbance| disturbance.excuse == excuse)
     }
 
-    /// Whether a call met a fault with this excuse, or the moments in which news of it spreads.
     pub fn is_excused(&self, record: &Record, excuse: Excuse) -> bool {
-        const AFTERMATH: Nanos = 10 * SECOND;
-        let end = self.given_up(record);
-        self.excusing(excuse).any(|it| it.start <= end && record.start <= it.end + AFTERMATH)
+        let span = record.start..self.given_up(record);
+        self.excusing(excuse).any(|disturbance| disturbance.meets(&span))
     }
 }

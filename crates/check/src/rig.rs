@@ -33,6 +33,8 @@ pub struct Rig {
     pub journal: Journal,
     /// What the scenario has found by itself, beside the history.
     pub verdict: Mutex<Verdict>,
+    /// The faults that have ended. The journal has them too.
+    pub disturbances: Mutex<Vec<Disturbance>>,
     /// Servers whose disks may hold flipped bytes. These may stop when they come upon them.
     pub flawed: Mutex<BTreeSet<String>>,
 }
@@ -67,7 +69,8 @@ impl Rig {
         let (shoal, dir) = (std::env::current_exe()?, dir.canonicalize()?);
         let cluster = Cluster::create(&launcher(&shoal, &dir)?, &dir, shape)?;
         let journal = Journal::create(&dir.join("history"), "faults", Clock::set_now())?;
-        Ok(Self { cluster, shoal, journal, verdict: Mutex::default(), flawed: Mutex::default() })
+        let (verdict, disturbances, flawed) = Default::default();
+        Ok(Self { cluster, shoal, journal, verdict, disturbances, flawed })
     }
 
     pub fn start(dir: &Path, shape: Shape) -> Result<Self, Error> {
@@ -96,7 +99,9 @@ impl Rig {
         let start = self.journal.clock.now();
         let result = fault();
         let (what, victim, end) = (what.into(), victim.into(), self.journal.clock.now());
-        self.journal.note(Disturbance { what, victim, start, end, excuse });
+        let disturbance = Disturbance { what, victim, start, end, excuse };
+        self.journal.note(disturbance.clone());
+        self.disturbances.lock().push(disturbance);
         result
     }
 

@@ -77,6 +77,9 @@ impl Workers {
 async fn spawn(assignment: Assignment) -> io::Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["bench", "worker"]).stdin(Stdio::piped()).stdout(Stdio::null());
+    // A worker has the memory of hundreds of nodes. Giving it back after each batch, and faulting it
+    // in again after the next barrier, would be a quarter of its work.
+    command.env("MIMALLOC_PURGE_DELAY", "-1");
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut input = child.stdin.take().expect("it was piped");
     input.write_all(&serde_json::to_vec(&assignment)?).await?;

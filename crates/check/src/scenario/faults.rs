@@ -1,6 +1,7 @@
 //! Random, overlapping faults under a mixed load: four mounts and four library clients play every
 //! topic, while checkpoints run one after another.
 
+mod checkpoints;
 mod inflict;
 mod plan;
 
@@ -9,7 +10,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use shoal_bench::checkpoint;
 use shoal_local::Shape;
 use shoal_proto::time::EVICTION_TIMEOUT;
 
@@ -23,8 +23,6 @@ const SHAPE: Shape = Shape { meta: 4, object: 7, mounts: 4 };
 const LIBRARY_CLIENTS: u8 = 4;
 /// Where, in the cluster's directory, the copies for old disks are kept.
 const BACKUPS: &str = "backup";
-const CHECKPOINTS: &str =
-    "bench checkpoint --clients 40 --ranks 1000 --bytes 256 --rounds 10 --cleaners 4 --pause 1";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Faults {
@@ -53,13 +51,11 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
 
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(Ordering::Relaxed) {
-                checkpoints(&rig);
-            }
-        });
+        let jobs = scope.spawn(|| checkpoints::run(&rig, || is_over.load(Ordering::Relaxed)));
         let result = ordeal.undergo(faults);
         is_over.store(true, Ordering::Relaxed);
+        let reports = jobs.join().expect("the jobs do not panic");
+        reports.iter().for_each(|report| checkpoints::judge(&rig, report));
         result
     })?;
     rig.judge(ordeal.company)?;
@@ -68,21 +64,6 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
         rig.await_collection(Instant::now() + EVICTION_TIMEOUT)?;
     }
     rig.finish()
-}
-
-fn checkpoints(rig: &Rig) {
-    let Ok(report) = rig.json::<checkpoint::Report>(CHECKPOINTS) else {
-        // New clients cannot start while the managers are down.
-        rig.count("checkpoint jobs that could not start", 1);
-        return sleep(Duration::from_secs(1));
-    };
-    rig.count("checkpoint files verified", report.verified);
-    for round in report.rounds {
-        let stall = Duration::from_secs_f64(round.total_s.max(round.read_s).max(round.list_s));
-        rig.time("slowest checkpoint", stall, Promise::Available, Duration::from_secs(60));
-        let how = format!("{} at {:.1}: {:?}", round.directory, round.barrier_unix_s, round.failed);
-        rig.require(Promise::Available, round.failed.is_empty(), how);
-    }
 }
 
 impl Ordeal<'_> {

@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use shoal_local::{Node, Role};
 
-use super::{BACKUPS, Ordeal};
 use super::plan::{Fault, Kind, Victim};
+use super::{BACKUPS, Ordeal};
 use crate::Error;
 use crate::history::Excuse;
 use crate::rig::company::Member;

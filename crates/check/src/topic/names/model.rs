@@ -70,6 +70,8 @@ impl Call {
                 Some(outcome.result.clone())
             }
             Op::Stat { .. } | Op::Read { .. } | Op::List { .. } => return None,
+            // A change that a full disk refused must have left no trace.
+            _ if outcome.result == "ENOSPC" => return None,
             _ => None,
         };
         let mut walked = names(op.path());
