@@ -7,7 +7,7 @@ CORES := $(shell nproc)
 
 BUILD_PACKAGES := g++ libclang-dev fuse3
 TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync attr gfortran pkg-config \
-	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev
+	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev prometheus curl
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
@@ -25,11 +25,14 @@ define install-packages
 	}
 endef
 
-.PHONY: build demo test lint rocksdb test-tools
+.PHONY: build deb demo test lint rocksdb test-tools
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
 	cargo build --release --locked
+
+deb: build
+	packaging/build-deb $(TARGET)/release $(TARGET)/shoal.deb
 
 demo: build
 	$(SHOAL) local up --dir $(DEMO_DIR) --meta 4 --object 6 --mounts 1

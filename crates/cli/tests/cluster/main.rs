@@ -11,6 +11,7 @@ mod library;
 mod local;
 mod mistakes;
 mod objects;
+mod operations;
 mod posix;
 mod promises;
 mod security;

@@ -1,0 +1,60 @@
+//! The managers are off the path of every file operation.
+
+use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_testkit::{Role, cluster, eventually, run};
+
+use super::*;
+
+#[test]
+fn with_all_managers_down_work_goes_on_servers_restart_and_nobody_is_evicted() {
+    let cluster = cluster!(mounts: 2);
+    let (holder, rival) = (cluster.mount(0).join("lock"), cluster.mount(1).join("lock"));
+    let holder = File::create(holder).unwrap();
+    holder.lock().unwrap();
+
+    cluster.names(Role::Manager).iter().for_each(|name| cluster.kill(name));
+    under_load(&cluster, "run", || {
+        let status = cluster.shoal("status --json").output().unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&status.stdout).unwrap()["healthy"], false);
+        cluster.names(Role::Meta).iter().for_each(|name| cluster.restart(name));
+        thread::sleep(EVICTION_TIMEOUT);
+    });
+
+    cluster.up();
+    thread::sleep(HEARTBEAT_PERIOD);
+    assert!(File::open(rival).unwrap().try_lock().is_err(), "an eviction would have freed it");
+}
+
+#[test]
+fn a_manager_on_an_empty_disk_catches_up_and_then_another_may_die() {
+    let cluster = cluster!(mounts: 2);
+    under_load(&cluster, "run", || {
+        for name in cluster.names(Role::Manager) {
+            cluster.wipe(name);
+            cluster.up();
+        }
+        cluster.kill("manager0");
+        cluster.json("getdirstripe /run");
+    });
+}
+
+#[test]
+fn status_names_the_holder_of_a_contended_lock_and_evict_frees_it() {
+    let cluster = cluster!(mounts: 2);
+    let holder = File::create(cluster.mount(0).join("lock")).unwrap();
+    holder.lock().unwrap();
+    let mut waiter = Command::new("flock");
+    let mut waiter = waiter.arg(cluster.mount(1).join("lock")).arg("true").spawn().unwrap();
+
+    let mut blocker = Value::Null;
+    eventually("the holder is named", PATIENCE, || {
+        blocker = cluster.json("status")["blockers"][0].clone();
+        !blocker.is_null()
+    });
+    assert_eq!(blocker["waiting"], 1);
+    assert_eq!(blocker["host"], run(Command::new("uname").arg("-n")).trim());
+
+    run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
+    assert!(waiter.wait().unwrap().success());
+    assert!(complaint(&mut cluster.shoal("evict 999999")).contains("never opened"));
+}

@@ -1,0 +1,93 @@
+//! A real Prometheus, with the shipped rules and the dashboard's queries.
+
+use std::net::SocketAddr;
+use std::process::{Child, Stdio};
+
+use serde_json::json;
+use shoal_testkit::{Node, cluster, eventually};
+
+use super::*;
+
+struct Prometheus {
+    process: Child,
+    address: SocketAddr,
+}
+
+impl Prometheus {
+    fn watch(cluster: &TestCluster) -> Self {
+        let beside = |node: &Node, step| SocketAddr::new(node.address.ip(), node.address.port() + step);
+        let target = |node| json!({"targets": [beside(node, 1)], "labels": {"server": node.name}});
+        let targets: Vec<_> = cluster.local().nodes().iter().map(target).collect();
+        // JSON is YAML.
+        let config = json!({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": [format!("{PACKAGING}/alerts.yml")],
+            "scrape_configs": [{"job_name": "shoal", "static_configs": targets}],
+        });
+        fs::write(cluster.scratch("prometheus.yml"), config.to_string()).unwrap();
+        // A mount listens for nothing but metrics, so its own port is free.
+        let address = beside(cluster.node("mount0"), 0);
+        let mut command = Command::new("prometheus");
+        command.arg("--config.file=prometheus.yml").arg("--storage.tsdb.path=prometheus");
+        command.arg(format!("--web.listen-address={address}")).current_dir(cluster.scratch(""));
+        Self { process: command.stderr(Stdio::null()).spawn().unwrap(), address }
+    }
+
+    /// The series that a query gives, or `None` if it fails.
+    fn query(&self, query: &str) -> Option<Vec<Value>> {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "--data-urlencode", &format!("query={query}")]);
+        let output = curl.arg(format!("http://{}/api/v1/query", self.address)).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).ok()?["data"]["result"].as_array().cloned()
+    }
+
+    #[track_caller]
+    fn wait_for(&self, query: &str) {
+        eventually(query, PATIENCE, || self.query(query).is_some_and(|series| !series.is_empty()));
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn shipped(name: &str) -> String {
+    fs::read_to_string(format!("{PACKAGING}/{name}")).unwrap()
+}
+
+#[test]
+fn prometheus_scrapes_every_node_and_raises_the_right_alerts() {
+    let cluster = cluster!(mounts: 2);
+    let prometheus = Prometheus::watch(&cluster);
+    under_load(&cluster, "run", || ());
+    prometheus.wait_for("count(up == 1) == 11");
+    prometheus.wait_for("count(count by (server) (shoal_request_seconds_bucket)) == 11");
+
+    let (alerts, dashboard) = (shipped("alerts.yml"), shipped("dashboard.json"));
+    let both = format!("{alerts}{dashboard}");
+    let words = both.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("shoal_")).for_each(|name| prometheus.wait_for(name));
+    let dashboard: Value = serde_json::from_str(&dashboard).unwrap();
+    for targets in column(&dashboard["panels"], "targets") {
+        let query = targets[0]["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
+        assert!(prometheus.query(&query).is_some(), "{query}");
+    }
+
+    // How full and how fast the disk is, is up to the machine that runs this.
+    prometheus.wait_for(r#"absent(ALERTS{alertname!~".*Disk.*|.*Slow.*"})"#);
+    cluster.kill("meta0");
+    cluster.kill("meta1");
+    prometheus.wait_for(r#"ALERTS{alertname="ShoalServerDown", server="meta0"}"#);
+    prometheus.wait_for(r#"ALERTS{alertname="ShoalShardUnavailable"}"#);
+    prometheus.wait_for(r#"ALERTS{alertname="ShoalUnhealthy"}"#);
+}
+
+#[test]
+fn the_guide_has_a_remedy_for_each_alert() {
+    let (alerts, guide) = (shipped("alerts.yml"), shipped("../docs/operating.md"));
+    for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(guide.contains(&format!("| `{alert}` |")), "{alert}");
+    }
+}

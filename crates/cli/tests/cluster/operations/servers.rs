@@ -1,0 +1,76 @@
+//! Losing, adding, draining and restarting servers while the file system is in use.
+
+use shoal_local::Cluster;
+use shoal_testkit::{Role, Shape, cluster, eventually, run};
+
+use super::*;
+
+/// How many shards each metadata server leads, and of how many it has a replica.
+fn shares(cluster: &TestCluster) -> Vec<(u64, u64)> {
+    let status = cluster.json("status");
+    let servers = status["servers"].as_array().unwrap().iter().filter(|it| it["role"] == "meta");
+    servers.map(|it| (it["leads"].as_u64().unwrap(), it["holds"].as_u64().unwrap())).collect()
+}
+
+#[test]
+fn status_is_unhealthy_the_moment_any_server_dies_and_names_it() {
+    let cluster = cluster!(meta: 4);
+    for name in ["meta1", "object2", "manager0", "manager1"] {
+        cluster.kill(name);
+        let status = cluster.json("status");
+        assert_eq!(status["healthy"], false);
+        assert!(status["problems"][0].as_str().unwrap().starts_with(name), "{status}");
+        cluster.up();
+    }
+    assert_eq!(shares(&cluster), [(2, 6); 4], "the leaders have spread out again");
+}
+
+#[test]
+fn a_lost_servers_replicas_are_made_again_so_that_another_may_die() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    under_load(&cluster, "run", || {
+        cluster.wipe("meta0");
+        eventually("it is replaced", PATIENCE, || cluster.json("status")["healthy"] == true);
+        assert_eq!(server(&cluster, "meta0")["state"], "gone");
+        assert!(shares(&cluster).iter().map(|(_, holds)| *holds).eq([0, 8, 8, 8]));
+
+        cluster.kill("meta1");
+        under_load(&cluster, "with-two-dead", || ());
+
+        cluster.up();
+        eventually("it has its share again", PATIENCE, || shares(&cluster) == [(2, 6); 4]);
+    });
+}
+
+#[test]
+fn metadata_servers_are_added_drained_and_forgotten_in_use() {
+    let cluster = cluster!(mounts: 2);
+    under_load(&cluster, "run", || {
+        let (local, shape) = (cluster.local(), Shape { meta: 5, ..cluster.local().shape() });
+        Cluster::create(local.program(), local.dir(), shape).unwrap().up().unwrap();
+        eventually("all five share the load", PATIENCE, || shares(&cluster) == [(2, 6); 5]);
+
+        assert!(complaint(&mut cluster.shoal("server forget meta0")).contains("drain it"));
+        run(&mut cluster.shoal("server drain meta0 --wait"));
+        cluster.kill("meta0");
+        run(&mut cluster.shoal("server forget meta0"));
+        run(&mut cluster.shoal("status --wait 120"));
+        assert_eq!(server(&cluster, "meta0"), Value::Null);
+    });
+
+    let wide = cluster.json("setdirstripe /wide");
+    assert_eq!(column(&wide["stripes"], "shard").len(), 10, "new directories use the new shards");
+    let fsck = cluster.json("fsck");
+    assert_eq!((&fsck["dangling_names"], &fsck["missing_objects"]), (&0.into(), &0.into()));
+}
+
+#[test]
+fn every_server_is_restarted_in_turn_and_no_program_sees_an_error() {
+    let cluster = cluster!(meta: 4, object: 4, mounts: 2);
+    under_load(&cluster, "run", || {
+        for name in [Role::Manager, Role::Meta, Role::Object].map(|it| cluster.names(it)).concat() {
+            cluster.restart(name);
+            run(&mut cluster.shoal("status --wait 120"));
+        }
+    });
+}

@@ -1,0 +1,104 @@
+//! The commands that users know from `lfs`, and `top`.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::time::SystemTime;
+
+use shoal_testkit::{cluster, eventually, run};
+
+use super::*;
+
+const NOBODY: u32 = 65_534;
+
+#[test]
+fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    let (root, program) = (cluster.mount(0), cluster.scratch("shoal"));
+    fs::set_permissions(&root, fs::Permissions::from_mode(0o1777)).unwrap();
+    // The build directory may be closed to other users.
+    run(Command::new("install").arg(cluster.local().program()).arg(&program));
+    let as_user = |arguments: &str| {
+        let mut command = Command::new(&program);
+        command.args(arguments.split(' ')).current_dir(&root).uid(NOBODY).gid(NOBODY);
+        command
+    };
+    let json = |arguments| serde_json::from_str::<Value>(&run(&mut as_user(arguments))).unwrap();
+
+    run(&mut as_user("setdirstripe -c 4 mine"));
+    (0..100).for_each(|number| drop(File::create(root.join(format!("mine/{number}"))).unwrap()));
+    let spread = json("getdirstripe mine --json");
+    let entries = column(&spread["stripes"], "entries");
+    assert_eq!((entries.len(), entries.iter().filter_map(|it| it.as_u64()).sum()), (4, 100));
+    let servers = column(&spread["stripes"], "server").into_iter().filter_map(Value::as_str);
+    assert_eq!(BTreeSet::from_iter(servers), ["meta0", "meta1", "meta2", "meta3"].into());
+    assert_eq!(cluster.json("getdirstripe /mine"), spread);
+
+    fs::create_dir(root.join("theirs")).unwrap();
+    assert!(complaint(&mut as_user("setdirstripe theirs")).contains("your own"));
+    assert!(complaint(&mut as_user("getdirstripe /etc")).contains("Shoal mount"));
+
+    let usage = json("df . --json");
+    let sizes = column(&usage["servers"], "space");
+    assert_eq!(sizes.len(), 4 + 3);
+    let object_bytes = sizes[4..].iter().map(|it| it["total_bytes"].as_u64().unwrap()).sum::<u64>();
+    assert!(object_bytes > 0 && usage["total"]["total_bytes"] == object_bytes);
+}
+
+#[test]
+fn find_agrees_with_the_systems_own() {
+    let cluster = cluster!(mounts: 1);
+    let root = cluster.mount(0).join("tree");
+    let last_month = SystemTime::now() - Duration::from_secs(30 * 86_400);
+    for number in 0..200 {
+        let dir = root.join(format!("{}/{}", number % 3, number % 7));
+        fs::create_dir_all(&dir).unwrap();
+        let file = File::create(dir.join(format!("{number}.{}", ["nc", "log"][number % 2])));
+        let file = file.unwrap();
+        file.set_len(number as u64 * 100).unwrap();
+        if number % 5 == 0 {
+            file.set_modified(last_month).unwrap();
+        }
+    }
+    std::os::unix::fs::symlink("0", root.join("link")).unwrap();
+    cluster.json("setdirstripe /tree/1/1");
+
+    let found = |mut command: Command, tests: &str| {
+        let text = run(command.arg(&root).args(tests.split_whitespace()));
+        let mut paths: Vec<_> = text.lines().map(String::from).collect();
+        paths.sort();
+        paths
+    };
+    for (ours, theirs) in [
+        ("", ""),
+        ("--maxdepth 2 --type d", "-maxdepth 2 -type d"),
+        ("--type l", "-type l"),
+        ("--name 1*.nc", "-name 1*.nc"),
+        ("--type f --size +10k --mtime +7", "-type f -size +10240c -mtime +7"),
+        ("--uid 0 --mtime -1", "-uid 0 -mtime -1"),
+    ] {
+        let expected = found(Command::new("find"), theirs);
+        assert!(!expected.is_empty());
+        assert_eq!(found(shoal(&cluster, "find"), ours), expected, "{ours}");
+    }
+    assert_eq!(cluster.json("find /tree --type l")["paths"], Value::from(["/tree/link"]));
+}
+
+#[test]
+fn top_shows_the_busy_job_and_the_servers_it_loads() {
+    let cluster = cluster!(mounts: 1);
+    let script = "n=0; while [ ! -e stop ]; do n=$((n + 1)); head -c 100000 /dev/zero >$n; done";
+    let mut job = Command::new("sh");
+    job.args(["-c", script]).env("SLURM_JOB_ID", "4711").current_dir(cluster.mount(0));
+    let mut job = job.spawn().unwrap();
+
+    eventually("the job is at the top", PATIENCE, || {
+        let load = cluster.json("top --delay 1");
+        load["jobs"][0]["job"] == "4711"
+            && load["jobs"][0]["user"] == "root"
+            && column(&load["meta"], "creates").iter().any(|rate| rate.as_u64() > Some(0))
+            && load["object"][0]["bytes"].as_u64() > Some(0)
+    });
+    File::create(cluster.mount(0).join("stop")).unwrap();
+    assert!(job.wait().unwrap().success());
+}
