@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::vec::Drain;
 
 use bytes::Bytes;
+use metrics::histogram;
 use shoal_config::{Founder, NodeConfig};
 use shoal_node::{Error, Peers};
 use shoal_proto::NodeId;
@@ -49,13 +50,14 @@ pub async fn serve(
     tracing::info!(address = config.address(), "serving");
 
     let called = replicas.clone();
+    let [prompt, held] =
+        ["manager", "status"].map(|kind| histogram!("shoal_request_seconds", "kind" => kind));
     let calls = listener.open(Lane::Manager).serve(move |asker, request, _| {
-        // A status is held on purpose.
-        let kind = if request == Request::Status { "status" } else { "manager" };
+        let latency = if request == Request::Status { held.clone() } else { prompt.clone() };
         let (began, reply) = (Instant::now(), ask(&called, asker, request));
         async move {
             let reply = reply.await.unwrap_or(Err(Refusal::NotLeader));
-            metrics::histogram!("shoal_request_seconds", "kind" => kind).record(began.elapsed());
+            latency.record(began.elapsed());
             (reply, Bytes::new())
         }
     });

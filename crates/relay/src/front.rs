@@ -34,19 +34,24 @@ impl Held {
     }
 }
 
-#[derive(Default)]
 pub struct Front {
     clients: HashMap<SessionId, Tally>,
     held: HashMap<(SessionId, RequestSeq), Held>,
     bytes: usize,
-    /// Looked up once, and not for each request.
-    latency: Option<Histogram>,
+    latency: Histogram,
 }
 
 #[derive(Default)]
 struct Tally {
     requests: usize,
     bytes: usize,
+}
+
+impl Default for Front {
+    fn default() -> Self {
+        let latency = histogram!("shoal_request_seconds", "kind" => "metadata");
+        Self { clients: HashMap::default(), held: HashMap::default(), bytes: 0, latency }
+    }
 }
 
 impl Front {
@@ -91,8 +96,7 @@ impl Front {
 
     pub fn answered(&mut self, now: Time, session: SessionId, seq: RequestSeq) {
         if let Some(held) = self.remove(session, seq) {
-            let latency = || histogram!("shoal_request_seconds", "kind" => "metadata");
-            self.latency.get_or_insert_with(latency).record(now - held.since);
+            self.latency.record(now - held.since);
         }
     }
 

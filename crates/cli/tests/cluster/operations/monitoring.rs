@@ -15,7 +15,8 @@ struct Prometheus {
 
 impl Prometheus {
     fn watch(cluster: &TestCluster) -> Self {
-        let beside = |node: &Node, step| SocketAddr::new(node.address.ip(), node.address.port() + step);
+        let beside =
+            |node: &Node, step| SocketAddr::new(node.address.ip(), node.address.port() + step);
         let target = |node| json!({"targets": [beside(node, 1)], "labels": {"server": node.name}});
         let targets: Vec<_> = cluster.local().nodes().iter().map(target).collect();
         // JSON is YAML.
