@@ -302,8 +302,10 @@ impl<Ticket> Lead<Ticket> {
         record: &mut Record,
     ) {
         self.watch.look(now, &cluster.map);
+        // These are already forgotten, and would pass for silent.
+        let closing = BTreeSet::from_iter(record.ended.iter().copied());
         for (&session, host) in &state.sessions {
-            if self.watch.is_overdue(now, session) {
+            if self.watch.is_overdue(now, session) && !closing.contains(&session) {
                 tracing::warn!(%session, host, "evicting a silent client");
                 metrics::counter!("shoal_evictions_total").increment(1);
                 self.watch.forget_session(session);
