@@ -29,6 +29,8 @@ pub enum FromRelay {
     Map,
     /// A relay that is not in touch with the managers cannot keep the session alive.
     Heartbeat { is_in_touch: bool },
+    /// A request waits for a leader that this relay has not heard for long. Another relay may.
+    Stranded,
     /// The session is over.
     Ended,
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use shoal_proto::{HashMap, NodeId, ShardId, Term, Time};
 
-/// A claim that is not repeated for this long gives way to any other, even of an earlier term.
-const CLAIM_LASTS: Duration = Duration::from_secs(5);
+/// A claim that is not repeated for this long is in doubt, and gives way to any other, even of an
+/// earlier term. An election takes less than half of it.
+const CLAIM_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Leaders(HashMap<ShardId, Claim>);
@@ -28,6 +29,10 @@ pub enum News {
 impl Leaders {
     pub fn of(&self, shard: ShardId) -> Option<NodeId> {
         self.0.get(&shard).map(|claim| claim.leader)
+    }
+
+    pub fn is_heard(&self, now: Time, shard: ShardId) -> bool {
+        self.0.get(&shard).is_some_and(|claim| now - claim.heard < CLAIM_LASTS)
     }
 
     pub fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) -> News {

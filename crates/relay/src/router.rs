@@ -1,6 +1,6 @@
 //! Decides where each message goes next. It does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -260,6 +260,10 @@ impl<W: Wires> Router<W> {
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
         self.announce(now);
+        let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
+        for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
+            self.tell(session, FromRelay::Stranded);
+        }
     }
 
     /// Returns whether it was news.

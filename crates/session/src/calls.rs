@@ -38,9 +38,8 @@ pub struct Call {
     pub via: Option<NodeId>,
     /// When to send it again.
     pub due: Time,
-    /// How often it was turned away, and how often it went unanswered.
+    /// How often it was turned away.
     pub refusals: u32,
-    pub silences: u32,
     pub waiter: Waiter,
     slot: Option<Slot>,
 }
@@ -108,7 +107,6 @@ impl Calls {
             via: None,
             due: now,
             refusals: 0,
-            silences: 0,
             waiter,
             slot,
         };

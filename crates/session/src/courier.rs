@@ -17,10 +17,9 @@ use crate::calls::{Calls, Errand, Waiter};
 use crate::links::Links;
 use crate::routes::{self, Routes};
 
-/// The wait for an answer before a first repeat; later ones wait twice that. It is long because
-/// relays repeat on evidence. This only catches what was lost unnoticed, and must not add to an
-/// overload.
-const SILENCE: Duration = Duration::from_secs(5);
+/// The wait for an answer before a repeat. It is long because relays repeat on evidence. This only
+/// catches what was lost unnoticed, and must not add to an overload.
+const SILENCE: Duration = Duration::from_secs(10);
 /// The pause after a first refusal, and how often it doubles.
 const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
 /// Leaves room in a frame for any envelope on the way.
@@ -139,32 +138,26 @@ impl<W: Wires> Courier<W> {
     /// Gives up a relay that answers us, but that the managers do not hear.
     pub fn leave_relay_if_down(&mut self, now: Time) {
         if !self.map.nodes.get(&self.links.relay).is_some_and(|relay| relay.up) {
-            self.leave_relay(now);
+            self.leave(now, self.links.relay);
         }
     }
 
-    fn leave_relay(&mut self, now: Time) {
-        if self.links.has_settled(now) {
-            self.lost(now, self.links.relay, false);
+    /// Gives up a server that answers, but is of no use. A new relay is given time first: the
+    /// trouble may be the same wherever we go.
+    pub fn leave(&mut self, now: Time, server: NodeId) {
+        if server != self.links.relay || self.links.has_settled(now) {
+            self.lost(now, server, false);
         }
     }
 
     /// Returns when the next is due.
     pub fn repeat_due_calls(&mut self, now: Time) -> Option<Time> {
-        let mut suspects_relay = false;
         for seq in self.calls.select(|call| call.due <= now) {
-            let call = self.calls.get_mut(seq).expect("a selected call is open");
-            if call.is_hopeless(now) {
+            if self.calls.get_mut(seq).is_some_and(|call| call.is_hopeless(now)) {
                 self.fail(now, seq, Errno::TimedOut);
-                continue;
+            } else {
+                self.send(now, seq, self.links.relay);
             }
-            call.silences += u32::from(call.via.is_some());
-            // The relay may be cut off from that one leader.
-            suspects_relay |= call.via.is_some() && call.silences > 1;
-            self.send(now, seq, self.links.relay);
-        }
-        if suspects_relay {
-            self.leave_relay(now);
         }
         self.calls.next_due()
     }
@@ -218,7 +211,7 @@ impl<W: Wires> Courier<W> {
     fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
-        call.due = now + jitter(&mut self.chance, SILENCE * (1 + call.silences.min(1)));
+        call.due = now + jitter(&mut self.chance, SILENCE);
         if !self.wires.send(server, ToRelay::Request { shard: call.shard, seq }, &call.request) {
             self.refused(now, seq);
         }

@@ -135,13 +135,17 @@ impl Shared {
         self.relinked.notify_waiters();
     }
 
-    async fn attend(&self, mut connection: Connection) -> Result<Infallible, Closed> {
+    async fn attend(
+        &self,
+        server: NodeId,
+        mut connection: Connection,
+    ) -> Result<Infallible, Closed> {
         loop {
-            connection.receive().await?.try_for_each(|frame| self.take(frame))?;
+            connection.receive().await?.try_for_each(|frame| self.take(server, frame))?;
         }
     }
 
-    fn take(&self, frame: Frame) -> Result<(), Malformed> {
+    fn take(&self, server: NodeId, frame: Frame) -> Result<(), Malformed> {
         let (head, payload) = frame.open()?;
         match head {
             FromRelay::Reply { leader } => match codec::decode(&payload)? {
@@ -160,6 +164,9 @@ impl Shared {
             }
             FromRelay::Map => self.learn_map(codec::decode(&payload)?),
             FromRelay::Heartbeat { is_in_touch } => self.is_vouched_for.store(is_in_touch, Relaxed),
+            FromRelay::Stranded => {
+                self.with(|courier, now| courier.leave(now, server));
+            }
             FromRelay::Ended => self.end(),
         }
         Ok(())
@@ -188,7 +195,7 @@ impl Wires for Connections {
             {
                 Ok(connection) => {
                     shared.report(&queued, |courier, _| courier.connected(server));
-                    let Err(error) = shared.attend(connection).await;
+                    let Err(error) = shared.attend(server, connection).await;
                     tracing::debug!(session = %shared.id, %target, %error, "lost a metadata server");
                     matches!(error, Closed::Silent)
                 }

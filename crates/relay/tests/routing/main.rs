@@ -139,12 +139,13 @@ async fn a_client_whose_relay_dies_silently_repeats_through_another() {
 #[tokio::test(start_paused = true)]
 async fn a_client_whose_relay_cannot_reach_the_leader_finds_one_that_can() {
     let (mut world, session) = start().await;
+    sleep(Duration::from_secs(10)).await;
     world.net.cut(ip(0), Some(ip(1)));
     let (began, call) = (Instant::now(), change(&session, SHARD));
 
     world.answer_next().await;
     assert_eq!(call.await.result, Ok(Answer::Done));
-    assert!(began.elapsed() < Duration::from_secs(25));
+    assert!(began.elapsed() < Duration::from_secs(5));
 }
 
 #[tokio::test(start_paused = true)]
