@@ -9,6 +9,7 @@ use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
+use crate::history::{Event, History};
 use crate::server::Drive;
 use crate::world::{Host, Millis};
 
@@ -99,7 +100,7 @@ impl Nemesis {
         let longest_gap = cluster.world.rng.u64(1000..6000);
         let mut next_fault = Some(cluster.world.now() + cluster.world.rng.u64(..longest_gap));
         while let Some(due) = self.undos.iter().map(|(due, _)| *due).chain(next_fault).min() {
-            cluster.world.run_for(due - cluster.world.now());
+            cluster.world.run_for(due.saturating_sub(cluster.world.now()));
             for (_, undo) in self.undos.extract_if(.., |(at, _)| *at == due) {
                 match undo {
                     Undo::Start(host) => cluster.start(host),
@@ -111,11 +112,12 @@ impl Nemesis {
                 }
             }
             if next_fault == Some(due) {
+                await_a_bad_moment(cluster);
                 self.strike(cluster);
                 // Often at once, while the last is still being recovered from.
-                let rng = &mut cluster.world.rng;
+                let (now, rng) = (cluster.world.now(), &mut cluster.world.rng);
                 let longest = if rng.u8(..4) == 0 { 100 } else { longest_gap };
-                next_fault = Some(due + rng.u64(..longest)).filter(|next| *next < end);
+                next_fault = Some(now + rng.u64(..longest)).filter(|next| *next < end);
             }
             cluster.workload.set_lull(next_fault.is_none());
         }
@@ -236,4 +238,23 @@ impl Nemesis {
             self.undos.push((until, Undo::Join(from, to)));
         }
     }
+}
+
+/// A fault at a random time mostly finds nothing under way. So most wait for a change to begin or
+/// to be acknowledged, and strike within a few round trips of that.
+fn await_a_bad_moment(cluster: &mut Cluster) {
+    let (history, choice) = (cluster.workload.history.clone(), cluster.world.rng.u8(..3));
+    let mut seen = history.borrow().events.len();
+    cluster.world.run_until(500, || {
+        let History { events, calls, .. } = &*history.borrow();
+        let fresh = &events[std::mem::replace(&mut seen, events.len())..];
+        let is_awaited = |event: &Event| match *event {
+            Event::Begin(id) => choice == 1 && !calls[id].op.is_query(),
+            Event::End(id) => choice == 2 && calls[id].has_changed(),
+        };
+        choice == 0 || fresh.iter().any(is_awaited)
+    });
+    let longest = if choice == 1 { 10 + 3 * cluster.sync_time } else { 1 };
+    let delay = cluster.world.rng.u64(..longest);
+    cluster.world.run_for(delay);
 }

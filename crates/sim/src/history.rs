@@ -144,6 +144,12 @@ pub struct Call {
     pub outcome: Option<Outcome>,
 }
 
+impl Call {
+    pub fn has_changed(&self) -> bool {
+        !self.op.is_query() && matches!(self.outcome, Some(Ok(_)))
+    }
+}
+
 impl fmt::Display for Call {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { host, op, began, ended, outcome } = self;

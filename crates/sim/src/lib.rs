@@ -35,8 +35,8 @@ const AUDIT_LIMIT: Millis = 400_000;
 /// A promise that was broken.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("not linearizable: nothing explains {call}\n  in {state}")]
-    Unexplained { call: String, state: String },
+    #[error("not linearizable: {call}, where the model has {expected}")]
+    Unexplained { call: String, expected: String },
     #[error("an inode number was given out twice: {0}, and {1}")]
     IdReused(String, String),
     #[error("an exclusive lock had two holders: {0}, and {1}")]
@@ -125,7 +125,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     Ok(Summary {
         simulated_ms: cluster.world.now(),
         calls: history.calls.len() as u64,
-        changes: count(|call| !call.op.is_query() && matches!(call.outcome, Some(Ok(_)))),
+        changes: count(history::Call::has_changed),
         unknown: count(|call| call.outcome.is_none()),
         faults: nemesis.counts,
         digest: cluster.world.network.digest(),

@@ -48,10 +48,11 @@ pub fn check(history: &History) -> Result<(), Failure> {
             Event::End(id) if search.running.contains(&id) => {
                 let next = search.place(id, &explanations);
                 if next.is_empty() {
-                    let call = format!("call {id}, {}", history.calls[id]);
+                    let call = &history.calls[id];
+                    let expected = format!("{:?}", explanations[0].model.rule(&call.op));
                     return Err(Failure::Unexplained {
-                        call,
-                        state: format!("{:?}", explanations[0].model),
+                        call: format!("call {id}, {call}"),
+                        expected,
                     });
                 }
                 search.running.remove(&id);

@@ -24,6 +24,7 @@ struct Inode {
 }
 
 /// What a call may do in some state.
+#[derive(Debug)]
 pub enum Rule {
     /// It sees this, and changes nothing.
     Sees(Seen),

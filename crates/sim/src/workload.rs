@@ -43,6 +43,13 @@ enum Pace {
     Stopped,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Habit {
+    Work,
+    /// Asks the same thing again and again. The cache answers, also while the others are stalled.
+    Watch,
+}
+
 /// The inodes that were last seen, the latest first. Some no longer exist.
 #[derive(Default)]
 struct Known {
@@ -84,19 +91,27 @@ impl Workload {
         self.pace.set(Pace::Stopped);
     }
 
-    /// Two programs on one client.
+    /// Three programs on one client.
     pub async fn run(self, host: Host, client: Client, mut rng: Rng) {
         let data = Mutex::new(());
-        let program = |rng| self.program(host, &client, &data, rng);
-        tokio::join!(biased; program(rng.fork()), program(rng.fork()));
+        let mut program = |habit| self.program(host, &client, &data, habit, rng.fork());
+        tokio::join!(biased; program(Habit::Work), program(Habit::Work), program(Habit::Watch));
         // A mount stays up when its programs end, and still answers recalls.
         std::future::pending().await
     }
 
-    async fn program(&self, host: Host, client: &Client, data: &Mutex<()>, mut rng: Rng) {
+    async fn program(
+        &self,
+        host: Host,
+        client: &Client,
+        data: &Mutex<()>,
+        habit: Habit,
+        mut rng: Rng,
+    ) {
         let mut last_query = None;
         loop {
             let pause = match self.pace.get() {
+                Pace::Busy if habit == Habit::Watch => rng.u64(10..100),
                 Pace::Busy if rng.bool() => 0,
                 Pace::Busy => rng.u64(..self.longest_pause),
                 Pace::Lull => rng.u64(..2000),
@@ -106,12 +121,13 @@ impl Workload {
             if self.pace.get() == Pace::Stopped {
                 return;
             }
-            // Asking again is what the cache answers.
-            let op = last_query
-                .clone()
-                .filter(|_| rng.u8(..3) == 0)
-                .unwrap_or_else(|| self.draw(&mut rng));
-            last_query = op.is_query().then(|| op.clone()).or(last_query);
+            let op = match (habit, last_query.take()) {
+                (Habit::Watch, Some(query)) if rng.u8(..30) > 0 => query,
+                (Habit::Watch, _) => self.draw_cached(&mut rng),
+                (Habit::Work, Some(query)) if rng.u8(..4) == 0 => query,
+                (Habit::Work, _) => self.draw(&mut rng),
+            };
+            last_query = op.is_query().then(|| op.clone());
             // A client sees its own unflushed writes before others do, which is not linearizable
             // and is not promised to be.
             let _alone = if op.touches_data() { Some(data.lock().await) } else { None };
@@ -160,15 +176,22 @@ impl Workload {
         id
     }
 
+    fn draw_cached(&self, rng: &mut Rng) -> Op {
+        match rng.choice(&self.known.borrow().files) {
+            Some(&file) if rng.u8(..3) == 0 => Op::Stat(file),
+            _ => Op::Lookup(self.draw_place(rng)),
+        }
+    }
+
+    fn draw_place(&self, rng: &mut Rng) -> Place {
+        let directories = &self.known.borrow().directories;
+        let dir = directories.get(rng.usize(..=directories.len())).copied().unwrap_or(FileId::ROOT);
+        (dir, char::from(b'a' + rng.u8(..self.names)))
+    }
+
     fn draw(&self, rng: &mut Rng) -> Op {
-        let known = self.known.borrow();
-        let directory = |rng: &mut Rng| {
-            let index = rng.usize(..=known.directories.len());
-            known.directories.get(index).copied().unwrap_or(FileId::ROOT)
-        };
-        let place =
-            |rng: &mut Rng| -> Place { (directory(rng), char::from(b'a' + rng.u8(..self.names))) };
-        let (at, dir) = (place(rng), directory(rng));
+        let (at, other) = (self.draw_place(rng), self.draw_place(rng));
+        let (known, dir) = (self.known.borrow(), at.0);
         let Some(&file) = rng.choice(&known.files) else {
             return Op::Create {
                 at,
@@ -181,10 +204,10 @@ impl Workload {
             1 => Op::Create { at, what: Making::Directory },
             kind @ (2 | 3) => Op::Remove { at, is_directory: kind == 3 },
             4 => Op::Link { file, at },
-            5 => Op::Rename { from: at, to: place(rng), mode: RenameMode::Replace },
+            5 => Op::Rename { from: at, to: other, mode: RenameMode::Replace },
             6 => {
                 let mode = if rng.bool() { RenameMode::NoReplace } else { RenameMode::Exchange };
-                Op::Rename { from: at, to: place(rng), mode }
+                Op::Rename { from: at, to: other, mode }
             }
             7 => Op::Chmod { file: any, mode: 0o700 | rng.u16(..0o100) | u16::from(rng.bool()) },
             8 => Op::Split(dir),

@@ -9,11 +9,13 @@ mod table;
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use nix::time::ClockId;
 use shoal_proto::{NodeId, Time, Timestamp};
 use shoal_rpc::Env;
 
@@ -29,6 +31,9 @@ const TIDY_PERIOD: Duration = Duration::from_millis(250);
 /// log's size, and the part of it that a restart has to apply again.
 const FLUSH_PERIOD: Duration = Duration::from_secs(20);
 const FLUSH_LOG_BYTES: u64 = 128 << 20;
+
+/// Hundreds of times what RocksDB needs, having no log of its own to replay.
+const OPENING_CPU_TIME: Duration = Duration::from_secs(10);
 
 /// This machine, and a folder on its disk.
 pub struct Native {
@@ -105,9 +110,29 @@ fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Thread {
 
 impl NativeDisk {
     fn open(folder: &Arc<Folder>) -> Result<Self, OpenError> {
+        let watchdog = condemn_if_spinning(folder.clone());
         let table = Arc::new(SharedTable::open(folder.clone())?);
+        drop(watchdog);
         Ok(Self { log: Arc::new(SharedLog::open(folder.clone())?), table, folder: folder.clone() })
     }
+}
+
+/// Watches this thread until the result is dropped. Some damage to its manifest sends RocksDB round
+/// an endless loop. The limit is on CPU time, which neither a slow disk nor a pause uses up.
+fn condemn_if_spinning(folder: Arc<Folder>) -> impl Sized {
+    let mut clock = 0;
+    // SAFETY: the thread is alive, and the pointer is to a local.
+    unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+    let used = move || ClockId::from_raw(clock).now().map_or(Duration::ZERO, Duration::from);
+    let (limit, (guard, dropped)) = (used() + OPENING_CPU_TIME, mpsc::channel::<()>());
+    spawn("watchdog".into(), move || {
+        while dropped.recv_timeout(TIDY_PERIOD) == Err(RecvTimeoutError::Timeout) {
+            if used() > limit {
+                folder.condemn("RocksDB does not finish opening it");
+            }
+        }
+    });
+    guard
 }
 
 impl Disk for NativeDisk {

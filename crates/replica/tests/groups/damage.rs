@@ -96,6 +96,7 @@ fn a_damaged_folder_opens_and_tells_no_lie() {
         let (folder, mut rng) = (TempDir::new().unwrap(), Rng::with_seed(seed));
         let file = rng.choice(copy(original.path(), folder.path())).unwrap();
         damage(&file, &mut rng);
+        println!("seed {seed}");
         let mut reader = Command::new(std::env::current_exe().unwrap());
         reader.arg("a_damaged_folder_opens").env(FOLDER, folder.path());
         let output = reader.output().unwrap();
