@@ -88,6 +88,7 @@ pub(crate) struct Echo {
     pub sent: Duration,
     /// Absent until the follower has made up for whatever a restart may have cost it.
     pub applied: Option<u64>,
+    pub has_space: bool,
 }
 
 /// The rows of a snapshot from one key up to another.

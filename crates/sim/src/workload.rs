@@ -16,8 +16,9 @@ use crate::history::{History, Making, Op, Place};
 use crate::perform::{InHand, Performer};
 use crate::world::{Host, Millis};
 
-/// No client may give up on an outage sooner.
-const LEAST_PATIENCE: Millis = 50_000;
+/// How soon a read may give up on an outage, since it can be tried again. Nothing else may within
+/// the stall limit.
+const READ_PATIENCE: Millis = 50_000;
 const KINDS_OF_OP: usize = 20;
 
 /// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
@@ -166,8 +167,9 @@ impl Workload {
         // These leave the outcome open. That is allowed only to a client that has been evicted, or
         // that has sat through an outage longer than any failover.
         let began = self.history.borrow().calls[id].began;
+        let patience = if matches!(op, Op::Read(_)) { READ_PATIENCE } else { crate::STALL_LIMIT };
         let has_sat_it_out = self.long_outage.get().is_some_and(|(from, until)| {
-            until.min((self.stopwatch)()) >= from.max(began) + LEAST_PATIENCE
+            until.min((self.stopwatch)()) >= from.max(began) + patience
         });
         let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
             && (session.is_ended() || has_sat_it_out);

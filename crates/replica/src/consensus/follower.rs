@@ -18,7 +18,10 @@ impl Consensus {
         self.everyone_has = everyone_has;
         let applied = self.is_whole().then_some(self.applied.position.index);
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
-        self.outbox.send(from, Body::Echo(Echo { term, sent, applied }));
+        self.outbox.send(
+            from,
+            Body::Echo(Echo { term, sent, applied, has_space: !self.disk.is_short_of_space() }),
+        );
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {

@@ -33,6 +33,7 @@ struct Follower {
     /// When the latest heartbeat that it has echoed was sent.
     confirmed: Option<Time>,
     applied: Option<u64>,
+    is_short_of_space: bool,
     caught_up_since: Option<Time>,
     snapshot: Option<Outgoing>,
     /// Where its last snapshot left it, and until when the log is kept from there.
@@ -115,6 +116,18 @@ impl Consensus {
         confirmed.is_some_and(|sent| now < sent + timing::LEASE)
     }
 
+    /// Whether so many voters' disks are nearly full that the rest are no majority. One full disk
+    /// of three is a failed member, not a full file system.
+    pub fn is_short_of_space(&self) -> bool {
+        let Some(leadership) = &self.leadership else { return self.disk.is_short_of_space() };
+        let is_short = |node: &&NodeId| match leadership.followers.get(node) {
+            Some(follower) => follower.is_short_of_space,
+            None => self.disk.is_short_of_space(),
+        };
+        let voters = &self.applied.membership.voters;
+        voters.len() - voters.iter().filter(is_short).count() < quorum(voters.len())
+    }
+
     /// Only while in office.
     pub fn propose(&mut self, proposals: impl Iterator<Item = Vec<u8>>) {
         self.append(proposals.map(|data| {
@@ -156,6 +169,7 @@ impl Consensus {
         let sent = Time(echo.sent);
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
+            follower.is_short_of_space = !echo.has_space;
         }
         self.step(now, from, super::message(MessageType::MsgHeartbeatResponse, echo.term));
     }
@@ -227,21 +241,27 @@ impl Consensus {
         }
     }
 
-    /// Takes the next step towards the placement, or away from a stalled disk.
+    /// Takes the next step towards the placement, or away from a disk that is stalled or filling.
     fn steer(&mut self, now: Time) {
         let Some(leadership) = self.leadership.as_ref().filter(|it| it.leaving_by.is_none()) else {
             return;
         };
         let membership = &self.applied.membership;
-        let step = if self.is_stalled(now) {
-            let ahead = leadership.followers_where(|follower| {
+        let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space();
+        let step = if is_filling || self.is_stalled(now) {
+            let fitter = leadership.followers_where(|follower| {
+                let is_ahead = follower.applied > Some(self.applied.position.index);
                 follower.caught_up_since.is_some()
-                    && follower.applied > Some(self.applied.position.index)
+                    && !follower.is_short_of_space
+                    && (is_filling || is_ahead)
             });
-            ahead.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
+            fitter.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
         } else if self.is_confirmed(now) && !self.raft.has_pending_conf() {
             let steady = leadership.followers_where(|follower| {
-                follower.caught_up_since.is_some_and(|since| now >= since + timing::PROBATION)
+                !follower.is_short_of_space
+                    && follower
+                        .caught_up_since
+                        .is_some_and(|since| now >= since + timing::PROBATION)
             });
             let caught_up = &self.caught_up();
             let view = View { leader: self.me, membership, caught_up, steady: &steady };

@@ -15,6 +15,7 @@ mod standing;
 pub mod timing;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
@@ -27,7 +28,7 @@ use self::outbox::Outbox;
 use self::rejoin::Inquiry;
 use self::reshape::Change;
 use self::snapshot::Incoming;
-use crate::disk::{Applied, Entry, Membership, Position, Table};
+use crate::disk::{Applied, Disk, Entry, Membership, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
 use crate::{GroupId, Placement, Setup, Status, Wait};
 
@@ -61,6 +62,7 @@ pub struct Consensus {
     limits: Limits,
     rng: fastrand::Rng,
     raft: raft::Raft<CachedLog>,
+    disk: Arc<dyn Disk>,
     table: Box<dyn Table>,
     applied: Applied,
     outbox: Outbox,
@@ -112,6 +114,7 @@ impl Consensus {
             outbox: Outbox::new(setup.group, Incarnation(rng.u64(..))),
             rng,
             raft: raft::Raft::new(&config, log, &silence).expect("the configuration is constant"),
+            disk: setup.disk.clone(),
             table,
             applied,
             placement: None,

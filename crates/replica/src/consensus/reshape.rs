@@ -36,7 +36,7 @@ pub struct View<'a> {
     pub membership: &'a Membership,
     /// The leader among them.
     pub caught_up: &'a [NodeId],
-    /// Those that have been caught up for a while.
+    /// Those that have been caught up for a while, and have space.
     pub steady: &'a [NodeId],
 }
 

@@ -73,7 +73,7 @@ impl Machine for Ledger {
 
     fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
         match input {
-            Input::Append(text) if self.is_leading => {
+            Input::Append(text) if self.is_leading && !cx.is_short_of_space => {
                 self.unanswered.insert(text.clone());
                 cx.proposals.push(text);
             }

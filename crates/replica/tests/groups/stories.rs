@@ -78,6 +78,20 @@ fn a_leader_whose_own_disk_has_stalled_hands_over() {
     assert!(cluster.run(500) > 0);
 }
 
+#[test]
+fn space_is_short_only_when_a_majority_lacks_it() {
+    let mut cluster = three();
+    cluster.nodes[0].disk.set_short_of_space(true);
+    cluster.run(5000);
+    assert!(cluster.run(500) > 0);
+    assert_eq!(cluster.leader().unwrap().0, 1);
+
+    cluster.nodes[2].disk.set_short_of_space(true);
+    cluster.run(500);
+    assert_eq!(cluster.run(2000), 0);
+    assert_eq!(cluster.terms.len(), 2);
+}
+
 /// Nodes 0 and 1 acknowledge lines that 2 never sees. Then 1 goes back to before them, and 0 dies.
 fn with_the_only_copy_down() -> Cluster {
     let mut cluster = three();
