@@ -63,6 +63,8 @@ struct Lead<Ticket> {
     watch: Watch,
     next_review: Time,
     next_publication: Time,
+    /// The last map that was planned from. Planning is costly, and gives the same for the same.
+    planned_epoch: u64,
     /// The fences that every shard is being given time to log. They are held still meanwhile, or
     /// a stream of ending sessions would keep any from settling.
     settling: Option<Arc<Fences>>,
@@ -112,6 +114,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
             watch: Watch::new(cx.now),
             next_review: cx.now,
             next_publication: cx.now + PUBLICATION_PERIOD,
+            planned_epoch: 0,
             settling: None,
             waiting: Vec::new(),
             in_flight: None,
@@ -322,9 +325,15 @@ impl<Ticket> Lead<Ticket> {
         review::mark_servers(cluster, &self.watch, now);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.settled_version);
-        cluster.place_shards(config.shards_per_server, born);
-        if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
-            cluster.map_mut().groups = groups;
+        if mem::replace(&mut self.planned_epoch, cluster.map.epoch) != cluster.map.epoch
+            || state.cluster.as_ref() != Some(cluster)
+            || born != cluster.born()
+            || shoal_placement::has_news(&cluster.map, &survey.objects)
+        {
+            cluster.place_shards(config.shards_per_server, born);
+            if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
+                cluster.map_mut().groups = groups;
+            }
         }
 
         let fences = &state.ledger.fences;

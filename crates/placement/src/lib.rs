@@ -28,11 +28,22 @@ pub fn plan(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
     if map.groups.list.is_empty() && object_servers(map).any(is_awaited) {
         return None;
     }
+    let mut groups = as_reported(map, reports);
+    Seating::new(map, &mut groups).arrange();
+    (groups != map.groups).then_some(groups)
+}
+
+/// Whether the reports tell anything that the map lacks. If not, and [`plan`] has left this map as
+/// it is before, it would again; and asking this costs far less.
+pub fn has_news(map: &ClusterMap, reports: &Reports) -> bool {
+    as_reported(map, reports) != map.groups
+}
+
+fn as_reported(map: &ClusterMap, reports: &Reports) -> Groups {
     let mut groups = map.groups.clone();
     note_standings(map, reports, &mut groups);
     note_caught_up(reports, &mut groups);
-    Seating::new(map, &mut groups).arrange();
-    (groups != map.groups).then_some(groups)
+    groups
 }
 
 fn object_servers(map: &ClusterMap) -> impl Iterator<Item = (NodeId, &Node)> {
