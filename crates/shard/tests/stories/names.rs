@@ -168,3 +168,12 @@ fn a_sticky_directory_guards_a_name_whose_inode_is_on_another_shard() {
     }
     world.assert_sound();
 }
+
+#[test]
+fn a_file_takes_as_many_links_as_on_ext4() {
+    let mut world = World::new(1, 1);
+    let file = world.make(ROOT, "1", Kind::File).attr.file;
+    let link = |number: u32| Change::Link { dir: ROOT, name: name(&number.to_string()), file };
+    (2..=65_000).for_each(|number| _ = world.change(link(number)).unwrap());
+    assert_eq!(world.change(link(65_001)), Err(Errno::TooManyLinks.into()));
+}
