@@ -3,8 +3,11 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use shoal_local::{Cluster, Error, Node, Shape};
+use shoal_proto::meta::SetAttr;
+use shoal_proto::{Caller, FileId};
 
 use crate::output::Output;
+use crate::reach::with_client;
 
 /// Run a whole cluster on this machine, each node its own process.
 #[derive(clap::Args)]
@@ -68,13 +71,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (_, cluster) => cluster?,
     };
     let summary = match &args.verb {
-        Verb::Up { .. } => cluster.up().map(|()| Some(serving(&cluster)))?,
+        Verb::Up { .. } => {
+            cluster.up()?;
+            hand_over_root(&cluster)?;
+            Some(serving(&cluster))
+        }
         Verb::Status => None,
         Verb::Start { name } => cluster.start(name).map(|()| Some(format!("Started {name}.")))?,
         Verb::Down => cluster.down().map(|()| Some("Stopped. The data is kept.".into()))?,
     };
     let nodes = cluster.nodes().iter().map(|node| Row { node, pid: cluster.pid(node) }).collect();
     args.output.print(&Report { nodes, summary })
+}
+
+/// A file system's root starts out as root's, where the user whose cluster it is could do nothing.
+fn hand_over_root(cluster: &Cluster) -> anyhow::Result<()> {
+    if nix::unistd::geteuid().is_root() {
+        return Ok(());
+    }
+    with_client(&cluster.client_config(), async |client, user| {
+        let owner = SetAttr { uid: Some(user.uid), gid: Some(user.gid), ..SetAttr::default() };
+        client.set_attr(&Caller::root(), FileId::ROOT, owner).await?;
+        Ok(())
+    })
 }
 
 fn serving(cluster: &Cluster) -> String {

@@ -89,3 +89,19 @@ fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
     fs::write(&node.config, config).unwrap();
     cluster.up();
 }
+
+#[test]
+fn root_mounts_without_a_helper_and_a_user_mounts_with_one() {
+    let cluster = cluster!();
+    // In a mount namespace of its own, where /dev/fuse is open to all, as udev would leave it.
+    let script = r#"
+        cd "$1" && cp "$0" shoal && install -d -o nobody users
+        mknod -m 666 fuse c 10 229 && mount --bind fuse /dev/fuse
+        try='trap "./shoal local down --dir $0" EXIT
+            ./shoal local up --dir $0 --mounts 2 && echo works > $0/mnt/0/it && cat $0/mnt/1/it'
+        setpriv --reuid nobody --regid nogroup --clear-groups sh -ec "$try" users
+        FUSERMOUNT_PATH=/nonexistent sh -ec "$try" roots"#;
+    let mut both = Command::new("unshare");
+    both.args(["-m", "sh", "-ec", script]).args([cluster.local().program(), cluster.local().dir()]);
+    assert_eq!(run(&mut both).lines().filter(|line| *line == "works").count(), 2);
+}
