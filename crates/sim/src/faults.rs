@@ -28,6 +28,8 @@ pub enum Fault {
     OneWayCut,
     /// The hosts fall into two sides.
     Partition,
+    /// A metadata server and one client have only each other.
+    Island,
     ConnectionReset,
     SlowDisk,
     OldDisk,
@@ -41,7 +43,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = {
+    pub const ALL: [Self; 18] = {
         use Fault::*;
         [
             Kill,
@@ -53,6 +55,7 @@ impl Fault {
             OneWayIsolation,
             OneWayCut,
             Partition,
+            Island,
             ConnectionReset,
             SlowDisk,
             OldDisk,
@@ -130,6 +133,7 @@ impl Nemesis {
         let needs_disk = matches!(fault, Fault::SlowDisk | Fault::OldDisk | Fault::EmptyDisk);
         let victims = match rng.u8(..8) {
             _ if fault == Fault::FlippedBit => cluster.hosts_of(Some(Role::Object)),
+            _ if fault == Fault::Island => cluster.hosts_of(Some(Role::Meta)),
             0 => cluster.hosts_of(Some(Role::Manager)),
             1 => cluster.hosts_of(Some(Role::Object)),
             2..5 if !needs_disk => cluster.clients.clone(),
@@ -169,8 +173,12 @@ impl Nemesis {
             Fault::OneWayCut => {
                 self.cut(cluster, outward.chain(inward).filter(|_| rng.u8(..4) == 0), until)
             }
-            Fault::Partition => {
-                let (left, right): (Vec<Host>, Vec<Host>) = hosts.iter().partition(|_| rng.bool());
+            Fault::Partition | Fault::Island => {
+                let island = [victim, cluster.clients[rng.usize(..cluster.clients.len())]];
+                let is_left = |host: &&Host| {
+                    if fault == Fault::Island { island.contains(host) } else { rng.bool() }
+                };
+                let (left, right): (Vec<Host>, Vec<Host>) = hosts.iter().partition(is_left);
                 let pairs =
                     left.iter().flat_map(|&a| right.iter().flat_map(move |&b| [(a, b), (b, a)]));
                 self.cut(cluster, pairs, until);

@@ -177,7 +177,7 @@ impl Performer<'_> {
 }
 
 fn name(letter: char) -> Name {
-    Name::new(&[letter as u8]).expect("a letter is a name")
+    Name::new([letter as u8]).expect("a letter is a name")
 }
 
 fn block(fill: Fill) -> Vec<u8> {

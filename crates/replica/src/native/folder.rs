@@ -139,17 +139,22 @@ impl Folder {
         self.path.join(DAMAGED).exists()
     }
 
-    /// Starts this program again, in this process, to come back empty. Whoever was reading cannot
-    /// be told that it failed, so nothing may go on.
+    /// Restarts, to come back empty.
     pub fn condemn(&self, reason: impl Display) -> ! {
-        tracing::error!(%reason, "the data folder is damaged; restarting");
-        let marked = fs::write(self.path.join(CONDEMNED), reason.to_string());
+        let _ = fs::write(self.path.join(CONDEMNED), reason.to_string());
+        self.restart(reason)
+    }
+
+    /// Starts this program again, in this process. Whoever was reading cannot be told that it
+    /// failed, so nothing may go on.
+    pub fn restart(&self, reason: impl Display) -> ! {
+        tracing::error!(%reason, folder = %self.path.display(), "cannot read; restarting");
         // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
         unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
         let mut arguments = std::env::args_os();
         let name = arguments.next().unwrap_or_default();
         let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
-        panic!("cannot restart: {error} (marking the folder: {marked:?})");
+        panic!("cannot restart: {error}");
     }
 
     /// Waits a moment for a disk that has refused a write, having freed what can be freed.

@@ -156,6 +156,7 @@ impl Log for GroupLog {
         match engine.fetch_entries_to::<ByIndex>(group, range.start, end, Some(bytes), &mut entries)
         {
             Ok(1..) => entries,
+            Err(Error::Io(error)) if error.raw_os_error().is_some() => folder.restart(error),
             outcome => folder.condemn(format_args!("entries {range:?} of {group}: {outcome:?}")),
         }
     }

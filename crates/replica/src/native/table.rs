@@ -133,7 +133,8 @@ impl SharedTable {
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);
         let bytes = self.trust(self.db.get_opt(key(group, RECORD, &[]), &options));
-        bytes.map_or_else(Record::default, |bytes| self.trust(codec::decode(&bytes)))
+        let record = bytes.map_or(Ok(Record::default()), |bytes| codec::decode(&bytes));
+        record.unwrap_or_else(|error| self.folder.condemn(error))
     }
 
     /// Refuses instead of waiting while RocksDB is behind: the caller has heartbeats to send.
@@ -157,8 +158,13 @@ impl SharedTable {
         }
     }
 
-    fn trust<T>(&self, read: Result<T, impl std::fmt::Display>) -> T {
-        read.unwrap_or_else(|error| self.folder.condemn(error))
+    /// Only a failed checksum condemns the disk. Other errors, such as a lack of memory or of
+    /// descriptors, can strike every replica at once.
+    fn trust<T>(&self, read: Result<T, rocksdb::Error>) -> T {
+        read.unwrap_or_else(|error| match error.kind() {
+            ErrorKind::Corruption => self.folder.condemn(error),
+            _ => self.folder.restart(error),
+        })
     }
 }
 
