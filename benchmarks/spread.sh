@@ -1,0 +1,35 @@
+#!/bin/bash
+# Writes one checkpoint of large files to many object server processes on this machine, and prints
+# how evenly it spread. Fails if any server holds more than 1.25 times the mean.
+#
+#   benchmarks/spread.sh SHOAL DIR [SERVERS] [CLIENTS] [MIB_FOR_EACH]
+#
+# DIR must not exist. It needs room for 1.25 times the checkpoint: 10 GiB by default.
+set -euo pipefail
+shoal=$1 dir=$2 servers=${3:-300} clients=${4:-64} mib=${5:-128}
+
+mkdir "$dir"
+trap '"$shoal" local down --dir "$dir" >&2 && rm -rf "$dir"' EXIT
+"$shoal" local up --dir "$dir" --meta 3 --object "$servers" --mounts 0 >&2
+"$shoal" bench checkpoint --config "$dir/client.toml" \
+    --clients "$clients" --ranks "$clients" --bytes $((mib << 20)) >&2
+"$shoal" fsck --config "$dir/client.toml" >&2
+
+"$shoal" local status --dir "$dir" --json | python3 -c '
+import json, pathlib, sys
+
+servers = [node for node in json.load(sys.stdin)["nodes"] if node["role"] == "object"]
+used = [sum(file.stat().st_blocks for file in pathlib.Path(node["data_dir"]).iterdir()) / 2048
+        for node in servers]
+mean = sum(used) / len(used)
+
+def most(field):
+    lines = (line for node in servers for line in open("/proc/%d/status" % node["pid"]))
+    return max(int(line.split()[1]) for line in lines if line.startswith(field))
+
+print(json.dumps({
+    "servers": len(used), "mean_mib": round(mean, 1),
+    "least_over_mean": round(min(used) / mean, 3), "most_over_mean": round(max(used) / mean, 3),
+    "most_threads": most("Threads:"), "most_heap_mib": most("RssAnon:") >> 10,
+}))
+sys.exit(max(used) > 1.25 * mean)'
