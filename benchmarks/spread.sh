@@ -4,9 +4,9 @@
 #
 #   benchmarks/spread.sh SHOAL DIR [SERVERS] [CLIENTS] [MIB_FOR_EACH]
 #
-# DIR must not exist. It needs room for 1.25 times the checkpoint: 10 GiB by default.
+# DIR must not exist. It needs room for 1.25 times the checkpoint: 20 GiB by default.
 set -euo pipefail
-shoal=$1 dir=$2 servers=${3:-300} clients=${4:-64} mib=${5:-128}
+shoal=$1 dir=$2 servers=${3:-300} clients=${4:-128} mib=${5:-128}
 
 mkdir "$dir"
 trap '"$shoal" local down --dir "$dir" >&2 && rm -rf "$dir"' EXIT
