@@ -3,6 +3,7 @@
 //! The map alone never deletes anything: each fragment is dropped on its new owner's word that it
 //! has it. If more servers were away than repair could do without, their return loses nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_fragment::Failure;
@@ -38,11 +39,14 @@ async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Fai
     let parts: Vec<_> = server.store.index().parts_of(id, None).filter(is_stray).collect();
     for parts in parts.chunks(BATCH_PARTS) {
         let lacking = Request::Lacking { epoch: group.epoch, parts: parts.to_vec() };
+        let mut safe: BTreeSet<_> = parts.iter().copied().map(Cursor::from).collect();
         for part in owner.list(&lacking).await?.0 {
-            match server.read_for(Chore::Repair, part).await {
-                Ok(fragment) => owner.put(None, part, fragment).await?,
-                // The failed read has seen to it that the owner is told.
-                Err(_) => continue,
+            if let Ok(fragment) = server.read_for(Chore::Repair, part).await {
+                owner.put(None, part, fragment).await?;
+            } else {
+                // What is left of it stays, until the owner has rebuilt it or its file is gone.
+                safe.remove(&Cursor::from(part));
+                server.duties.lock().doubt([part.into()]);
             }
         }
         let deleted = {
@@ -51,7 +55,7 @@ async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Fai
             if duties.group_epoch(id) != Some(group.epoch) {
                 return Err(Refusal::Unsure.into());
             }
-            server.store.delete(parts.iter().copied().map(Cursor::from))
+            server.store.delete(safe)
         };
         deleted.await;
     }

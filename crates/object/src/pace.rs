@@ -30,7 +30,7 @@ impl Chore {
     fn lull(self) -> Duration {
         match self {
             Self::Repair => Duration::from_millis(5),
-            Self::Scrub => Duration::from_millis(250),
+            Self::Scrub => Duration::from_millis(100),
         }
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use index::{Freed, Index};
 use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
 use segment::{Record, SegmentId};
 use shoal_proto::data::Fragment;
 use shoal_proto::manager::Space;
@@ -114,7 +115,7 @@ impl Store {
         stored.await.unwrap_or(Err(Refusal::Io))
     }
 
-    /// Fails with `Missing`, or with `Corrupt` whatever kept the disk from giving the right bytes.
+    /// Fails with `Corrupt` whatever kept the disk from giving the right bytes.
     pub async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let _turn = self.readers.acquire().await;
         loop {
@@ -129,6 +130,7 @@ impl Store {
                     }
                     return Ok(fragment);
                 }
+                Err(error) if is_shortage(&error) => return Err(Refusal::Overloaded),
                 Err(error) if self.index().set_damaged(&entry, true) => {
                     if !entry.is_damaged {
                         tracing::warn!(?part, segment = %entry.segment, %error, "damaged fragment");
@@ -172,6 +174,11 @@ impl Store {
         })
         .await;
     }
+}
+
+/// Whether the process ran out of something, which says nothing of the disk.
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 /// The index, what it has no use for, and the number of the last segment.

@@ -57,7 +57,7 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
         let before = groups.servers.get(&id).copied();
         let reported = reports.get(&id).map(|(space, report)| Standing {
             incarnation: Some(report.incarnation),
-            weight: (space.total_bytes >> 20).clamp(1, u32::MAX.into()) as u32,
+            weight: weight(*space, before.map(|standing| standing.weight)),
             is_full: is_full(*space, before.is_some_and(|standing| standing.is_full)),
         });
         let Some(mut standing) = reported.or(before) else { continue };
@@ -76,9 +76,15 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     }
 }
 
+/// Some file systems' sizes waver, which must not change the map.
+fn weight(space: Space, before: Option<u32>) -> u32 {
+    let weight = (space.total_bytes >> 20).clamp(1, u32::MAX.into()) as u32;
+    before.filter(|before| before.abs_diff(weight) < before / 20).unwrap_or(weight)
+}
+
 /// It takes twice the room to stop being full, lest every write and unlink change the map.
 fn is_full(space: Space, was_full: bool) -> bool {
-    let margin = (space.total_bytes / 50).clamp(8 << 20, 4 << 30);
+    let margin = (space.total_bytes / 50).clamp(8 << 20, 256 << 20);
     space.free_bytes < if was_full { 2 * margin } else { margin }
 }
 
