@@ -194,3 +194,89 @@ impl Duties {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::data::{Object, ObjectId, Placement};
+    use shoal_proto::group::{Group, Groups, Standing};
+    use shoal_proto::{FileId, NameKey, SessionId};
+
+    use super::*;
+
+    const ME: NodeId = NodeId(1);
+    const GROUP: GroupId = GroupId(0);
+    const PART: Part = Part {
+        object: Object {
+            id: ObjectId { file: FileId(7), session: SessionId(3), serial: 1 },
+            len: 1,
+            placement: Placement { group: GROUP, positions: 1, needed: 1 },
+        },
+        index: 0,
+    };
+
+    /// A map with one group of one position, in which the managers know this run of ours.
+    fn map(epoch: u64, run: u32, group: Group) -> Arc<ClusterMap> {
+        let standing = Standing { incarnation: Some(Incarnation(run)), weight: 1, is_full: false };
+        let groups = Groups { list: vec![group], servers: [(ME, standing)].into() };
+        let (nodes, shards) = Default::default();
+        Arc::new(ClusterMap { epoch, name_key: NameKey(0), nodes, shards, groups })
+    }
+
+    fn group(epoch: u64, owner: NodeId, catching_up: u16) -> Group {
+        Group { epoch, owners: [owner].into_iter().collect(), catching_up, former: Vec::new() }
+    }
+
+    #[test]
+    fn a_restarted_server_claims_nothing_until_it_has_surveyed_and_rebuilt() {
+        let mut duties = Duties::new(ME, Incarnation(2));
+        duties.learn(map(5, 1, group(1, ME, 0)));
+        assert_eq!((duties.absence(&PART), duties.report().epoch), (Refusal::Unsure, 0));
+
+        duties.learn(map(6, 2, group(6, ME, 1)));
+        duties.note_vetted();
+        duties.note_survey(GROUP, 6, Vec::new());
+        duties.learn(map(7, 2, group(7, ME, 1)));
+        assert_eq!(duties.due_surveys(), [GROUP], "another member has changed since");
+
+        duties.note_survey(GROUP, 7, vec![PART]);
+        duties.note_outcome(PART, Outcome::Interrupted);
+        assert_eq!(duties.report().unsettled, [GROUP]);
+        duties.note_outcome(PART, Outcome::Done);
+        assert_eq!((duties.report().unsettled, duties.absence(&PART)), (vec![], Refusal::Unsure));
+        duties.learn(map(8, 2, group(7, ME, 0)));
+        assert_eq!(duties.absence(&PART), Refusal::Missing);
+    }
+
+    #[test]
+    fn a_survey_fences_older_puts_before_the_map_arrives() {
+        let mut duties = Duties::new(ME, Incarnation(1));
+        duties.learn(map(5, 1, group(3, ME, 0)));
+        assert_eq!(duties.admit(GROUP, 3), Ok(()));
+        duties.fence(GROUP, 6);
+        duties.fence(GROUP, 4);
+        assert_eq!(duties.admit(GROUP, 5), Err(Refusal::Stale { epoch: 6 }));
+        assert_eq!(duties.admit(GROUP, 9), Ok(()));
+    }
+
+    #[test]
+    fn a_position_is_stray_only_once_its_heir_has_caught_up() {
+        let mut duties = Duties::new(ME, Incarnation(2));
+        duties.learn(map(4, 1, group(4, NodeId(2), 0)));
+        assert!(!duties.is_stray(GROUP, 0), "that map may be older than this disk");
+        duties.learn(map(5, 2, Group { former: vec![(0, ME)], ..group(5, NodeId(2), 1) }));
+        assert!(!duties.is_stray(GROUP, 0));
+        duties.learn(map(6, 2, group(5, NodeId(2), 0)));
+        assert!(duties.is_stray(GROUP, 0));
+    }
+
+    #[test]
+    fn a_put_that_arrives_while_its_fragment_is_judged_is_judged_again() {
+        let (mut duties, fragment) = (Duties::new(ME, Incarnation(1)), Cursor::from(PART));
+        duties.doubt([fragment]);
+        assert!(duties.take_doubts().is_empty());
+        assert_eq!(duties.take_doubts(), [fragment].into());
+        duties.doubt([fragment]);
+        duties.take_doubts();
+        assert_eq!(duties.take_doubts(), [fragment].into());
+    }
+}
