@@ -33,7 +33,7 @@ limit in the end. For a server that is lost for good, its heirs are many anyway.
 
 The first plan was "when the map no longer lists it". If three of a group are cut off for a minute,
 their heirs catch up on all that they can see, and the three delete the only copies when they
-return. Holding the managers back in that case left clusters unrepaired after any restart with one
+return. Holding the managers back in that case would leave a cluster unrepaired after any restart with one
 server dead. Now the managers move freely, and a fragment is dropped only on its new owner's word.
 The test `servers_that_were_written_off_together_bring_their_data_back` holds this.
 
@@ -49,9 +49,9 @@ An even table was not enough. `benchmarks/spread.sh`, 300 processes, the fullest
 |---|---|---|
 | at a random group | 1.49 | not run |
 | a golden-ratio step after the session before | 1.32 | 1.17 |
-| the same, leaving out the same positions for a whole round (kept) | @A@ | @B@ |
+| the same, leaving out the same positions for a whole round (kept) | 1.23, 1.29 (two runs) | 1.16, 1.19 |
 
-In a model, also ordering the groups so that each 25 cover all servers once gained at most 0.06 on
+So the limit holds from about 70 MiB a server, and not surely at half that. In a model, also ordering the groups so that each 25 cover all servers once gained at most 0.06 on
 the second row, and was left out. No process had more than 12 threads.
 
 Groups are one narrower than the cluster, up to 12. Six servers thus write 3+2 and not 4+2, which

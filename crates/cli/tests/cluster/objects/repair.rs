@@ -133,6 +133,16 @@ fn servers_that_were_written_off_together_bring_their_data_back() {
 }
 
 #[test]
+fn a_disk_that_rotted_while_its_server_was_down_is_mended_before_it_counts_as_healthy() {
+    let cluster = cluster!(object: 3);
+    write_files(&cluster, 0..18);
+    cluster.kill("object0");
+    rot(&cluster, "object0");
+    cluster.restart("object0");
+    assert_whole_once_healthy(&cluster);
+}
+
+#[test]
 fn scrub_mends_rot_that_nobody_has_read() {
     let cluster = cluster!(object: 3);
     reconfigure(&cluster, |config| config.scrub_pause_s = Some(1));
