@@ -6,7 +6,7 @@ use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 /// The head of a frame. The payload is as the client or the shard encoded it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
-    /// `is_lone` says that its client has no other request under way, and so does nothing but wait.
+    /// `is_lone` says that it is no part of a burst.
     Request {
         session: SessionId,
         shard: ShardId,

@@ -17,15 +17,6 @@ struct Claim {
     heard: Time,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub enum News {
-    /// From a leader that has been replaced and does not know it yet.
-    Outdated,
-    Repeated,
-    /// Whatever the last leader had not answered, it never will.
-    NewLeader,
-}
-
 impl Leaders {
     pub fn of(&self, shard: ShardId) -> Option<NodeId> {
         self.0.get(&shard).map(|claim| claim.leader)
@@ -35,15 +26,14 @@ impl Leaders {
         self.0.get(&shard).is_some_and(|claim| now - claim.heard < CLAIM_LASTS)
     }
 
-    pub fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) -> News {
-        let news = match self.0.get(&shard) {
-            Some(known) if (known.leader, known.term) == (leader, term) => News::Repeated,
-            Some(known) if known.term > term && now - known.heard < CLAIM_LASTS => {
-                return News::Outdated;
-            }
-            _ => News::NewLeader,
-        };
-        self.0.insert(shard, Claim { leader, term, heard: now });
-        news
+    /// Returns whether the shard has a new leader. Whatever the last had not answered, it never will.
+    pub fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) -> bool {
+        let known = self.0.get(&shard).map(|known| (known.leader, known.term));
+        let is_deposed =
+            known.is_some_and(|(_, latest)| latest > term) && self.is_heard(now, shard);
+        if !is_deposed {
+            self.0.insert(shard, Claim { leader, term, heard: now });
+        }
+        !is_deposed && known != Some((leader, term))
     }
 }

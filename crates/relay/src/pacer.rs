@@ -12,7 +12,7 @@ const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
 const SHORTEST: Duration = Duration::from_millis(1);
 const LONGEST: Duration = Duration::from_millis(10);
 /// How much longer a part of a client's replies waits for the rest.
-const GATHER_FACTOR: u32 = 4;
+const GATHER_FACTOR: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -26,7 +26,7 @@ pub enum Linger {
     Brief,
     /// Part of a burst, between servers.
     Batch,
-    /// To a client that has more replies to come. The last of them takes it along.
+    /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
 }
 

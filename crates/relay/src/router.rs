@@ -13,13 +13,15 @@ use shoal_rpc::Lane;
 
 use crate::Outbound;
 use crate::back::{Back, Origin};
-use crate::front::{Front, Held};
+use crate::front::{Arrival, Front, Held, Key, Place};
 use crate::hop::{Fate, Hop};
-use crate::leaders::{Leaders, News};
+use crate::leaders::Leaders;
 use crate::pacer::{Linger, Urgency};
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
+/// A change of leader is announced at once. Repeats only show that the leader is still there.
+const ANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(1);
 /// For this long after the managers last answered, they are taken to hear us.
 const IN_TOUCH: Duration = Duration::from_secs(4);
 
@@ -102,14 +104,13 @@ pub struct Router<W> {
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
-    /// Shards for which some request may be waiting for a leader.
-    awaited: HashSet<ShardId>,
     heard: HashSet<SessionId>,
     /// Releases have no reply, so they count as load until the next tick.
     releases: usize,
     map: Option<(u64, Bytes)>,
     fences: Arc<Fences>,
     in_touch_until: Time,
+    announced: Time,
 }
 
 impl<W: Wires> Router<W> {
@@ -117,16 +118,16 @@ impl<W: Wires> Router<W> {
         Self {
             wires,
             me,
-            front: Front::default(),
+            front: Front::new(),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
-            awaited: HashSet::default(),
             heard: HashSet::default(),
             releases: 0,
             map: None,
             fences: Arc::default(),
             in_touch_until: Time::default(),
+            announced: Time::default(),
         }
     }
 
@@ -146,15 +147,12 @@ impl<W: Wires> Router<W> {
             return self.tell(session, FromRelay::Ended);
         }
         self.heard.insert(session);
-        let is_lone = messages.len() == 1 && self.front.count(session) == 0;
+        let (mut small, mut large) = (Vec::new(), Vec::new());
         for (head, payload) in messages {
             match head {
                 ToRelay::Request { shard, seq } => {
-                    if self.front.hold(now, session, seq, shard, payload) {
-                        self.forward(now, session, seq, is_lone);
-                    } else {
-                        self.tell(session, FromRelay::Overloaded { seq });
-                    }
+                    let arrival = Arrival { seq, shard, request: payload };
+                    if arrival.is_large() { &mut large } else { &mut small }.push(arrival);
                 }
                 ToRelay::Release { shard } => {
                     self.releases += 1;
@@ -176,6 +174,12 @@ impl<W: Wires> Router<W> {
                 }
             }
         }
+        for burst in [small, large] {
+            for seq in self.front.hold(now, session, burst) {
+                self.tell(session, FromRelay::Overloaded { seq });
+            }
+        }
+        self.forward_due(now);
     }
 
     /// `lane` is the one it came by.
@@ -193,7 +197,7 @@ impl<W: Wires> Router<W> {
                 self.wires.deliver(shard, Sender::Requester(session, seq), payload);
             }
             Hop::Reply { session, seq, fate } => {
-                self.settle(now, server, session, seq, fate, &payload)
+                self.settle(now, server, (session, seq), fate, &payload)
             }
             Hop::Release { session, shard } => {
                 self.wires.deliver(shard, Sender::Releaser(session), payload);
@@ -251,7 +255,7 @@ impl<W: Wires> Router<W> {
             let wire = Wire::Dialled(server, lane);
             self.wires.send_server(wire, &self.announcement(), &Bytes::new(), Urgency::Now);
         } else {
-            self.forward_all(now, |held| held.with == Some(server) && held.lane() == lane);
+            self.forward_all(now, |held| held.place == Place::With(server) && held.lane == lane);
         }
     }
 
@@ -259,7 +263,11 @@ impl<W: Wires> Router<W> {
         self.releases = 0;
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
-        self.announce(now);
+        self.forward_all(now, |held| held.place == Place::AwaitingLeader);
+        self.forward_due(now);
+        if now - self.announced >= ANNOUNCEMENT_PERIOD {
+            self.announce(now);
+        }
         let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
             self.tell(session, FromRelay::Stranded);
@@ -292,66 +300,59 @@ impl<W: Wires> Router<W> {
     }
 
     fn announce(&mut self, now: Time) {
+        self.announced = now;
         let announcement = self.announcement();
         self.wires.tell_servers(&announcement);
         self.handle_server(now, self.me, Lane::Control, announcement, Bytes::new());
     }
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {
-        let news = self.leaders.claim(now, shard, leader, term);
-        if news != News::Outdated && (self.awaited.remove(&shard) || news == News::NewLeader) {
-            let is_due = |held: &Held| held.with.is_none() || news == News::NewLeader;
-            self.forward_all(now, |held| held.shard == shard && is_due(held));
+        if self.leaders.claim(now, shard, leader, term) {
+            self.forward_all(now, |held| held.shard == shard && held.place != Place::InLine);
+        }
+    }
+
+    fn forward_due(&mut self, now: Time) {
+        while let Some(key) = self.front.next_due(now) {
+            self.forward(now, key);
         }
     }
 
     fn forward_all(&mut self, now: Time, wanted: impl Fn(&Held) -> bool) {
-        for (session, seq) in self.front.select(|_, held| wanted(held)) {
-            self.forward(now, session, seq, false);
+        for key in self.front.select(|_, held| wanted(held)) {
+            self.forward(now, key);
         }
     }
 
-    fn forward(&mut self, now: Time, session: SessionId, seq: RequestSeq, is_lone: bool) {
-        let urgency = Linger::between_servers(is_lone).urgency(self.load());
-        let held = self.front.get_mut(session, seq).expect("only held requests are forwarded");
-        let shard = held.shard;
-        held.with = self.leaders.of(shard);
-        let Some(leader) = held.with else {
-            self.awaited.insert(shard);
-            return;
-        };
-        let (wire, request) = (Wire::Dialled(leader, held.lane()), held.request.clone());
-        self.pass(now, wire, Hop::Request { session, shard, seq, is_lone }, request, urgency);
+    fn forward(&mut self, now: Time, key @ (session, seq): Key) {
+        let load = self.load();
+        let held = self.front.get_mut(key).expect("only held requests are forwarded");
+        let Held { shard, lane, is_lone, .. } = *held;
+        let Some(leader) = self.leaders.of(shard) else { return };
+        held.place = Place::With(leader);
+        let (hop, request) = (Hop::Request { session, shard, seq, is_lone }, held.request.clone());
+        let urgency = Linger::between_servers(is_lone).urgency(load);
+        self.pass(now, Wire::Dialled(leader, lane), hop, request, urgency);
     }
 
     /// Acts on what `server` made of a request.
-    fn settle(
-        &mut self,
-        now: Time,
-        server: NodeId,
-        session: SessionId,
-        seq: RequestSeq,
-        fate: Fate,
-        payload: &Bytes,
-    ) {
-        let held = self.front.get_mut(session, seq).filter(|held| held.with == Some(server));
+    fn settle(&mut self, now: Time, server: NodeId, key: Key, fate: Fate, payload: &Bytes) {
+        let held = self.front.get_mut(key).filter(|held| held.place == Place::With(server));
+        let (session, seq) = key;
         let head = match (fate, held) {
             (Fate::Answered, _) => FromRelay::Reply { leader: server },
             (Fate::Overloaded, Some(_)) => FromRelay::Overloaded { seq },
             (Fate::NotLeader, Some(held)) => {
-                held.with = None;
-                self.awaited.insert(held.shard);
+                held.place = Place::AwaitingLeader;
                 return;
             }
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         };
-        self.front.answered(now, session, seq);
-        let urgency = match self.front.count(session) {
-            0 => Urgency::Now,
-            _ => Linger::Gather.urgency(self.load()),
-        };
+        let has_company = self.front.answered(now, key);
+        let urgency = if has_company { Linger::Gather.urgency(self.load()) } else { Urgency::Now };
         self.wires.send_client(session, head, payload, urgency);
+        self.forward_due(now);
     }
 
     fn pass_to_leader(

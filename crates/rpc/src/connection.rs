@@ -161,6 +161,11 @@ impl Connection {
         .await
     }
 
+    /// Has the next [`Self::receive`] find out whether the acceptor is still there.
+    pub(crate) fn ping(&mut self) {
+        self.signal(PING);
+    }
+
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
         loop {
             let frames = ready!(self.inbox.poll_read(cx, &mut *self.stream))?;
@@ -197,7 +202,7 @@ impl Connection {
             }
             match self.liveness.tick(activity) {
                 Verdict::Wait => {}
-                Verdict::Ping => self.signal(PING),
+                Verdict::Ping => self.ping(),
                 Verdict::ShowLife => self.signal(ALIVE),
                 Verdict::Dead => return Err(Closed::Silent),
             }

@@ -14,6 +14,9 @@ use crate::{
     Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, PATIENCE, Target, Unsent,
 };
 
+/// How often an idle link is tried, so that it is mended before it is needed. Seldom, since a
+/// server has hundreds; one in use is known to be down within [`PATIENCE`].
+const PROBE_PERIOD: Duration = Duration::from_secs(10);
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 
 /// Messages arrive in order, but any may be lost. Dropping the link ends it.
@@ -44,8 +47,6 @@ impl Link {
         handle: impl FnMut(LinkEvent) -> Result<(), Malformed> + Send + 'static,
     ) -> Self {
         let (outbox, is_up) = (Outbox::new(queue_bytes), Arc::new(AtomicBool::new(false)));
-        // So that an idle link is known to be down, and is mended, before it is needed.
-        outbox.set_expecting(true);
         let work = maintain(endpoint.clone(), target, lane, outbox.clone(), is_up.clone(), handle);
         Self { outbox, is_up, _task: AbortOnDropHandle::new(tokio::spawn(work)) }
     }
@@ -104,6 +105,9 @@ async fn attend(
 ) -> Result<std::convert::Infallible, Closed> {
     handle(LinkEvent::Connected)?;
     loop {
-        handle(LinkEvent::Received(connection.receive().await?))?;
+        match tokio::time::timeout(PROBE_PERIOD, connection.receive()).await {
+            Ok(frames) => handle(LinkEvent::Received(frames?))?,
+            Err(_) => connection.ping(),
+        }
     }
 }

@@ -131,6 +131,8 @@ impl<W: Wires> Courier<W> {
             let pause = jitter(&mut self.chance, pause);
             let next = routes::other_relay(&self.map, Some(server), self.chance.u64(..));
             self.adopt_relay(now, next.unwrap_or(server), pause);
+        } else {
+            self.routes.shortcut_lost();
         }
         stranded.into_iter().for_each(|seq| self.send(now, seq, self.links.relay));
     }
@@ -205,7 +207,8 @@ impl<W: Wires> Courier<W> {
             return self.fail(now, seq, Errno::TooLarge);
         }
         let shard = call.shard;
-        self.send(now, seq, self.route(shard));
+        let server = if self.routes.called(now) { self.links.relay } else { self.route(shard) };
+        self.send(now, seq, server);
     }
 
     fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {

@@ -9,16 +9,22 @@ use shoal_config::RoutePolicy;
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::{HashMap, NodeId, SessionId, ShardId, Time};
 
-/// So many round trips to one server, one after another, within [`STEADY_WITHIN`] are worth a
-/// connection. A burst, however large, is one or two.
+/// A session is *steady* once it has made so many round trips, one after another, within
+/// [`STEADY_WITHIN`]. A checkpoint, however many ranks it has, is only a few.
 const STEADY_ROUNDS: u32 = 16;
 const STEADY_WITHIN: Duration = Duration::from_secs(2);
+/// Calls beyond so many, with neither an answer nor this gap between them, are a burst. They share
+/// one packet to the relay, where directly each would have its own.
+const LONE_CALLS: u32 = 4;
+const BURST_GAP: Duration = Duration::from_millis(1);
 
 pub struct Routes {
     policy: RoutePolicy,
-    /// Who last answered for each shard.
+    /// Who last answered a steady session for each shard.
     leaders: HashMap<ShardId, NodeId>,
-    streaks: HashMap<NodeId, Streak>,
+    streak: Streak,
+    last_call: Time,
+    calls_in_a_row: u32,
 }
 
 #[derive(Default)]
@@ -26,43 +32,64 @@ struct Streak {
     began: Time,
     last_round_ended: Time,
     rounds: u32,
+    /// Whether the streak before this one was long enough.
+    was_steady: bool,
 }
 
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
-        Self { policy, leaders: HashMap::default(), streaks: HashMap::default() }
+        let (leaders, streak, last_call) = Default::default();
+        Self { policy, leaders, streak, last_call, calls_in_a_row: 0 }
     }
 
     pub fn is_always_direct(&self) -> bool {
         self.policy == RoutePolicy::Direct
     }
 
+    /// Notes a call. Returns whether it is better off in the relay's packet.
+    pub fn called(&mut self, now: Time) -> bool {
+        let follows_closely = now - std::mem::replace(&mut self.last_call, now) < BURST_GAP;
+        self.calls_in_a_row = if follows_closely { self.calls_in_a_row + 1 } else { 1 };
+        self.calls_in_a_row > LONE_CALLS && !self.is_always_direct()
+    }
+
     /// The server to send to instead of the relay, if there is a connection to it.
     pub fn shortcut(&self, shard: ShardId, map: &ClusterMap) -> Option<NodeId> {
         let intended = || map.shards.get(usize::from(shard.0))?.first().copied();
-        match self.policy {
-            RoutePolicy::Relay => None,
-            RoutePolicy::Auto | RoutePolicy::Direct => {
-                self.leaders.get(&shard).copied().or_else(intended)
-            }
-        }
+        self.leaders.get(&shard).copied().or_else(intended)
     }
 
-    /// Notes an answer. Returns whether `leader` now deserves a connection of its own.
+    /// Notes an answer. Returns whether `leader` deserves a connection of its own.
     pub fn answered(&mut self, now: Time, shard: ShardId, leader: NodeId, sent: Time) -> bool {
-        if self.policy == RoutePolicy::Relay {
-            return false;
+        self.calls_in_a_row = 0;
+        let is_steady = self.streak.extend(now, sent);
+        let is_deserved = self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady;
+        if is_deserved {
+            self.leaders.insert(shard, leader);
+        } else {
+            self.leaders.remove(&shard);
         }
-        self.leaders.insert(shard, leader);
-        let streak = self.streaks.entry(leader).or_default();
-        if now - streak.began > STEADY_WITHIN {
-            (streak.began, streak.rounds) = (now, 0);
+        is_deserved
+    }
+
+    /// The server may have closed it for lack of files, so the next must be earned afresh.
+    pub fn shortcut_lost(&mut self) {
+        self.streak = Streak::default();
+    }
+}
+
+impl Streak {
+    /// Returns whether the session is steady.
+    fn extend(&mut self, now: Time, sent: Time) -> bool {
+        if now - self.began > STEADY_WITHIN {
+            let is_recent = now - self.last_round_ended < STEADY_WITHIN;
+            self.was_steady = is_recent && self.rounds >= STEADY_ROUNDS;
+            (self.began, self.rounds) = (now, 0);
         }
-        if sent < streak.last_round_ended {
-            return false;
+        if sent >= self.last_round_ended {
+            (self.last_round_ended, self.rounds) = (now, self.rounds + 1);
         }
-        (streak.last_round_ended, streak.rounds) = (now, streak.rounds + 1);
-        streak.rounds == if self.policy == RoutePolicy::Direct { 1 } else { STEADY_ROUNDS }
+        self.was_steady || self.rounds >= STEADY_ROUNDS
     }
 }
 

@@ -246,18 +246,65 @@ async fn recalls_releases_and_peers_find_their_way() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn steady_traffic_goes_straight_to_the_leader() {
+async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     let mut world = World::start().await;
     let (session, _) = world.open(RoutePolicy::Auto).await;
     let before = world.net.packets_from(ip(0));
-    for _ in 0..200 {
-        let call = change(&session, SHARD);
+    for round in 0..60 {
+        let call = change(&session, ShardId(1 + round % 3));
         world.answer_next().await;
         call.await;
-        sleep(Duration::from_millis(1)).await;
+        sleep(MOMENT).await;
     }
     let relayed = (world.net.packets_from(ip(0)) - before) / 2;
-    assert!((16..32).contains(&relayed), "{relayed}");
+    assert!((16..24).contains(&relayed), "{relayed}");
+
+    world.net.cut(ip(CLIENTS), Some(ip(0)));
+    let _burst = Vec::from_iter((0..21).map(|_| change(&session, SHARD)));
+    sleep(MOMENT).await;
+    assert_eq!(world.deliveries.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_yield_to_a_storm_of_creates_but_not_for_ever_nor_when_alone() {
+    let mut world = World::start().await;
+    // Every fourth has server 0 for its relay.
+    let mut sessions = Vec::new();
+    for number in 0..40 * SERVERS {
+        let session = world.open(RoutePolicy::Relay).await.0;
+        sessions.extend((number % SERVERS == 0).then_some(session));
+    }
+    let commit = |session: &Session| {
+        drop(session.change(ShardId(2), Caller::root(), Vec::new(), change_of(4096)))
+    };
+    let arrivals = async |world: &mut World, within| {
+        sleep(within).await;
+        Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()))
+    };
+    sessions.iter().for_each(|session| (0..21).for_each(|_| drop(change(session, SHARD))));
+    let creates = arrivals(&mut world, 5 * MOMENT).await;
+    assert_eq!(creates.len(), 40 * 21);
+
+    sessions.iter().for_each(|session| (0..5).for_each(|_| commit(session)));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 32);
+    commit(&sessions[0]);
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+    assert_eq!(arrivals(&mut world, Duration::from_millis(1500)).await.len(), 200 - 32);
+
+    sessions.iter().for_each(|session| (0..5).for_each(|_| commit(session)));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 0);
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_servers_send_each_other_little() {
+    let world = World::start().await;
+    let before = world.packets_from_servers();
+    sleep(Duration::from_secs(100)).await;
+    let pairs = u64::from(SERVERS * (SERVERS - 1));
+    let each_second = (world.packets_from_servers() - before) as f64 / (100 * pairs) as f64;
+    assert!(each_second < 2.5, "{each_second} packets a second from each server to each other");
 }
 
 #[tokio::test(start_paused = true)]
