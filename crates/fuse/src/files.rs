@@ -4,6 +4,7 @@ use fuser::FopenFlags;
 use parking_lot::Mutex;
 use shoal_client::{Create, File, OpenFlags};
 use shoal_proto::lock::LockFamily;
+use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno, FileId, HashSet, Name};
 
 use crate::convert;
@@ -26,9 +27,17 @@ pub struct OpenFile {
 }
 
 impl Volume {
-    pub async fn open(&self, caller: &Caller, file: FileId, flags: i32) -> Result<Opened, Errno> {
+    pub async fn open(&self, caller: &Caller, thread: u32, file: FileId, flags: i32) -> Result<Opened, Errno> {
         let open = convert::open_flags(flags);
-        Ok(self.keep(self.client.open(caller, file, open).await?, flags))
+        let file = match self.handoffs.take(thread, caller, file, open.rights) {
+            Some(file) if open.truncate && !file.is_new() => {
+                file.set_attr(SetAttr { size: Some(0), ..SetAttr::default() }).await?;
+                file
+            }
+            Some(file) => file,
+            None => self.client.open(caller, file, open).await?,
+        };
+        Ok(self.keep(file, flags))
     }
 
     /// The kernel found the name absent, but another client may have made it since.
@@ -52,7 +61,7 @@ impl Volume {
 
     fn keep(&self, file: File, flags: i32) -> Opened {
         // Only we know where an append lands, so the kernel must not put it in a page.
-        let is_direct = self.pages == Pages::Bypassed || flags & libc::O_APPEND != 0;
+        let is_direct = self.pages.get() == Some(&Pages::Bypassed) || flags & libc::O_APPEND != 0;
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let flags = if is_direct { direct } else { FopenFlags::empty() };
         Opened {

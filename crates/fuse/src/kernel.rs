@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use fuser::{
@@ -14,7 +14,6 @@ use fuser::{
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
     ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_client::Client;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Errno, Kind, Rights};
@@ -47,8 +46,8 @@ const BACKGROUND_REQUESTS: u16 = 1024;
 pub struct Kernel(Dispatcher);
 
 impl Kernel {
-    pub fn new(client: Client, runtime: Handle, kernel_cache: Duration) -> Self {
-        Self(Dispatcher { volume: Arc::new(Volume::new(client, kernel_cache)), runtime })
+    pub fn new(volume: Arc<Volume>, runtime: Handle) -> Self {
+        Self(Dispatcher { volume, runtime })
     }
 
     fn make(
@@ -75,8 +74,9 @@ impl Kernel {
         reply: ReplyEmpty,
     ) {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
+        let thread = request.pid();
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_xattr(&caller, volume.file(inode), name?, value, mode?).await
+            volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?).await
         });
     }
 
@@ -106,10 +106,9 @@ impl Filesystem for Kernel {
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
-        if agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
-            Arc::get_mut(&mut self.0.volume).expect("no request precedes init").pages =
-                Pages::Bypassed;
-        }
+        let maps_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        let pages = if maps_direct { Pages::Bypassed } else { Pages::Revalidated };
+        self.0.volume.pages.get_or_init(|| pages);
         Ok(())
     }
 
@@ -265,8 +264,9 @@ impl Filesystem for Kernel {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let thread = request.pid();
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.open(&caller, volume.file(inode), flags.0).await
+            volume.open(&caller, thread, volume.file(inode), flags.0).await
         });
     }
 

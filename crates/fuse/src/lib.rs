@@ -5,8 +5,10 @@
 //! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it.
+//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it. `bypass` serves
+//! programs that have the preload library.
 
+mod bypass;
 mod caller;
 mod convert;
 mod dispatch;
@@ -16,13 +18,13 @@ mod kernel;
 mod listing;
 mod locks;
 mod names;
-pub mod table;
 mod volume;
 mod walks;
 mod xattrs;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use caller::{Callers, Thread};
@@ -31,6 +33,7 @@ use fuser::{Session, SessionACL};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
 
 #[derive(Clone, Debug)]
@@ -51,6 +54,7 @@ pub struct Options {
 pub struct Mount {
     mountpoint: PathBuf,
     ended: oneshot::Receiver<io::Result<()>>,
+    _bypass: Option<AbortOnDropHandle<()>>,
 }
 
 impl Mount {
@@ -69,13 +73,16 @@ impl Mount {
         config.mount_options.extend([
             MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
-            MountOption::CUSTOM(format!("subtype={}", table::SUBTYPE)),
+            MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let kernel = kernel::Kernel::new(client, runtime, options.kernel_cache);
+        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache));
+        // A kernel that keeps names would not hear of what is done behind its back.
+        let bypass = options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtime));
+        let kernel = kernel::Kernel::new(volume, runtime);
         let session = Session::new(kernel, &mountpoint, &config)?;
         let (end, ended) = oneshot::channel();
         std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;
-        Ok(Self { mountpoint, ended })
+        Ok(Self { mountpoint, ended, _bypass: bypass.flatten() })
     }
 
     /// Serves until somebody unmounts, or until `stop`, which unmounts even if files are open.
@@ -83,7 +90,7 @@ impl Mount {
         tokio::select! {
             biased;
             ended = self.ended => ended.map_err(io::Error::other)?,
-            () = stop => table::detach(&self.mountpoint),
+            () = stop => shoal_mounts::detach(&self.mountpoint),
         }
     }
 }

@@ -20,6 +20,9 @@ impl Volume {
         (parent, name): Place,
     ) -> Result<Inode, Errno> {
         let dir = self.file(parent);
+        if let Some(inode) = self.handoffs.retrace(thread, caller, dir, &name) {
+            return Ok(self.placed(inode, (parent, name)));
+        }
         let mut inode = self.walk(caller, dir, &name).await?;
         let step = Step { dir, name: name.clone(), found: FileId(inode.attr.ino.0) };
         let is_directory = inode.attr.kind == FileType::Directory;

@@ -1,7 +1,7 @@
 //! All that the daemon keeps beside its client.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo};
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use shoal_client::Client;
 use shoal_proto::{Errno, FileId, HashMap};
 
+use crate::bypass::{Door, Handoffs};
 use crate::caller::Callers;
 use crate::files::{OpenFile, Pages};
 use crate::inodes::{self, Inodes};
@@ -19,13 +20,16 @@ use crate::walks::Walks;
 pub struct Volume {
     pub client: Client,
     pub kernel_cache: Duration,
-    pub pages: Pages,
+    /// Set once the kernel has said what it can do.
+    pub pages: OnceLock<Pages>,
     pub callers: Callers,
     pub inodes: Mutex<Inodes>,
     pub walks: Walks,
     pub files: Handles<OpenFile>,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
+    pub door: Door,
+    pub handoffs: Handoffs,
 }
 
 impl Volume {
@@ -33,13 +37,15 @@ impl Volume {
         Self {
             client,
             kernel_cache,
-            pages: Pages::Revalidated,
+            pages: OnceLock::new(),
             callers: Callers::default(),
             inodes: Mutex::default(),
             walks: Walks::default(),
             files: Handles::default(),
             directories: Handles::default(),
             waits: Waits::default(),
+            door: Door::default(),
+            handoffs: Handoffs::default(),
         }
     }
 

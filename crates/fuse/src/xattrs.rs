@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
+use shoal_bypass::message::XATTR as BYPASS_XATTR;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
@@ -28,7 +29,7 @@ pub const DISKS_XATTR: &str = "shoal.disks";
 /// the last before every write, so this must need no server.
 pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
-    let is_ours = matches!(str::from_utf8(name), Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR));
+    let is_ours = matches!(str::from_utf8(name), Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR));
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
@@ -49,6 +50,7 @@ impl Volume {
             Ok(STRIPES_XATTR) => {
                 codec::encode(&self.client.dir_stripes(caller, file).await?).into()
             }
+            Ok(BYPASS_XATTR) => self.door.address()?,
             Ok(DISKS_XATTR) => codec::encode(&self.client.disks().await?).into(),
             _ => {
                 self.client.xattrs(caller, file).await?.get(name).ok_or(Errno::NoAttribute)?.clone()
@@ -61,6 +63,7 @@ impl Volume {
     pub async fn set_xattr(
         &self,
         caller: &Caller,
+        thread: u32,
         file: FileId,
         name: Bytes,
         value: Option<Bytes>,
@@ -77,6 +80,7 @@ impl Volume {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 self.client.split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
+            Ok(BYPASS_XATTR) => self.door.address()?,
             Ok(DISKS_XATTR) => Err(Errno::Unsupported),
             _ => self.client.set_xattr(caller, file, name, value, mode).await,
         }

@@ -9,7 +9,6 @@ use std::{fs, thread};
 
 use nix::sys::signal::Signal;
 use serde::Deserialize;
-use shoal_fuse::table;
 
 use crate::error::At;
 use crate::plan::Plan;
@@ -227,7 +226,7 @@ impl Cluster {
 
     fn wait_until_mounted(&self, mounts: &[&Node]) -> Result<(), Error> {
         self.wait_for(mounts, || {
-            let table = table::mounts().unwrap_or_default();
+            let table = shoal_mounts::mounts().unwrap_or_default();
             let is_mounted = |path| table.iter().any(|mount| mount.mountpoint == path);
             let late = mounts.iter().find(|node| !is_mounted(node.place.path()))?;
             Some(format!("{} has not mounted; see {}", late.name, late.log.display()))
@@ -275,7 +274,7 @@ fn poll(
 
 /// Removes what a dead daemon has left on its mount point.
 fn clear(mountpoint: &Path) -> Result<(), Error> {
-    let table = table::mounts().at("/proc/self/mountinfo")?;
+    let table = shoal_mounts::mounts().at("/proc/self/mountinfo")?;
     let mut leftovers = table.iter().filter(|mount| mount.mountpoint == mountpoint);
-    leftovers.try_for_each(|_| table::detach(mountpoint).at(mountpoint))
+    leftovers.try_for_each(|_| shoal_mounts::detach(mountpoint).at(mountpoint))
 }

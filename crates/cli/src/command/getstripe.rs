@@ -91,7 +91,7 @@ impl Stripe {
 
 impl Spread {
     async fn of(path: &Path) -> anyhow::Result<Self> {
-        let config = shoal_fuse::table::locate(path)?.context(LAYOUT_HINT)?.config;
+        let config = shoal_mounts::locate(path)?.context(LAYOUT_HINT)?.config;
         let client = Client::connect(&ClientConfig::load(&config)?).await?;
         let extents = extents(&client, FileId(path.metadata()?.ino())).await;
         client.close().await;

@@ -27,6 +27,7 @@ pub struct File {
     client: Client,
     flags: OpenFlags,
     attr: Attr,
+    is_new: bool,
     state: Mutex<State>,
 }
 
@@ -64,7 +65,7 @@ impl Client {
         let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?);
         attr.size = binding.inode.data.size();
         let state = Mutex::new(State { binding: Arc::new(binding), loss: None });
-        Ok(File { client: self.clone(), flags, attr, state })
+        Ok(File { client: self.clone(), flags, attr, is_new: false, state })
     }
 }
 
@@ -76,6 +77,11 @@ impl File {
     /// The attributes when it was opened.
     pub fn attr(&self) -> &Attr {
         &self.attr
+    }
+
+    /// Whether the open created it.
+    pub fn is_new(&self) -> bool {
+        self.is_new
     }
 
     /// The size as this handle's reads see it. Asks nobody.

@@ -107,7 +107,11 @@ impl Client {
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
                 let new = NewNode::new(Kind::File, create.mode);
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
-                    Ok(node) => return self.bind(tenure, caller, node, flags).map(Opening::File),
+                    Ok(node) => {
+                        let mut file = self.bind(tenure, caller, node, flags)?;
+                        file.is_new = true;
+                        return Ok(Opening::File(file));
+                    }
                     Err(Errno::Exists) if !create.exclusive => {}
                     Err(errno) => return Err(errno),
                 }

@@ -10,7 +10,7 @@ use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
 
 /// A mount's type is `fuse.shoal`, and its source is the path of its client config.
-pub(crate) const SUBTYPE: &str = "shoal";
+pub const SUBTYPE: &str = "shoal";
 
 /// One line of the table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +19,10 @@ pub struct Mounted {
     pub config: PathBuf,
     /// The directory of the file system that shows at `mountpoint`: `/`, but for a bind mount.
     pub root: PathBuf,
+    /// Major and minor, which a daemon's bind mounts share.
+    pub device: (u32, u32),
+    /// Something else is mounted below `mountpoint`.
+    pub has_submounts: bool,
 }
 
 /// A mounted path, as a client of the cluster would name it.
@@ -31,8 +35,7 @@ pub struct Located {
 
 /// The Shoal mounts that this process can see, oldest first.
 pub fn mounts() -> io::Result<Vec<Mounted>> {
-    let table = std::fs::read("/proc/self/mountinfo")?;
-    Ok(table.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    Ok(parse_table(&std::fs::read("/proc/self/mountinfo")?))
 }
 
 /// Finds the cluster that `path` is in, or `None` if it is not on a Shoal mount.
@@ -58,16 +61,31 @@ pub fn detach(mountpoint: &Path) -> io::Result<()> {
     }
 }
 
+fn parse_table(table: &[u8]) -> Vec<Mounted> {
+    let lines = || table.split(|&byte| byte == b'\n');
+    let mut ours: Vec<_> = lines().filter_map(parse).collect();
+    for other in lines().filter_map(|line| line.split(|&byte| byte == b' ').nth(4)).map(unescape) {
+        for mount in &mut ours {
+            mount.has_submounts |= other != mount.mountpoint && other.starts_with(&mount.mountpoint);
+        }
+    }
+    ours
+}
+
 /// See proc_pid_mountinfo(5).
 fn parse(line: &[u8]) -> Option<Mounted> {
     let mut fields = line.split(|&byte| byte == b' ');
-    let (root, mountpoint) = (fields.nth(3)?, fields.next()?);
+    let (device, root, mountpoint) = (fields.nth(2)?, fields.next()?, fields.next()?);
+    let (major, minor) = str::from_utf8(device).ok()?.split_once(':')?;
+    let device = (major.parse().ok()?, minor.parse().ok()?);
     let mut fields = fields.skip_while(|field| *field != b"-").skip(1);
     let (kind, source) = (fields.next()?, fields.next()?);
     (kind.strip_prefix(b"fuse.")? == SUBTYPE.as_bytes()).then(|| Mounted {
         mountpoint: unescape(mountpoint),
         config: unescape(source),
         root: unescape(root),
+        device,
+        has_submounts: false,
     })
 }
 
@@ -93,8 +111,18 @@ mod tests {
             mountpoint: "/my runs".into(),
             config: r"/etc/a\b.toml".into(),
             root: "/run7".into(),
+            device: (0, 52),
+            has_submounts: false,
         };
         assert_eq!(parse(ours), Some(expected));
         assert_eq!(parse(b"92 29 0:53 / /remote rw - fuse.sshfs host: rw"), None);
+    }
+
+    #[test]
+    fn a_mount_on_top_or_beside_is_no_submount() {
+        let table = b"1 0 0:1 / /a rw - fuse.shoal c rw\n2 0 0:2 / /b rw - fuse.shoal c rw\n\
+            3 1 0:3 / /a rw - tmpfs t rw\n4 0 0:4 / /ab rw - tmpfs t rw\n5 2 0:5 / /b/c rw - tmpfs t rw";
+        let nested: Vec<_> = parse_table(table).iter().map(|mount| mount.has_submounts).collect();
+        assert_eq!(nested, [false, true]);
     }
 }

@@ -1,0 +1,182 @@
+//! A thread's connections to daemons.
+//!
+//! The program knows nothing of them. It may close their descriptors, use the numbers for its own
+//! files, fork, or become another user, so each use begins by looking for all of that.
+
+use std::cell::RefCell;
+use std::io::IoSlice;
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::os::fd::{AsFd, OwnedFd};
+
+use rustix::fs::{Statx, XattrFlags};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix,
+    SocketFlags, SocketType, UCred,
+};
+use rustix::process::{Gid, Pid, Resource, Uid};
+use serde::de::DeserializeOwned;
+use shoal_proto::codec;
+
+use crate::Outcome;
+use crate::message::{Greeting, Reply, Request, VERSION, XATTR, user_namespace};
+use crate::places::{self, Place};
+
+/// How many directories a thread stays connected from.
+const MOST_LINKS: usize = 4;
+/// Sockets are moved up to here, out of the way of programs that count on the lowest free number.
+const HIGH_DESCRIPTOR: u64 = 768;
+
+pub struct Link {
+    socket: Socket,
+    credentials: UCred,
+    /// User and group ids mean the same to the daemon as to us.
+    pub shares_ids: bool,
+    is_broken: bool,
+}
+
+/// Closed when dropped, unless the program has done that and the number may be another file's.
+struct Socket {
+    descriptor: ManuallyDrop<OwnedFd>,
+    identity: (u64, u64),
+}
+
+/// All that a link is good for.
+#[derive(PartialEq)]
+struct Key {
+    thread: Pid,
+    user: (Uid, Gid, Vec<Gid>),
+    start: (u64, u32, u32, u64),
+}
+
+enum Slot {
+    Linked(Link),
+    /// In this second, as on a read-only mount.
+    Refused(i64),
+}
+
+thread_local! {
+    /// Most recently used last.
+    static SLOTS: RefCell<Vec<(Key, Slot)>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Runs `call` on the link that serves `place`, if there can be one.
+pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Option<T> {
+    let key = Key::current(&place.start)?;
+    let run = |slots: &RefCell<Vec<(Key, Slot)>>| {
+        let mut slots = slots.borrow_mut();
+        slots.retain(|(other, _)| other.thread == key.thread && other.user == key.user);
+        let known = slots.iter().position(|(other, _)| *other == key).map(|at| slots.remove(at).1);
+        let mut slot = known.filter(Slot::is_current).unwrap_or_else(|| {
+            Link::connect(place, &key).map_or_else(|| Slot::Refused(places::second()), Slot::Linked)
+        });
+        let result = if let Slot::Linked(link) = &mut slot { call(link) } else { None };
+        if slots.len() == MOST_LINKS {
+            slots.remove(0);
+        }
+        slots.push((key, slot));
+        result
+    };
+    // A thread that is exiting has no slots any more.
+    SLOTS.try_with(run).ok()?
+}
+
+impl Key {
+    fn current(start: &Statx) -> Option<Self> {
+        // SAFETY: these have no preconditions, and with an id that is invalid they only report.
+        let (uid, gid) = unsafe { (libc::setfsuid(u32::MAX), libc::setfsgid(u32::MAX)) };
+        let (uid, gid) = (Uid::from_raw(uid as u32), Gid::from_raw(gid as u32));
+        Some(Self {
+            thread: rustix::thread::gettid(),
+            user: (uid, gid, rustix::process::getgroups().ok()?),
+            start: (start.stx_mnt_id, start.stx_dev_major, start.stx_dev_minor, start.stx_ino),
+        })
+    }
+}
+
+impl Slot {
+    fn is_current(&self) -> bool {
+        match self {
+            Self::Linked(link) => !link.is_broken && link.socket.is_ours(),
+            Self::Refused(second) => *second == places::second(),
+        }
+    }
+}
+
+impl Link {
+    fn connect(place: &Place, key: &Key) -> Option<Self> {
+        let mut address = [0; 108];
+        let length = rustix::fs::getxattr(place.lead, XATTR, &mut address).ok()?;
+        let socket = Socket::new()?;
+        let address = SocketAddrUnix::new(&address[..length]).ok()?;
+        rustix::net::connect(&*socket.descriptor, &address).ok()?;
+
+        let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
+        rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
+        // Another thread may have changed the working directory in between.
+        socket.receive().filter(|dir: &u64| *dir == place.start.stx_ino)?;
+        Some(Self {
+            socket,
+            credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
+            shares_ids: greeting.user_namespace == user_namespace(),
+            is_broken: false,
+        })
+    }
+
+    /// `None` if the daemon has done nothing. If it dies with the request, that may have been
+    /// applied and must not be repeated, so the call fails as one through the kernel would.
+    pub fn call(&mut self, request: &Request) -> Option<Outcome<Reply>> {
+        self.is_broken = true;
+        self.socket.send(&codec::encode(request), self.credentials).ok()?;
+        let Some(reply) = self.socket.receive() else { return Some(Err(Errno::CONNABORTED)) };
+        self.is_broken = false;
+        match reply {
+            Reply::Declined => None,
+            Reply::Failed(errno) => Some(Err(Errno::from_raw_os_error(errno.code()))),
+            reply => Some(Ok(reply)),
+        }
+    }
+}
+
+impl Socket {
+    fn new() -> Option<Self> {
+        let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
+        let low = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None).ok()?;
+        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let high = HIGH_DESCRIPTOR.min(limit / 4 * 3);
+        let descriptor = rustix::io::fcntl_dupfd_cloexec(low, high as i32).ok()?;
+        Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
+    }
+
+    fn is_ours(&self) -> bool {
+        identify(&self.descriptor) == Some(self.identity)
+    }
+
+    /// The kernel lets only true credentials through.
+    fn send(&self, message: &[u8], credentials: UCred) -> Outcome<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmCredentials(credentials));
+        let (socket, message) = (self.descriptor.as_fd(), [IoSlice::new(message)]);
+        retry_on_intr(|| rustix::net::sendmsg(socket, &message, &mut control, SendFlags::NOSIGNAL))
+    }
+
+    fn receive<T: DeserializeOwned>(&self) -> Option<T> {
+        let (socket, mut message) = (self.descriptor.as_fd(), [0; 256]);
+        let received = retry_on_intr(|| rustix::net::recv(socket, &mut message, RecvFlags::empty()));
+        codec::decode(&message[..received.ok()?.0]).ok()
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if self.is_ours() {
+            // SAFETY: this is its last use.
+            unsafe { ManuallyDrop::drop(&mut self.descriptor) };
+        }
+    }
+}
+
+fn identify(descriptor: &OwnedFd) -> Option<(u64, u64)> {
+    rustix::fs::fstat(descriptor).ok().map(|stat| (stat.st_dev, stat.st_ino))
+}

@@ -1,0 +1,73 @@
+//! What a program and a daemon say over a `SOCK_SEQPACKET` socket. Each request has one reply.
+//!
+//! Nothing in a message says who is asking, or from which directory. The kernel says both: the
+//! daemon greets a connection with a nonce, and the program sets that as the [`XATTR`] of a
+//! directory on the mount. The request that the kernel makes of this names the user, and proves that
+//! the user can reach that directory, through a mount that is writable.
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::{Errno, Timestamp};
+
+/// Read, it is the socket's path. Written, it vouches for a connection.
+pub const XATTR: &str = "shoal.bypass";
+/// A library and a daemon that differ in this leave everything to the kernel.
+pub const VERSION: u32 = 1;
+/// Linux's `PATH_MAX`, which counts the final NUL.
+pub const PATH_BYTES: usize = 4096;
+pub const MESSAGE_BYTES: usize = PATH_BYTES + 64;
+
+pub type Nonce = [u8; 16];
+
+/// The daemon's first message. The next, once the nonce is back, is the directory's inode number.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub version: u32,
+    pub nonce: Nonce,
+    /// The daemon's [`user_namespace`], in which the ids of a [`Stat`] are meant.
+    pub user_namespace: Option<u64>,
+}
+
+/// Paths are from the connection's directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
+    /// kernel. `mode` is after the umask. Answer: `Done`.
+    Open { path: &'a [u8], flags: i32, mode: u16 },
+    /// That `open` has failed. Answer: `Done`.
+    Abandon,
+    /// Answer: `Stat`.
+    Stat { path: &'a [u8], follows: bool },
+    /// Answer: `Done`.
+    Unlink { path: &'a [u8] },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Stat(Stat),
+    Failed(Errno),
+    /// Nothing was done: this is a case for the kernel.
+    Declined,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stat {
+    pub inode: u64,
+    /// With the file's type.
+    pub mode: u16,
+    pub links: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub device: u32,
+    pub size: u64,
+    pub blocks: u64,
+    pub block_bytes: u32,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
+}
+
+/// Identifies this process's user namespace.
+pub fn user_namespace() -> Option<u64> {
+    rustix::fs::stat(c"/proc/self/ns/user").ok().map(|stat| stat.st_ino)
+}

@@ -1,0 +1,86 @@
+//! Which paths lead into a Shoal mount.
+
+use std::ffi::CStr;
+use std::os::unix::ffi::OsStrExt;
+use std::ptr;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI64, AtomicPtr};
+
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+use rustix::time::{ClockId, clock_gettime};
+use shoal_mounts::Mounted;
+
+use crate::message::PATH_BYTES;
+
+/// A path, cut where the kernel's part ends and the daemon's begins.
+pub struct Place<'a> {
+    /// Leads to a directory of a Shoal mount.
+    pub lead: &'a [u8],
+    /// That directory, as the kernel has it.
+    pub start: Statx,
+    pub rest: &'a [u8],
+}
+
+impl<'a> Place<'a> {
+    /// Cuts at a mount point, or at the working directory. Neither costs the daemon a request.
+    pub fn of(path: &'a CStr) -> Option<Self> {
+        let (path, mounts) = (path.to_bytes(), mounts());
+        if !path.starts_with(b"/") {
+            return Self::cut(mounts, b".", path);
+        }
+        mounts.iter().find_map(|mount| {
+            let lead = mount.mountpoint.as_os_str().as_bytes();
+            Self::cut(mounts, &path[..lead.len().min(path.len())], path.strip_prefix(lead)?.strip_prefix(b"/")?)
+        })
+    }
+
+    /// Cuts before the last component.
+    pub fn of_parent(path: &'a CStr) -> Option<Self> {
+        let path = path.to_bytes();
+        let (lead, rest) = path.split_at(path.iter().rposition(|&byte| byte == b'/')? + 1);
+        Self::cut(mounts(), lead, rest)
+    }
+
+    /// The table only suggests where to look. What `lead` is now is the kernel's to say, which also
+    /// checks that the caller may get there.
+    fn cut(mounts: &[Mounted], lead: &'a [u8], rest: &'a [u8]) -> Option<Self> {
+        if mounts.is_empty() || rest.is_empty() || lead.len() + 1 + rest.len() >= PATH_BYTES {
+            return None;
+        }
+        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
+        let start = rustix::fs::statx(CWD, lead, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+        let device = (start.stx_dev_major, start.stx_dev_minor);
+        let mut ours = mounts.iter().filter(|mount| mount.device == device).peekable();
+        let is_ours = ours.peek().is_some() && ours.all(|mount| !mount.has_submounts);
+        let is_directory = FileType::from_raw_mode(start.stx_mode.into()).is_dir();
+        (is_ours && is_directory).then_some(Self { lead, start, rest })
+    }
+}
+
+/// Counts the seconds after which anything that we remember is looked at again.
+pub fn second() -> i64 {
+    clock_gettime(ClockId::MonotonicCoarse).tv_sec
+}
+
+/// The Shoal mounts as of a second ago at most.
+///
+/// It takes no lock, which a `fork` could leave held for ever. The price is that a table is never
+/// freed, once a mount or an unmount has replaced it.
+fn mounts() -> &'static [Mounted] {
+    static TABLE: AtomicPtr<Vec<Mounted>> = AtomicPtr::new(ptr::null_mut());
+    static READ_IN: AtomicI64 = AtomicI64::new(-1);
+
+    // SAFETY: only leaked boxes are stored.
+    let known = unsafe { TABLE.load(Acquire).as_ref() };
+    let now = second();
+    if let Some(known) = known.filter(|_| READ_IN.load(Relaxed) == now) {
+        return known;
+    }
+    READ_IN.store(now, Relaxed);
+    let read = shoal_mounts::mounts().unwrap_or_default();
+    known.filter(|known| **known == read).unwrap_or_else(|| {
+        let table = &*Box::leak(Box::new(read));
+        TABLE.store(ptr::from_ref(table).cast_mut(), Release);
+        table
+    })
+}

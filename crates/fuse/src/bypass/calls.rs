@@ -1,0 +1,125 @@
+//! What a connected thread may ask. Only the kernel knows where a symlink or `..` leads, as they
+//! may leave the mount, so a path with either is declined.
+
+use shoal_bypass::message::{Nonce, Reply, Request, Stat};
+use shoal_client::{Create, OpenFlags};
+use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name};
+
+use super::handoff::Handoff;
+use crate::convert;
+use crate::volume::Volume;
+use crate::walks::Step;
+
+/// Who is connected, on the kernel's word.
+#[derive(Clone)]
+pub struct Guest {
+    /// Tells a thread's connections apart.
+    pub nonce: Nonce,
+    pub thread: u32,
+    pub caller: Caller,
+    /// Where its paths start.
+    pub dir: FileId,
+}
+
+/// Why a call ends early.
+enum Stop {
+    Failed(Errno),
+    Declined,
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Failed(errno)
+    }
+}
+
+impl Volume {
+    pub(super) async fn answer(&self, guest: &Guest, request: Request<'_>) -> Reply {
+        self.handoffs.withdraw(guest);
+        let result = match request {
+            Request::Open { path, flags, mode } => self.open_path(guest, path, flags, mode).await,
+            Request::Stat { path, follows } => self.stat_path(guest, path, follows).await,
+            Request::Unlink { path } => self.unlink_path(guest, path).await,
+            Request::Abandon => Ok(Reply::Done),
+        };
+        result.unwrap_or_else(|stop| match stop {
+            Stop::Failed(errno) => Reply::Failed(errno),
+            Stop::Declined => Reply::Declined,
+        })
+    }
+
+    async fn open_path(
+        &self,
+        guest: &Guest,
+        path: &[u8],
+        flags: i32,
+        mode: u16,
+    ) -> Result<Reply, Stop> {
+        let (mut steps, dir, name) = self.walk_to_parent(guest, path).await?;
+        let create = Create { mode, exclusive: flags & libc::O_EXCL != 0 };
+        let create = (flags & libc::O_CREAT != 0).then_some(create);
+        // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
+        let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
+        let file = match self.client.open_at(&guest.caller, dir, &name, open).await {
+            Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => return Err(Stop::Declined),
+            file => file?,
+        };
+        steps.push(Step { dir, name, found: file.id() });
+        let handoff = Handoff { steps, file, rights: open.rights };
+        self.handoffs.offer(guest, handoff);
+        Ok(Reply::Done)
+    }
+
+    async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {
+        let (_, dir, name) = self.walk_to_parent(guest, path).await?;
+        match self.client.stat_at(&guest.caller, dir, &name).await? {
+            attr if follows && attr.kind == Kind::Symlink => Err(Stop::Declined),
+            attr => Ok(Reply::Stat(stat(&attr))),
+        }
+    }
+
+    async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
+        let (_, dir, name) = self.walk_to_parent(guest, path).await?;
+        self.client.unlink(&guest.caller, dir, &name).await?;
+        Ok(Reply::Done)
+    }
+
+    async fn walk_to_parent(
+        &self,
+        guest: &Guest,
+        path: &[u8],
+    ) -> Result<(Vec<Step>, FileId, Name), Stop> {
+        let name = |component: &[u8]| Name::new(component).map_err(|_| Stop::Declined);
+        let mut components = path.split(|&byte| byte == b'/');
+        let last = name(components.next_back().unwrap_or_default())?;
+        let (mut steps, mut dir) = (Vec::new(), guest.dir);
+        for component in components.filter(|component| !matches!(*component, b"" | b".")) {
+            let name = name(component)?;
+            let entry = self.client.lookup(&guest.caller, dir, &name).await?;
+            if entry.kind != Kind::Directory {
+                return Err(Stop::Declined);
+            }
+            steps.push(Step { dir, name, found: entry.file });
+            dir = entry.file;
+        }
+        Ok((steps, dir, last))
+    }
+}
+
+fn stat(attr: &Attr) -> Stat {
+    let shown = convert::attributes(attr);
+    Stat {
+        inode: shown.ino.0,
+        mode: convert::type_bits(attr.kind) as u16 | shown.perm,
+        links: shown.nlink,
+        uid: shown.uid,
+        gid: shown.gid,
+        device: shown.rdev,
+        size: shown.size,
+        blocks: shown.blocks,
+        block_bytes: shown.blksize,
+        accessed: attr.accessed,
+        modified: attr.modified,
+        changed: attr.changed,
+    }
+}

@@ -1,0 +1,140 @@
+//! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
+//!
+//! Those that take a descriptor are not here. The descriptor is the kernel's, so they work as
+//! they are, and the kernel runs them in parallel.
+
+#![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
+
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+use libc::{
+    AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY, STATX_BASIC_STATS,
+    STATX_BTIME, STATX_MNT_ID, mode_t,
+};
+use shoal_bypass::{Outcome, Status, c_path, finish, is_addressable};
+
+/// `open` may be called by a signal handler that has interrupted the program's `malloc`.
+#[global_allocator]
+static HEAP: dlmalloc::GlobalDlmalloc = dlmalloc::GlobalDlmalloc;
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: extern "C" fn() = {
+    extern "C" fn on_load() {
+        // SAFETY: it only registers handlers that hold the heap's lock across a `fork`.
+        unsafe { dlmalloc::enable_alloc_after_fork() }
+    }
+    on_load
+};
+
+/// Defines each function to try `$bypass`, and failing that to call the one that it hides.
+///
+/// `open`'s last argument is variadic, which on the 64-bit machines that Linux runs on is passed
+/// like any other. "C-unwind" lets `pthread_cancel` through.
+macro_rules! replace {
+    ($([$($name:ident),+] $parameters:tt => $bypass:expr;)*) => {
+        $($(replace!(@one $name $parameters => $bypass);)+)*
+    };
+    (@one $name:ident ($($parameter:ident: $type:ty),*) => $bypass:expr) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> c_int {
+            static HIDDEN: Hidden = Hidden::new(concat!(stringify!($name), "\0"));
+            // SAFETY: the caller keeps to the C library's contract for this function, and `HIDDEN`
+            // is that function.
+            unsafe {
+                if let Some(outcome) = $bypass {
+                    return finish(outcome);
+                }
+                type Function = unsafe extern "C-unwind" fn($($type),*) -> c_int;
+                std::mem::transmute::<*mut c_void, Function>(HIDDEN.find())($($parameter),*)
+            }
+        }
+    };
+}
+
+type Path = *const c_char;
+
+replace! {
+    [open, open64](path: Path, flags: c_int, mode: mode_t) => try_open(AT_FDCWD, path, flags, mode);
+    [openat, openat64](at: c_int, path: Path, flags: c_int, mode: mode_t) => try_open(at, path, flags, mode);
+    [creat, creat64](path: Path, mode: mode_t) => try_open(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+    // What `_FORTIFY_SOURCE` makes of an open without a mode.
+    [__open_2, __open64_2](path: Path, flags: c_int) =>
+        if flags & O_CREAT == 0 { try_open(AT_FDCWD, path, flags, 0) } else { None };
+
+    [stat, stat64](path: Path, to: *mut libc::stat) => try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
+    [lstat, lstat64](path: Path, to: *mut libc::stat) =>
+        try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
+    // What programs built before glibc 2.33 call instead.
+    [__xstat, __xstat64](version: c_int, path: Path, to: *mut libc::stat) =>
+        try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
+    [__lxstat, __lxstat64](version: c_int, path: Path, to: *mut libc::stat) =>
+        try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
+    [fstatat, fstatat64](at: c_int, path: Path, to: *mut libc::stat, flags: c_int) =>
+        try_stat(at, path, flags, to, Status::to_stat);
+    [statx](at: c_int, path: Path, flags: c_int, wanted: c_uint, to: *mut libc::statx) =>
+        match wanted & !(STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID) {
+            0 => try_stat(at, path, flags, to, Status::to_statx),
+            _ => None,
+        };
+
+    [unlink](path: Path) => try_unlink(AT_FDCWD, path);
+    [unlinkat](at: c_int, path: Path, flags: c_int) => if flags == 0 { try_unlink(at, path) } else { None };
+}
+
+/// A path that means the same without `at`.
+unsafe fn standalone<'a>(at: c_int, path: Path) -> Option<&'a CStr> {
+    // SAFETY: passed on from the caller.
+    unsafe { c_path(path) }.filter(|path| at == AT_FDCWD || path.to_bytes().starts_with(b"/"))
+}
+
+unsafe fn try_open(at: c_int, path: Path, flags: c_int, mode: mode_t) -> Option<Outcome<c_int>> {
+    // SAFETY: passed on from the caller.
+    shoal_bypass::open(unsafe { standalone(at, path) }?, flags, mode)
+}
+
+unsafe fn try_stat<T>(
+    at: c_int,
+    path: Path,
+    flags: c_int,
+    to: *mut T,
+    form: fn(&Status) -> T,
+) -> Option<Outcome<c_int>> {
+    if flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0 || !is_addressable(to) {
+        return None;
+    }
+    // SAFETY: passed on from the caller.
+    let path = unsafe { standalone(at, path) }?;
+    let status = shoal_bypass::stat(path, flags & AT_SYMLINK_NOFOLLOW == 0)?;
+    // SAFETY: as is the room at `to`.
+    Some(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0)))
+}
+
+unsafe fn try_unlink(at: c_int, path: Path) -> Option<Outcome<c_int>> {
+    // SAFETY: passed on from the caller.
+    Some(shoal_bypass::unlink(unsafe { standalone(at, path) }?)?.and(Ok(0)))
+}
+
+/// The next function of this name: the C library's, or another preloaded library's.
+struct Hidden {
+    /// Ends in NUL.
+    name: &'static str,
+    address: AtomicPtr<c_void>,
+}
+
+impl Hidden {
+    const fn new(name: &'static str) -> Self {
+        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    fn find(&self) -> *mut c_void {
+        if self.address.load(Relaxed).is_null() {
+            // SAFETY: `name` is a C string.
+            let address = unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) };
+            assert!(!address.is_null(), "the C library has no {}", self.name);
+            self.address.store(address, Relaxed);
+        }
+        self.address.load(Relaxed)
+    }
+}
