@@ -80,7 +80,7 @@ impl Volume {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 self.client.split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
-            Ok(BYPASS_XATTR) => self.door.address()?,
+            Ok(BYPASS_XATTR) => self.door.vouch(thread, caller.clone(), file, &value.unwrap_or_default()),
             Ok(DISKS_XATTR) => Err(Errno::Unsupported),
             _ => self.client.set_xattr(caller, file, name, value, mode).await,
         }

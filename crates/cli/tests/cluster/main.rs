@@ -15,3 +15,4 @@ mod operations;
 mod posix;
 mod promises;
 mod security;
+mod preload;

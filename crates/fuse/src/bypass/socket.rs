@@ -79,7 +79,7 @@ impl Listener {
         net::listen(&socket, MOST_CONNECTIONS as i32)?;
         fs::set_permissions(&path, Permissions::from_mode(0o666))?;
         volume.door.address.get_or_init(|| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
-        Ok(Self { socket: AsyncFd::new(socket)?, path, volume })
+        Ok(Self { socket: register(socket)?, path, volume })
     }
 
     pub async fn run(self) {
@@ -88,7 +88,7 @@ impl Listener {
             let accept = |socket: &OwnedFd| Ok(net::accept_with(socket, FLAGS)?);
             let accepted = self.socket.async_io(Interest::READABLE, accept).await;
             while connections.try_join_next().is_some() {}
-            match accepted.and_then(|socket| AsyncFd::with_interest(socket, Interest::READABLE)) {
+            match accepted.and_then(register) {
                 Ok(socket) if connections.len() < MOST_CONNECTIONS => {
                     connections.spawn(Connection(socket).serve(self.volume.clone()));
                 }
@@ -177,6 +177,11 @@ impl Connection {
 
 fn new_socket() -> io::Result<OwnedFd> {
     Ok(net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, FLAGS, None)?)
+}
+
+fn register(socket: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is owned.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
 }
 
 fn nonce() -> io::Result<Nonce> {

@@ -20,7 +20,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    fn command(&self, program: impl AsRef<OsStr>) -> Command {
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         command

@@ -1,0 +1,230 @@
+//! Programs that have the preload library, or link its C interface.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use shoal_proto::time::LEASE;
+use shoal_testkit::{TestCluster, cluster, eventually, run};
+
+use crate::library::{Counts, ROOT, reports};
+use crate::posix::{Launcher, programs, suites};
+
+/// Where cargo has put the libraries: beside this program.
+fn libraries() -> PathBuf {
+    std::env::current_exe().unwrap().parent().unwrap().into()
+}
+
+fn library() -> PathBuf {
+    libraries().join("libshoal_preload.so")
+}
+
+fn preloaded() -> Launcher {
+    Launcher { preload: Some(library()) }
+}
+
+fn compile(cluster: &TestCluster, compiler: &str, source: &str) -> PathBuf {
+    let program = cluster.scratch(&format!("{source}.out"));
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/preload").join(source);
+    run(Command::new(compiler).arg(source).arg("-pthread").arg("-o").arg(&program));
+    program
+}
+
+/// A running `rank.c` or `rank.f90`, killed when dropped.
+struct Rank(Child);
+
+impl Rank {
+    fn start(launcher: &Launcher, program: &Path) -> Self {
+        Self(launcher.command(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn begin(&mut self, path: &Path) {
+        writeln!(self.0.stdin.as_ref().unwrap(), "{}", path.display()).unwrap();
+    }
+
+    fn errno(&mut self) -> i32 {
+        let line = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next();
+        line.unwrap().unwrap().parse().unwrap()
+    }
+
+    fn create(&mut self, path: &Path) -> i32 {
+        self.begin(path);
+        self.errno()
+    }
+}
+
+impl Drop for Rank {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// What one create costs just after another in the same directory, under the same lease.
+async fn cost_of_a_create(cluster: &TestCluster, mut rank: Rank) -> Counts {
+    let observer = cluster.client().await;
+    loop {
+        let (started, name) = (Instant::now(), observer.session().env().random());
+        let dir = cluster.mount(0).join(name.to_string());
+        fs::create_dir(&dir).unwrap();
+        assert_eq!(rank.create(&dir.join("first")), 0);
+        let before = Counts::take(&observer).await;
+        assert_eq!(rank.create(&dir.join("second")), 0);
+        if started.elapsed() < LEASE / 2 {
+            return Counts::take(&observer).await.since(&before);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
+    let cluster = cluster!(mounts: 1);
+    let (c, fortran) = (compile(&cluster, "cc", "rank.c"), compile(&cluster, "gfortran", "rank.f90"));
+
+    let plain = cost_of_a_create(&cluster, Rank::start(&Launcher::default(), &c)).await;
+    assert_eq!(plain, Counts::of([("lookup", 1), ("create", 1)]));
+    for program in [c, fortran] {
+        let counts = cost_of_a_create(&cluster, Rank::start(&preloaded(), &program)).await;
+        assert_eq!(counts, Counts::of([("create", 1)]), "{program:?}");
+    }
+}
+
+/// The most creates that the shards hold at once, when 20 ranks of one mount each begin one. What
+/// keeps them there to be counted is a paused client, which has cached that their names are absent.
+async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) -> u64 {
+    let (observer, program) = (cluster.client().await, compile(cluster, "cc", "rank.c"));
+    let dir = observer.paths(&ROOT).mkdir(name, 0o755).await.unwrap().file;
+    observer.split(&ROOT, dir, 0).await.unwrap();
+    let path = |mount, file: String| cluster.mount(mount).join(name).join(file);
+    let mut ranks: Vec<_> = (0..20).map(|_| Rank::start(launcher, &program)).collect();
+    for (number, rank) in ranks.iter_mut().enumerate() {
+        assert_eq!(rank.create(&path(0, format!("first{number}"))), 0);
+    }
+    let before = Counts::take(&observer).await;
+    let applied = async || reports(&observer).await.iter().map(|it| it.creates).sum::<u64>();
+    let applied_before = applied().await;
+
+    (0..20).for_each(|number| assert!(!path(1, number.to_string()).exists()));
+    cluster.pause("mount1");
+    ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(0, number.to_string())));
+    let mut most = 0;
+    loop {
+        let received = Counts::take(&observer).await.since(&before).0.remove("create").unwrap_or(0);
+        // Counted later, so the difference is never too large.
+        let applied = applied().await - applied_before;
+        most = most.max(received.saturating_sub(applied));
+        if applied == 20 {
+            break;
+        }
+    }
+    cluster.resume("mount1");
+    assert!(ranks.iter_mut().all(|rank| rank.errno() == 0));
+    most
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
+    let cluster = cluster!(mounts: 2);
+    assert_eq!(most_in_flight(&cluster, &preloaded(), "preloaded").await, 20);
+}
+
+#[test]
+fn programs_cannot_tell_that_it_is_there() {
+    for launcher in [Launcher::default(), preloaded()] {
+        let cluster = cluster!(mounts: 1);
+        let dirs = [cluster.mount(0).join("habits"), cluster.scratch("local")];
+        dirs.iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        run(launcher.command(compile(&cluster, "cc", "habits.c")).args(dirs));
+    }
+}
+
+#[test]
+fn a_killed_rank_leaves_nothing_in_the_daemon_and_a_killed_daemon_hangs_no_rank() {
+    let cluster = cluster!(mounts: 1);
+    let program = compile(&cluster, "cc", "rank.c");
+    let path = |name: &str| cluster.mount(0).join(name);
+    let address = xattr::get(path(""), "shoal.bypass").unwrap().unwrap();
+    let sockets = || {
+        let table = fs::read_to_string("/proc/net/unix").unwrap();
+        table.matches(str::from_utf8(&address).unwrap()).count()
+    };
+    let [mut killed, mut waiting, mut idle] = ["a", "b", "c"].map(|name| {
+        let mut rank = Rank::start(&preloaded(), &program);
+        assert_eq!(rank.create(&path(name)), 0);
+        rank
+    });
+    let servers = cluster.names(shoal_testkit::Role::Meta);
+    let in_mid_create = |rank: &mut Rank, name| {
+        servers.iter().for_each(|server| cluster.pause(server));
+        rank.begin(&path(name));
+        let call = || fs::read_to_string(format!("/proc/{}/syscall", rank.0.id())).unwrap();
+        let is_waiting = || call().starts_with(&format!("{} ", libc::SYS_recvfrom));
+        eventually("the rank waits for the daemon", Duration::from_secs(60), is_waiting);
+    };
+
+    let connected = sockets();
+    in_mid_create(&mut killed, "orphan");
+    drop(killed);
+    servers.iter().for_each(|server| cluster.resume(server));
+    eventually("its connection is gone", Duration::from_secs(60), || sockets() == connected - 1);
+
+    in_mid_create(&mut waiting, "unknown");
+    cluster.kill("mount0");
+    assert_eq!(waiting.errno(), libc::ECONNABORTED);
+    assert_eq!(idle.create(&path("dead")), libc::ENOTCONN);
+
+    servers.iter().for_each(|server| cluster.resume(server));
+    cluster.up();
+    assert_eq!(idle.create(&path("again")), 0);
+}
+
+#[test]
+fn the_example_builds_with_pkg_config_and_saves_a_file() {
+    let cluster = cluster!(mounts: 1);
+    let script = r#"
+        cd "$PROJECT"
+        cc -Wall -Werror -o "$SAVE" examples/linked/save.c $(pkg-config --cflags --libs \
+            --define-variable=includedir=crates/capi --define-variable=libdir="$LD_LIBRARY_PATH" \
+            crates/capi/shoal.pc)
+        echo hello | "$SAVE" "$NOTE"
+        ! "$SAVE" "$NOTE" </dev/null && cat "$NOTE"
+    "#;
+    let said = run(Command::new("sh").args(["-ec", script]).envs([
+        ("PROJECT", Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")),
+        ("LD_LIBRARY_PATH", libraries()),
+        ("SAVE", cluster.scratch("save")),
+        ("NOTE", cluster.mount(0).join("note")),
+    ]));
+    assert_eq!(said, "saved 6 bytes\nhello\n");
+}
+
+#[test]
+fn histories_of_preloaded_and_plain_processes_together_are_linearizable() {
+    crate::promises::check(&format!("contention --seconds 16 --preload {}", library().display()));
+}
+
+#[test]
+fn pjdfstest_passes() {
+    suites::pjdfstest(&preloaded());
+}
+
+#[test]
+fn fsx_passes() {
+    suites::fsx(&preloaded());
+}
+
+#[test]
+fn mpi_and_netcdf_work() {
+    programs::netcdf_checkpoint(&preloaded());
+}
+
+#[test]
+fn hdf5_and_mpi_io_work() {
+    programs::shared_file(&preloaded());
+}
+
+#[test]
+fn git_tar_and_rsync_work() {
+    programs::source_tree(&preloaded());
+}
