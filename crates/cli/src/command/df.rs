@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (Some(config), _) => reach::with_client(&config, async |it, _| Ok(it.disks().await?))?,
         (None, Some(path)) => reach::ask_mount(&path, shoal_fuse::DISKS_XATTR)?,
         (None, None) => {
-            let mounts = shoal_fuse::table::mounts()?;
+            let mounts = shoal_mounts::mounts()?;
             let mount = mounts.first().context("Shoal is not mounted here; use --config")?;
             reach::ask_mount(&mount.mountpoint, shoal_fuse::DISKS_XATTR)?
         }

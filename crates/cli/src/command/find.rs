@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_client::Client;
-use shoal_fuse::table::Located;
+use shoal_mounts::Located;
 use shoal_proto::meta::Listed;
 use shoal_proto::{Attr, Caller, Errno, FileId, Kind};
 
@@ -129,7 +129,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Place { path, config } = &args.place;
     let start = match config.clone() {
         Some(config) => Located { config, path: path.clone() },
-        None => shoal_fuse::table::locate(path)
+        None => shoal_mounts::locate(path)
             .with_context(|| path.display().to_string())?
             .context("that path is not on a Shoal mount")?,
     };
