@@ -108,7 +108,8 @@ fn umask() -> Option<u16> {
     let status = rustix::fs::open(c"/proc/thread-self/status", flags, Mode::empty()).ok()?;
     let mut start = [0; 128];
     rustix::io::read(status, &mut start).ok()?;
-    let mask = start.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"))?;
+    let mask =
+        start.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"))?;
     u16::from_str_radix(str::from_utf8(mask).ok()?, 8).ok()
 }
 

@@ -163,7 +163,8 @@ impl Socket {
 
     fn receive<T: DeserializeOwned>(&self) -> Option<T> {
         let (socket, mut message) = (self.descriptor.as_fd(), [0; 256]);
-        let received = retry_on_intr(|| rustix::net::recv(socket, &mut message, RecvFlags::empty()));
+        let received =
+            retry_on_intr(|| rustix::net::recv(socket, &mut message, RecvFlags::empty()));
         codec::decode(&message[..received.ok()?.0]).ok()
     }
 }

@@ -59,8 +59,8 @@ impl Batch {
     }
 
     /// See [`Dirty::overlay`].
-    pub fn overlay(&self, size: u64, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
-        self.0.state.lock().dirty.overlay(self.base(size), range, committed)
+    pub fn overlay(&self, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
+        self.0.state.lock().dirty.overlay(range, committed)
     }
 
     pub fn punch(&self, range: Range<u64>) {

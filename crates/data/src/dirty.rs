@@ -115,30 +115,23 @@ impl Dirty {
         self.packs[pack.0] = Pack::Stored(object);
     }
 
-    /// The extents within `range` of a file that had `committed` there. Offsets here count from
-    /// `base`, which is the end of the file for appends.
-    pub fn overlay(&self, base: u64, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
-        let wanted = range.start.saturating_sub(base)..range.end.saturating_sub(base);
+    /// The extents within `wanted` of a file that had `committed` there.
+    pub fn overlay(&self, wanted: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
         if wanted.is_empty() {
             return committed;
         }
         let clip = |found: &Range<u64>| found.start.max(wanted.start)..found.end.min(wanted.end);
-        let logged = self.logged.overlapping(&wanted).map(|(found, shift)| {
+        let logged = self.logged.overlapping(wanted).map(|(found, shift)| {
             let bytes = Bytes::copy_from_slice(&self.log[shift.apply(&clip(found))]);
             Extent { offset: clip(found).start, source: Source::Inline(bytes) }
         });
-        let packed = (self.settled.overlapping(&wanted))
+        let packed = (self.settled.overlapping(wanted))
             .filter_map(|(found, &settled)| self.extent(&clip(found), settled));
-        let own = logged.chain(packed).map(|own| Extent { offset: own.offset + base, ..own });
 
-        let mut extents: Vec<_> = own.collect();
-        if base == 0 {
-            let unchanged = |old: &Extent| self.unchanged(old.offset..old.end());
-            for old in &committed {
-                extents.extend(unchanged(old).iter().filter_map(|at| old.clip(at.start, at.end)));
-            }
-        } else {
-            extents.extend(committed);
+        let mut extents: Vec<_> = logged.chain(packed).collect();
+        let unchanged = |old: &Extent| self.unchanged(old.offset..old.end());
+        for old in &committed {
+            extents.extend(unchanged(old).iter().filter_map(|at| old.clip(at.start, at.end)));
         }
         extents.sort_unstable_by_key(|extent| extent.offset);
         extents

@@ -116,6 +116,12 @@ impl FileData {
         !matches!(self.state.lock().unflushed, Unflushed::None)
     }
 
+    /// Whether there are appends that no commit has placed yet. Reads do not see them: another
+    /// client's may land first, and the reader would meet ours twice and those never.
+    pub fn is_appending(&self) -> bool {
+        self.state.lock().visible().is_some_and(|batch| batch.mode() == CommitMode::Append)
+    }
+
     /// Forgets unflushed writes, and the error if they were lost.
     pub fn discard(&self) {
         self.state.lock().unflushed = Unflushed::None;
@@ -291,8 +297,9 @@ impl FileData {
     ) -> Result<(Range<u64>, Vec<Extent>), Errno> {
         let _turn = self.turn.read().await;
         let (mut size, mut extents) = self.committed(link, &wanted).await?;
-        if let Some(batch) = self.state.lock().visible() {
-            extents = batch.overlay(size, &wanted, extents);
+        if let Some(batch) = self.state.lock().visible().filter(|it| it.mode() == CommitMode::Write)
+        {
+            extents = batch.overlay(&wanted, extents);
             size = batch.size(size);
         }
         Ok((wanted.start..wanted.end.min(size).max(wanted.start), extents))

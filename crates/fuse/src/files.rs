@@ -27,7 +27,13 @@ pub struct OpenFile {
 }
 
 impl Volume {
-    pub async fn open(&self, caller: &Caller, thread: u32, file: FileId, flags: i32) -> Result<Opened, Errno> {
+    pub async fn open(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        file: FileId,
+        flags: i32,
+    ) -> Result<Opened, Errno> {
         let open = convert::open_flags(flags);
         let file = match self.handoffs.take(thread, caller, file, open.rights) {
             Some(file) if open.truncate && !file.is_new() => {

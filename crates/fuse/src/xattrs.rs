@@ -29,7 +29,10 @@ pub const DISKS_XATTR: &str = "shoal.disks";
 /// the last before every write, so this must need no server.
 pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
-    let is_ours = matches!(str::from_utf8(name), Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR));
+    let is_ours = matches!(
+        str::from_utf8(name),
+        Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR)
+    );
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
@@ -80,7 +83,9 @@ impl Volume {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 self.client.split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
-            Ok(BYPASS_XATTR) => self.door.vouch(thread, caller.clone(), file, &value.unwrap_or_default()),
+            Ok(BYPASS_XATTR) => {
+                self.door.vouch(thread, caller.clone(), file, &value.unwrap_or_default())
+            }
             Ok(DISKS_XATTR) => Err(Errno::Unsupported),
             _ => self.client.set_xattr(caller, file, name, value, mode).await,
         }

@@ -66,7 +66,8 @@ fn parse_table(table: &[u8]) -> Vec<Mounted> {
     let mut ours: Vec<_> = lines().filter_map(parse).collect();
     for other in lines().filter_map(|line| line.split(|&byte| byte == b' ').nth(4)).map(unescape) {
         for mount in &mut ours {
-            mount.has_submounts |= other != mount.mountpoint && other.starts_with(&mount.mountpoint);
+            mount.has_submounts |=
+                other != mount.mountpoint && other.starts_with(&mount.mountpoint);
         }
     }
     ours

@@ -13,6 +13,6 @@ mod mistakes;
 mod objects;
 mod operations;
 mod posix;
+mod preload;
 mod promises;
 mod security;
-mod preload;

@@ -111,6 +111,9 @@ impl File {
         }
         loop {
             let binding = self.binding().await?;
+            if binding.inode.data.is_appending() {
+                let _told_to_writers = Box::pin(binding.inode.commit()).await;
+            }
             match binding.inode.data.read(&binding.permit, offset, len).await {
                 Err(_) if binding.has_ended() => {}
                 result => return result,

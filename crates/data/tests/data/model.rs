@@ -96,7 +96,9 @@ async fn run(seed: u64) {
             59 if count > 1 && step > 200 => servers.kill(0),
             59..85 => {
                 let read = writer.read(offset, len).await.unwrap();
-                assert!(read == within(&model.own, offset, len), "seed {seed}, step {step}");
+                let seen = if file.is_appending() { &model.committed } else { &model.own };
+                assert_eq!(file.is_appending(), model.is_appending == Some(true));
+                assert!(read == within(seen, offset, len), "seed {seed}, step {step}");
             }
             _ => {
                 reader.file.refresh(&shard.attr(), None);
@@ -105,6 +107,10 @@ async fn run(seed: u64) {
             }
         }
         assert_eq!(file.size(), model.own.len() as u64, "seed {seed}, step {step}");
+    }
+    if writer.file.is_appending() {
+        writer.commit().await.unwrap();
+        model.commit();
     }
     writer.assert_holds(&model.own).await;
     reader.assert_holds(&model.committed).await;

@@ -61,7 +61,9 @@ impl Volume {
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
         let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
         let file = match self.client.open_at(&guest.caller, dir, &name, open).await {
-            Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => return Err(Stop::Declined),
+            Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
+                return Err(Stop::Declined);
+            }
             file => file?,
         };
         steps.push(Step { dir, name, found: file.id() });

@@ -43,7 +43,7 @@ impl Handoffs {
     pub fn retrace(&self, thread: u32, caller: &Caller, dir: FileId, name: &Name) -> Option<Inode> {
         let handoffs = self.0.lock();
         let (_, Handoff { steps, file, .. }) =
- handoffs.get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?;
+            handoffs.get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?;
         let found = steps.iter().find(|step| step.dir == dir && step.name == *name)?.found;
         let attr = match found == file.id() {
             true => FileAttr { size: file.size(), ..convert::attributes(file.attr()) },
@@ -55,7 +55,8 @@ impl Handoffs {
     /// The thread's file, if this is the open that it was meant for. Any open ends the offer.
     pub fn take(&self, thread: u32, caller: &Caller, file: FileId, rights: Rights) -> Option<File> {
         let (to, handoff) = self.0.lock().remove(&thread)?;
-        let is_meant = (to.caller.uid, handoff.file.id(), handoff.rights) == (caller.uid, file, rights);
+        let is_meant =
+            (to.caller.uid, handoff.file.id(), handoff.rights) == (caller.uid, file, rights);
         is_meant.then_some(handoff.file)
     }
 }

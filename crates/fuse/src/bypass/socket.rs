@@ -47,7 +47,13 @@ impl Door {
     }
 
     /// The kernel says that `thread` has shown `nonce` at `dir`.
-    pub fn vouch(&self, thread: u32, caller: Caller, dir: FileId, nonce: &[u8]) -> Result<(), Errno> {
+    pub fn vouch(
+        &self,
+        thread: u32,
+        caller: Caller,
+        dir: FileId,
+        nonce: &[u8],
+    ) -> Result<(), Errno> {
         // Threads outside our namespace of process ids are all 0, and would get each other's files.
         let nonce = Nonce::try_from(nonce).ok().filter(|_| thread != 0).ok_or(Errno::Invalid)?;
         let connection = self.waiting.lock().remove(&nonce).ok_or(Errno::Invalid)?;
@@ -68,7 +74,9 @@ impl Listener {
     pub fn bind(volume: Arc<Volume>) -> io::Result<Self> {
         let dir = match rustix::process::geteuid().is_root() {
             true => PathBuf::from("/run/shoal"),
-            false => std::env::var_os("XDG_RUNTIME_DIR").map_or_else(std::env::temp_dir, Into::into),
+            false => {
+                std::env::var_os("XDG_RUNTIME_DIR").map_or_else(std::env::temp_dir, Into::into)
+            }
         };
         DirBuilder::new().recursive(true).mode(0o755).create(&dir)?;
         remove_dead_sockets(&dir)?;
@@ -163,7 +171,8 @@ impl Connection {
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
             let mut control = RecvAncillaryBuffer::new(&mut space);
             let buffers = &mut [IoSliceMut::new(buffer)];
-            let length = net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
+            let length =
+                net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
             match control.drain().next() {
                 Some(RecvAncillaryMessage::ScmCredentials(sender)) => {
                     Ok((length, (sender.uid.as_raw(), sender.gid.as_raw())))

@@ -38,6 +38,20 @@ async fn a_reader_makes_a_live_writer_commit_however_long_it_has_been_quiet() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_has_been_read_keeps_its_place_in_a_shared_log() {
+    let cluster = cluster!();
+    let [near, far] = clients(&cluster).await;
+    let (ours, theirs) = (open(&near, "/log").await, open(&far, "/log").await);
+
+    ours.append(b"ours").await.unwrap();
+    assert_eq!(ours.read(0, 100).await.unwrap(), "ours");
+    theirs.append(b"theirs").await.unwrap();
+    theirs.close().await.unwrap();
+    ours.close().await.unwrap();
+    assert_eq!(read(&near, "/log").await, b"ourstheirs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_counter_under_a_file_lock_loses_no_increment() {
     let cluster = cluster!();
     let counters: [_; 4] = clients(&cluster).await;

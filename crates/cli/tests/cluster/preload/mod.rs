@@ -37,7 +37,9 @@ struct Rank(Child);
 
 impl Rank {
     fn start(launcher: &Launcher, program: &Path) -> Self {
-        Self(launcher.command(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        Self(
+            launcher.command(program).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
+        )
     }
 
     fn begin(&mut self, path: &Path) {
@@ -80,7 +82,8 @@ async fn cost_of_a_create(cluster: &TestCluster, mut rank: Rank) -> Counts {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
     let cluster = cluster!(mounts: 1);
-    let (c, fortran) = (compile(&cluster, "cc", "rank.c"), compile(&cluster, "gfortran", "rank.f90"));
+    let (c, fortran) =
+        (compile(&cluster, "cc", "rank.c"), compile(&cluster, "gfortran", "rank.f90"));
 
     let plain = cost_of_a_create(&cluster, Rank::start(&Launcher::default(), &c)).await;
     assert_eq!(plain, Counts::of([("lookup", 1), ("create", 1)]));
@@ -107,7 +110,10 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
 
     (0..20).for_each(|number| assert!(!path(1, number.to_string()).exists()));
     cluster.pause("mount1");
-    ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(0, number.to_string())));
+    ranks
+        .iter_mut()
+        .enumerate()
+        .for_each(|(number, rank)| rank.begin(&path(0, number.to_string())));
     let mut most = 0;
     loop {
         let received = Counts::take(&observer).await.since(&before).0.remove("create").unwrap_or(0);
