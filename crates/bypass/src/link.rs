@@ -113,8 +113,9 @@ impl Link {
 
         let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
         rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
+        socket.receive::<Reply>()?;
         // Another thread may have changed the working directory in between.
-        socket.receive().filter(|dir: &u64| *dir == place.start.stx_ino)?;
+        Key::current(&places::look_at(place.lead)?).filter(|now| now == key)?;
         Some(Self {
             socket,
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },

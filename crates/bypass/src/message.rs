@@ -18,7 +18,7 @@ pub const MESSAGE_BYTES: usize = PATH_BYTES + 64;
 
 pub type Nonce = [u8; 16];
 
-/// The daemon's first message. The next, once the nonce is back, is the directory's inode number.
+/// The daemon's first message. The next, once the nonce is back, is [`Reply::Done`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub version: u32,

@@ -51,14 +51,19 @@ impl<'a> Place<'a> {
         if mounts.is_empty() || rest.is_empty() || lead.len() + 1 + rest.len() >= PATH_BYTES {
             return None;
         }
-        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
-        let start = rustix::fs::statx(CWD, lead, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+        let start = look_at(lead)?;
         let device = (start.stx_dev_major, start.stx_dev_minor);
         let mut ours = mounts.iter().filter(|mount| mount.device == device).peekable();
         let is_ours = ours.peek().is_some() && ours.all(|mount| !mount.has_submounts);
         let is_directory = FileType::from_raw_mode(start.stx_mode.into()).is_dir();
         (is_ours && is_directory).then_some(Self { lead, start, rest })
     }
+}
+
+/// What the kernel knows of `path` without asking for its attributes.
+pub fn look_at(path: &[u8]) -> Option<Statx> {
+    let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
+    rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()
 }
 
 /// Counts the seconds after which anything that we remember is looked at again.

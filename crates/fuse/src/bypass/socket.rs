@@ -17,7 +17,7 @@ use rustix::net::{
     SocketAddrUnix, SocketFlags, SocketType,
 };
 use serde::Serialize;
-use shoal_bypass::message::{Greeting, MESSAGE_BYTES, Nonce, VERSION, user_namespace};
+use shoal_bypass::message::{Greeting, MESSAGE_BYTES, Nonce, Reply, VERSION, user_namespace};
 use shoal_proto::{Caller, Errno, FileId, HashMap, codec};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -119,7 +119,7 @@ impl Connection {
     /// Whatever ends it, the program gets an error or goes through the kernel.
     async fn serve(self, volume: Arc<Volume>) -> io::Result<()> {
         let guest = self.admit(&volume.door).await?;
-        self.send(&guest.dir.0)?;
+        self.send(&Reply::Done)?;
         let ended = self.converse(&volume, &guest).await;
         volume.handoffs.withdraw(&guest);
         ended
