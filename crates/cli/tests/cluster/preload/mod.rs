@@ -132,6 +132,7 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
     let cluster = cluster!(mounts: 2);
+    assert_eq!(most_in_flight(&cluster, &Launcher::default(), "plain").await, 1);
     assert_eq!(most_in_flight(&cluster, &preloaded(), "preloaded").await, 20);
 }
 
