@@ -12,10 +12,11 @@ use shoal_proto::{
 };
 
 use crate::content::{self, Editor};
+use crate::replies::Replies;
 use crate::step::{Obstacle, newborn, without_privileges};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Inode, Outcome, Prepared, Record, Step, Ticket, TxnId, Update, View,
+    Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId, Update, View,
     file_locks,
 };
 
@@ -29,12 +30,13 @@ pub struct Namespace {
     /// `None` until the shard is formatted.
     header: Option<Header>,
     fences: Arc<Fences>,
+    replies: Replies,
 }
 
 impl Namespace {
     pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
         let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
-        Self { shard, name_key, header: HEADER.get(store, &()), fences }
+        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies: Replies::load(store) }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -55,6 +57,14 @@ impl Namespace {
 
     pub fn inodes(&self) -> u64 {
         self.header.unwrap_or_default().inodes
+    }
+
+    /// What became of this request, unless it is new to the shard.
+    pub fn recall(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
+        if self.fences.has_ended(request.session) {
+            return Some(Applied::Fenced);
+        }
+        self.replies.recall(store, request)
     }
 
     /// Applies one entry's records, and tells what came of each.
@@ -112,7 +122,7 @@ impl Writer<'_> {
     /// Invariant: a change and its outcome come from the same record. Were they logged apart, a
     /// crash between them would let the next leader apply the retry as new work.
     fn change(&mut self, Change { request, steps, mut outcome, decision }: Change) -> Applied {
-        if let Some(past) = request.and_then(|id| self.view().recall(&self.shard.fences, id)) {
+        if let Some(past) = request.and_then(|id| self.shard.recall(self.store, id)) {
             return past;
         }
         match self.check(&steps) {
@@ -133,10 +143,10 @@ impl Writer<'_> {
         if let Outcome::Created { attr, .. } = &outcome {
             self.header.last_serial = self.header.last_serial.max(attr.file.serial());
         }
-        let Some(id) = request else { return Applied::Fresh(outcome) };
-        let reply = (id.seq, outcome);
-        REPLIES.put(self.store, &(id.session, id.slot), &reply);
-        Applied::Fresh(reply.1)
+        if let Some(request) = request {
+            self.shard.replies.remember(self.store, request, &outcome);
+        }
+        Applied::Fresh(outcome)
     }
 
     fn prepare(&mut self, txn: TxnId, steps: Vec<Step>) -> Applied {
@@ -175,7 +185,7 @@ impl Writer<'_> {
         let mut merged = Fences::clone(&self.shard.fences);
         for settled in fences.settled.iter() {
             for new in merged.settled.gaps(settled) {
-                REPLIES.delete_range(self.store, &SessionId(new.start), &SessionId(new.end));
+                self.shard.replies.forget(self.store, SessionId(new.start)..SessionId(new.end));
             }
         }
         merged.version = fences.version;

@@ -11,6 +11,7 @@ mod fact;
 mod file_locks;
 pub mod plan;
 mod record;
+mod replies;
 mod step;
 mod tables;
 mod view;

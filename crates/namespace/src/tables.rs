@@ -11,10 +11,10 @@ use shoal_machine::{Read, Store};
 use shoal_proto::data::{Object, ObjectId, Segment};
 use shoal_proto::lock::HeldLock;
 use shoal_proto::map::Fences;
-use shoal_proto::{Entry, FileId, Name, RequestSeq, SessionId, Slot, codec};
+use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
 use smallvec::SmallVec;
 
-use crate::{Decision, Inode, Outcome, Prepared, TxnId};
+use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
 pub const FENCES: Table<(), Fences> = Table::new(b'f');
@@ -36,7 +36,7 @@ pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
 
 /// The last change in each slot of each session, and what came of it.
-pub const REPLIES: Table<(SessionId, Slot), (RequestSeq, Outcome)> = Table::new(b'r');
+pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
 /// Transactions that this shard has voted for, until it knows their outcome.
 pub const PREPARED: Table<TxnId, Prepared> = Table::new(b'p');
 /// Transactions that this shard has committed, until all other shards in them have too.

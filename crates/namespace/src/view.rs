@@ -12,7 +12,7 @@ use shoal_proto::meta::{Row, Table};
 use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 
 use crate::tables::*;
-use crate::{Applied, Decision, Inode, Prepared, RequestId, TxnId, content, file_locks};
+use crate::{Decision, Inode, Prepared, TxnId, content, file_locks};
 
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub &'a dyn Read);
@@ -105,18 +105,6 @@ impl View<'_> {
 
     pub(crate) fn is_abandoned(self, id: ObjectId) -> bool {
         ABANDONED.get(self.0, &(id.file, id.session)).is_some_and(|below| id.serial < below)
-    }
-
-    /// What became of this request, unless it is new to the shard.
-    pub fn recall(self, fences: &Fences, request: RequestId) -> Option<Applied> {
-        if fences.has_ended(request.session) {
-            return Some(Applied::Fenced);
-        }
-        match REPLIES.get(self.0, &(request.session, request.slot))? {
-            (seq, outcome) if seq == request.seq => Some(Applied::Repeat(outcome)),
-            (seq, _) if seq > request.seq => Some(Applied::Superseded),
-            _ => None,
-        }
     }
 
     pub fn decision(self, txn: TxnId) -> Option<Decision> {

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
-use std::thread::{self, Thread};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use nix::time::ClockId;
@@ -86,12 +86,13 @@ impl Platform for Native {
     fn spawn(&self, group: GroupId, mut work: Work) -> Waker {
         let clock = self.env.clone();
         let waker = |thread| Waker::from(Arc::new(Unpark(thread)));
-        waker(spawn(format!("group-{group}"), move || {
+        let group = spawn(format!("group-{group}"), move || {
             let waker = waker(thread::current());
             while let Some(due) = work(&waker) {
                 thread::park_timeout(due - clock.now());
             }
-        }))
+        });
+        waker(group.thread().clone())
     }
 }
 
@@ -103,9 +104,8 @@ impl Wake for Unpark {
     }
 }
 
-fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> Thread {
-    let handle = thread::Builder::new().name(name).spawn(run).expect("a server needs its threads");
-    handle.thread().clone()
+fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    thread::Builder::new().name(name).spawn(run).expect("a server needs its threads")
 }
 
 impl NativeDisk {

@@ -10,6 +10,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use bytes::Bytes;
 use rocksdb::{
@@ -25,10 +26,18 @@ use super::overlay::{Key, Overlay};
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
 
-/// An overlay goes to RocksDB at this size. Writing it takes a few milliseconds.
-const BATCH_BYTES: usize = 1 << 20;
-/// While RocksDB takes no writes, a group stops applying at this size.
-const BACKLOG_BYTES: usize = 32 << 20;
+/// The most that a group's overlay takes in before it is saved. If twice this arrives
+/// meanwhile, the group stops applying.
+const BURST_BYTES: u64 = 48 << 20;
+/// An overlay that has grown by more than this since the last checkpoint is in a burst, and is
+/// left to it for up to [`BURST_CHECKPOINTS`].
+const QUIET_BYTES: usize = 256 << 10;
+const BURST_CHECKPOINTS: u32 = 4;
+/// Every read that misses looks in each layer.
+const MOST_LAYERS: usize = 4;
+/// A value of this size is kept out of the tree, so that compaction does not copy it, and the
+/// blocks that lookups read are all names and inodes.
+const BLOB_BYTES: u64 = 1000;
 const RECORD: u8 = 2;
 
 pub struct SharedTable {
@@ -68,6 +77,11 @@ fn options(disk_bytes: u64) -> Options {
     options.set_target_file_size_base(memtable_bytes);
     options.set_max_bytes_for_level_base(8 * memtable_bytes);
     options.set_compression_type(DBCompressionType::Lz4);
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(BLOB_BYTES);
+    options.set_blob_file_size(memtable_bytes);
+    options.set_enable_blob_gc(true);
+    options.set_blob_gc_force_threshold(0.5);
     options.set_max_background_jobs(4);
     // Compaction should follow a burst, not slow it.
     options.set_level_zero_slowdown_writes_trigger(48);
@@ -120,7 +134,13 @@ impl SharedTable {
             reads: ReadOptions::default(),
             pin: None,
         };
-        GroupTable { view, applied: record.applied, is_saved: true, refused_bytes: 0 }
+        GroupTable {
+            view,
+            applied: record.applied,
+            burst_bytes: (self.folder.space().0 / 128).clamp(1 << 18, BURST_BYTES) as usize,
+            unsaved: None,
+            saving: None,
+        }
     }
 
     pub fn start_flush(&self) {
@@ -137,16 +157,10 @@ impl SharedTable {
         record.unwrap_or_else(|error| self.folder.condemn(error))
     }
 
-    /// Refuses instead of waiting while RocksDB is behind: the caller has heartbeats to send.
-    fn try_write(&self, batch: WriteBatch) -> bool {
+    fn write(&self, batch: &WriteBatch) {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
-        options.set_no_slowdown(true);
-        self.succeeded(self.db.write_opt(batch, &options))
-    }
-
-    fn write(&self, batch: &WriteBatch) {
-        while !self.try_write(WriteBatch::from_data(batch.data())) {
+        while !self.succeeded(self.db.write_opt(WriteBatch::from_data(batch.data()), &options)) {
             self.folder.wait_for_space("the table is stalled");
         }
     }
@@ -224,11 +238,8 @@ impl Read for View {
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
         if from < until {
-            let _ = self.overlay.scan(
-                (from, until),
-                |visit| self.scan_stored(from, until, visit),
-                visit,
-            );
+            let scan_stored = |visit: &mut Visitor<'_>| self.scan_stored(from, until, visit);
+            let _ = self.overlay.scan((from, until), &scan_stored, visit);
         }
     }
 }
@@ -236,26 +247,54 @@ impl Read for View {
 struct GroupTable {
     view: View,
     applied: Applied,
-    /// RocksDB has been given everything through `applied`.
-    is_saved: bool,
-    /// The size of the overlay when RocksDB last refused it. Each try costs a pass over it.
-    refused_bytes: usize,
+    burst_bytes: usize,
+    /// `None` if nothing has been applied since the last save began.
+    unsaved: Option<Unsaved>,
+    /// A thread that gives RocksDB so many of the overlay's oldest layers. There is one at a time,
+    /// so batches arrive in order.
+    saving: Option<(JoinHandle<()>, usize)>,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    checkpoints: u32,
+    bytes_at_checkpoint: usize,
 }
 
 impl GroupTable {
-    fn save(&mut self) {
-        let mut batch = WriteBatch::with_capacity_bytes(self.view.overlay.bytes());
-        for (key, value) in self.view.overlay.iter() {
-            match value {
-                Some(value) => batch.put(self.view.key(key), value),
-                None => batch.delete(self.view.key(key)),
-            }
+    fn start_saving(&mut self) {
+        if self.saving.is_some() || self.unsaved.take().is_none() {
+            return;
         }
+        let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
+        let layers = self.view.overlay.seal().to_vec();
+        let count = layers.len();
+        let mut batch = WriteBatch::with_capacity_bytes(layers.iter().map(|it| it.bytes()).sum());
         self.put_record(&mut batch);
-        if self.view.shared.try_write(batch) {
-            (self.view.overlay, self.is_saved) = (Overlay::default(), true);
+        let save = move || {
+            for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
+                let key = [&prefix[..], key].concat();
+                match value {
+                    Some(value) => batch.put(key, value),
+                    None => batch.delete(key),
+                }
+            }
+            shared.write(&batch);
+        };
+        self.saving = Some((super::spawn("save".into(), save), count));
+    }
+
+    fn finish_saving(&mut self) {
+        if let Some((thread, layers)) = self.saving.take() {
+            thread.join().expect("saving does not panic");
+            self.view.overlay.drop_oldest(layers);
         }
-        self.refused_bytes = self.view.overlay.bytes();
+    }
+
+    fn poll_saving(&mut self) {
+        if self.saving.as_ref().is_some_and(|(thread, _)| thread.is_finished()) {
+            self.finish_saving();
+        }
     }
 
     fn put_record(&self, batch: &mut WriteBatch) {
@@ -280,6 +319,13 @@ impl GroupTable {
     }
 }
 
+/// Whoever opens the group next must find all that was on its way.
+impl Drop for GroupTable {
+    fn drop(&mut self) {
+        self.finish_saving();
+    }
+}
+
 impl Read for GroupTable {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.view.get(key)
@@ -300,10 +346,10 @@ impl Store for GroupTable {
     }
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
-        let View { shared, group, side, overlay, .. } = &self.view;
+        let View { shared, group, side, overlay, .. } = &mut self.view;
         let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
         let (shared, overlay, reads) =
-            (shared.clone(), overlay.clone(), View::read_options(pin.as_ref()));
+            (shared.clone(), overlay.snapshot(), View::read_options(pin.as_ref()));
         Box::new(View { shared, group: *group, side: *side, overlay, reads, pin })
     }
 }
@@ -318,21 +364,30 @@ impl Table for GroupTable {
         if self.applied.membership.since != applied.membership.since {
             self.applied.membership = applied.membership.clone();
         }
-        self.is_saved = false;
-        if self.view.overlay.bytes() >= self.refused_bytes + BATCH_BYTES {
-            self.save();
+        self.unsaved.get_or_insert_default();
+        self.poll_saving();
+        let overlay = &self.view.overlay;
+        if overlay.bytes() >= self.burst_bytes || overlay.sealed_layers() >= MOST_LAYERS {
+            self.start_saving();
         }
     }
 
     fn checkpoint(&mut self) -> Position {
-        if !self.is_saved {
-            self.save();
+        self.poll_saving();
+        if let Some(unsaved) = &mut self.unsaved {
+            let bytes = self.view.overlay.bytes();
+            let is_quiet = bytes <= std::mem::replace(&mut unsaved.bytes_at_checkpoint, bytes) + QUIET_BYTES;
+            unsaved.checkpoints += 1;
+            if is_quiet || unsaved.checkpoints >= BURST_CHECKPOINTS {
+                self.start_saving();
+            }
         }
         self.view.shared.record(self.view.group, ReadTier::Persisted).applied.position
     }
 
     fn is_backlogged(&self) -> bool {
-        self.view.overlay.bytes() >= BACKLOG_BYTES
+        let is_waiting = self.saving.as_ref().is_some_and(|(thread, _)| !thread.is_finished());
+        is_waiting && self.view.overlay.bytes() >= self.burst_bytes + 2 * BURST_BYTES as usize
     }
 
     fn stage(&mut self, rows: &[Row]) {
@@ -348,8 +403,9 @@ impl Table for GroupTable {
     }
 
     fn install(&mut self, applied: &Applied) {
+        self.finish_saving();
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
-        (self.applied, self.is_saved, self.refused_bytes) = (applied.clone(), true, 0);
+        (self.applied, self.unsaved) = (applied.clone(), None);
         let mut batch = WriteBatch::default();
         self.delete_staged(&mut batch);
         self.put_record(&mut batch);
