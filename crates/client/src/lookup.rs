@@ -225,7 +225,8 @@ impl Client {
         let ask = async {
             match question {
                 Question::Name(dir, name, intent) => {
-                    let query = || Query::Lookup { dir, name: name.clone(), intent };
+                    let with_siblings = self.peek(|cache, now| cache.hints.is_roaming(now));
+                    let query = || Query::Lookup { dir, name: name.clone(), intent, with_siblings };
                     self.at_stripe(dir, &name, |shard| self.try_query(shard, caller, query())).await
                 }
                 Question::Inode(shard, file, intent) => {

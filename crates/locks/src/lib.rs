@@ -153,7 +153,7 @@ impl LockTable {
                         writer == session || !self.is_valid(writer, serial)
                     })
             }
-            LockKey::Name(..) | LockKey::Access(_) => is_free(),
+            LockKey::Name(..) | LockKey::Access(_) | LockKey::Subdirs(_) => is_free(),
         }
     }
 

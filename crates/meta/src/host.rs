@@ -8,7 +8,7 @@ use std::vec::Drain;
 use parking_lot::Mutex;
 use shoal_config::NodeConfig;
 use shoal_node::Peers;
-use shoal_proto::meta::{Refusal, ToShard};
+use shoal_proto::meta::{Body, Refusal, Request, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_replica::{GroupId, Message, Owner, Priority, Rejected, Replicas};
@@ -37,11 +37,13 @@ impl Shards for Intake {
     fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
         // Requests that are already taken wait for releases and for peers, so those go first.
         let (priority, input) = match inbound {
-            Inbound::Client(session, request @ ToShard::Request(_)) => {
-                (Priority::Normal, Input::Client(session, request))
-            }
-            Inbound::Client(session, release) => {
-                (Priority::Urgent, Input::Client(session, release))
+            Inbound::Client(session, message) => {
+                let priority = match &message {
+                    ToShard::Release(_) => Priority::Urgent,
+                    ToShard::Request(Request { body: Body::Query(_), .. }) => Priority::Read,
+                    ToShard::Request(_) => Priority::Normal,
+                };
+                (priority, Input::Client(session, message))
             }
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;

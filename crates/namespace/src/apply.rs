@@ -16,8 +16,8 @@ use crate::replies::Replies;
 use crate::step::{Obstacle, newborn, without_privileges};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId, Update, View,
-    file_locks,
+    Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId,
+    Update, View, file_locks,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -36,7 +36,13 @@ pub struct Namespace {
 impl Namespace {
     pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
         let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
-        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies: Replies::load(store) }
+        Self {
+            shard,
+            name_key,
+            header: HEADER.get(store, &()),
+            fences,
+            replies: Replies::load(store),
+        }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -107,11 +113,11 @@ impl Writer<'_> {
             Record::Format => self.format(),
             Record::Fence(fences) => self.fence(fences),
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
-            Record::Accessed(files) => {
-                for file in files {
-                    if let Some(mut inode) = self.view().inode(file) {
-                        inode.attr.accessed = self.now;
-                        INODES.put(self.store, &file, &inode);
+            Record::Accessed(readings) => {
+                for reading in readings {
+                    if let Some(mut inode) = self.view().inode(reading.file) {
+                        reading.apply(&mut inode.attr);
+                        INODES.put(self.store, &reading.file, &inode);
                     }
                 }
             }

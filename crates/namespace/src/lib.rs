@@ -19,7 +19,8 @@ mod view;
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
 pub use record::{
-    Applied, Batch, Change, Decision, Discards, Outcome, Prepared, Record, RequestId, Ticket, TxnId,
+    Applied, Batch, Change, Decision, Discards, Outcome, Prepared, Reading, Record, RequestId,
+    Ticket, TxnId,
 };
 pub use step::{Inode, Step, Update};
 pub use view::View;

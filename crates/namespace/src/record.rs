@@ -39,8 +39,25 @@ pub enum Record {
     Fence(Arc<Fences>),
     /// Nobody can have these unlinked inodes open any more.
     Reap(Vec<FileId>),
-    /// These files were opened for reading.
-    Accessed(Vec<FileId>),
+    Accessed(Vec<Reading>),
+}
+
+/// A file was opened for reading.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub file: FileId,
+    /// Its change time then.
+    pub changed: Timestamp,
+    pub at: Timestamp,
+}
+
+impl Reading {
+    /// A reading is logged late, and must not undo an access time that has been set since.
+    pub fn apply(&self, attr: &mut Attr) {
+        if attr.changed == self.changed {
+            attr.accessed = self.at;
+        }
+    }
 }
 
 /// All that a change does on the shard that took the request. It happens wholly or not at all.

@@ -12,6 +12,9 @@ pub enum LockKey {
     Name(FileId, NameHash),
     /// A directory's owner and mode. Unlike its times, they outlast a create.
     Access(FileId),
+    /// Some of a directory's subdirectories: that none is removed or renamed. One lock covers them
+    /// all, and outlasts any create.
+    Subdirs(FileId),
     /// All of an inode: attributes, extended attributes, and bytes or listing.
     Inode(FileId),
     /// Says that the holder may have unflushed writes. Many may hold it. It is given back only

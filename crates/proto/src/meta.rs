@@ -91,8 +91,8 @@ pub enum Intent {
 /// A request that changes nothing, and so is neither logged nor remembered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
-    /// To the name's stripe. Answer: `Found`.
-    Lookup { dir: FileId, name: Name, intent: Intent },
+    /// To the name's stripe. `with_siblings` asks for [`Found::siblings`]. Answer: `Found`.
+    Lookup { dir: FileId, name: Name, intent: Intent, with_siblings: bool },
     /// To the inode's shard, or any stripe of a directory. Answer: `Node`, or `ESTALE`.
     Inode { file: FileId, intent: Intent },
     /// Many inodes of one shard, as for [`Intent::Walk`]. Answer: `Attrs`, of those that exist.
@@ -269,6 +269,9 @@ pub struct Found {
     pub entry: Option<Entry>,
     /// Present if the inode is on this shard. If not, ask its shard with [`Query::Inode`].
     pub node: Option<Node>,
+    /// If asked for, and the name is a subdirectory of a small directory that the caller may read:
+    /// all its subdirectories, in order, under a `Subdirs` lock.
+    pub siblings: Vec<(Name, FileId)>,
 }
 
 /// What a client must know of a directory to use its names.

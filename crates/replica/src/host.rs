@@ -61,10 +61,16 @@ pub trait Platform: Send + Sync {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    Normal,
     /// Goes first, and is taken even while the log is behind. For inputs that others wait on.
     Urgent,
+    /// Adds nothing to the log, so need not wait for it. Takes turns with `Normal`, so that neither
+    /// queues behind a flood of the other.
+    Read,
+    Normal,
 }
+
+/// A queue for each [`Priority`].
+type Queues<Input> = [VecDeque<Input>; 3];
 
 /// An input that was not taken.
 #[derive(Debug)]
@@ -96,8 +102,7 @@ struct Handle<Input> {
 struct Mailbox<Input> {
     messages: Vec<(NodeId, Message)>,
     message_bytes: usize,
-    urgent: VecDeque<Input>,
-    normal: VecDeque<Input>,
+    inputs: Queues<Input>,
     placement: Option<Placement>,
     is_vouched: bool,
     is_stopped: bool,
@@ -156,10 +161,7 @@ impl<M: Machine> Replicas<M> {
             return Err(Rejected::Absent(input));
         };
         let mut mailbox = handle.mailbox.lock();
-        let queue = match priority {
-            Priority::Normal => &mut mailbox.normal,
-            Priority::Urgent => &mut mailbox.urgent,
-        };
+        let queue = &mut mailbox.inputs[priority as usize];
         if queue.len() >= QUEUED_INPUTS {
             return Err(Rejected::Full(input));
         }
@@ -186,7 +188,7 @@ impl<M: Machine> Replicas<M> {
     /// Whether some group's queue is half full.
     pub fn is_overloaded(&self) -> bool {
         let directory = self.directory.read();
-        directory.running.values().any(|it| it.mailbox.lock().normal.len() >= QUEUED_INPUTS / 2)
+        directory.running.values().any(|it| it.mailbox.lock().inputs[Priority::Normal as usize].len() >= QUEUED_INPUTS / 2)
     }
 
     fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox<M::Input>)) {
@@ -204,8 +206,7 @@ impl<M: Machine> Replicas<M> {
         let mailbox = Arc::new(Mutex::new(Mailbox {
             messages: Vec::new(),
             message_bytes: 0,
-            urgent: VecDeque::new(),
-            normal: VecDeque::new(),
+            inputs: Queues::default(),
             placement: directory.placements.get(&group).cloned(),
             is_vouched: false,
             is_stopped: false,
@@ -218,8 +219,7 @@ impl<M: Machine> Replicas<M> {
             owner: self.owner.clone(),
             mailbox: mailbox.clone(),
             replica: None,
-            urgent: VecDeque::new(),
-            normal: VecDeque::new(),
+            inputs: Queues::default(),
             leader: None,
             reported: Time::default(),
         };
@@ -247,8 +247,7 @@ struct Worker<M: Machine> {
     /// Opened by the first turn, so that a node's replicas load side by side.
     replica: Option<Replica<M>>,
     /// Taken from the mailbox, and not yet handled.
-    urgent: VecDeque<M::Input>,
-    normal: VecDeque<M::Input>,
+    inputs: Queues<M::Input>,
     leader: Option<NodeId>,
     reported: Time,
 }
@@ -273,8 +272,8 @@ impl<M: Machine> Worker<M> {
         mailbox.message_bytes = 0;
         let (placement, is_vouched) =
             (mailbox.placement.take(), std::mem::take(&mut mailbox.is_vouched));
-        let is_urgent_left = Self::refill(&mut self.urgent, &mut mailbox.urgent);
-        let is_normal_left = Self::refill(&mut self.normal, &mut mailbox.normal);
+        let is_left: [bool; 3] =
+            std::array::from_fn(|at| Self::refill(&mut self.inputs[at], &mut mailbox.inputs[at]));
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
@@ -285,13 +284,16 @@ impl<M: Machine> Worker<M> {
             replica.vouch(now);
         }
         let has_room = replica.has_room();
-        let mut end = None;
+        let (mut end, mut is_reads_turn) = (None, false);
+        let [urgent, reads, normal] = &mut self.inputs;
         let inputs = std::iter::from_fn(|| {
-            let is_idle = self.urgent.is_empty() && (self.normal.is_empty() || !has_room);
+            let has_normal = has_room && !normal.is_empty();
+            let is_idle = urgent.is_empty() && reads.is_empty() && !has_normal;
             if is_idle || platform.now() >= *end.get_or_insert_with(|| platform.now() + TURN) {
                 return None;
             }
-            self.urgent.pop_front().or_else(|| self.normal.pop_front())
+            is_reads_turn = !(reads.is_empty() || is_reads_turn && has_normal);
+            urgent.pop_front().or_else(|| if is_reads_turn { reads.pop_front() } else { normal.pop_front() })
         });
         let deadline = replica.turn(now, platform.wall(), inputs);
 
@@ -312,9 +314,9 @@ impl<M: Machine> Worker<M> {
             self.reported = now;
         }
 
-        let has_urgent = is_urgent_left || !self.urgent.is_empty();
-        let has_normal = is_normal_left || !self.normal.is_empty();
-        Some(if has_urgent || (has_normal && replica.has_room()) { now } else { deadline })
+        let [has_urgent, has_reads, has_normal] =
+            std::array::from_fn(|at| is_left[at] || !self.inputs[at].is_empty());
+        Some(if has_urgent || has_reads || (has_normal && replica.has_room()) { now } else { deadline })
     }
 
     /// Says whether any are left waiting.

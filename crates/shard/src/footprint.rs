@@ -3,7 +3,7 @@
 use shoal_locks::Scope;
 use shoal_namespace::{Probe, Step};
 use shoal_proto::lock::LockKey;
-use shoal_proto::{FileId, NameKey};
+use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
 
 use crate::claims::Mode::{Exclusive, Shared};
@@ -33,7 +33,7 @@ impl Footprint {
     }
 
     fn add(&mut self, step: &Step, name_key: NameKey) {
-        use LockKey::Inode;
+        use LockKey::{Inode, Subdirs};
         match *step {
             Step::Expect(Probe::Node(file), _) => self.claims.push((Subject::Node(file), Shared)),
             Step::Expect(Probe::Parent(dir), _) => self.claims.push((Subject::Parent(dir), Shared)),
@@ -43,10 +43,11 @@ impl Footprint {
             Step::Expect(Probe::Empty(dir), _) | Step::Pin(dir) => {
                 self.claims.push((Subject::Node(dir), Exclusive));
             }
-            Step::Bind { dir, ref name, .. } => {
+            Step::Bind { dir, ref name, from, .. } => {
                 let hash = name_key.hash(name);
                 self.claims.push((Subject::Name(dir, hash), Exclusive));
                 self.spoil([LockKey::Name(dir, hash), Inode(dir)]);
+                self.spoil(from.filter(|from| from.kind == Kind::Directory).map(|_| Subdirs(dir)));
             }
             // Nobody can know of a new file before it exists. A directory made from another
             // shard has its name first.
@@ -74,7 +75,8 @@ impl Footprint {
             Step::Lock(file, _) => self.claims.push((Subject::Node(file), Shared)),
             Step::Split { dir, .. } => {
                 self.claims.push((Subject::Node(dir), Exclusive));
-                self.spoils.extend([Scope::NamesIn(dir), Scope::One(Inode(dir))]);
+                self.spoils.push(Scope::NamesIn(dir));
+                self.spoil([Subdirs(dir), Inode(dir)]);
             }
             Step::Swept(_) => {}
         }

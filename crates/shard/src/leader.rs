@@ -24,6 +24,7 @@ use crate::log::Log;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
 use crate::query::QueryOp;
+use crate::readings::Readings;
 use crate::tally::Tally;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
@@ -78,8 +79,7 @@ pub struct Leader {
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
-    /// Files whose access time is to be logged.
-    pub accessed: Vec<FileId>,
+    pub readings: Readings,
     fences_proposed: u64,
     fences_reported: u64,
     pub tally: Tally,
@@ -107,7 +107,7 @@ impl Leader {
             heat: Heat::default(),
             splitting: HashMap::default(),
             collector: Collector::default(),
-            accessed: Vec::new(),
+            readings: Readings::default(),
             fences_proposed: namespace.fences().version,
             fences_reported: namespace.fences().version,
             tally: Tally::default(),
@@ -245,8 +245,8 @@ impl Turn<'_, '_> {
 
     fn log_errands(&mut self) {
         let leader = &mut *self.leader;
-        if !leader.accessed.is_empty() {
-            leader.log.push(Record::Accessed(std::mem::take(&mut leader.accessed)), None, 0);
+        if let Some(readings) = leader.readings.take_due(self.cx.now) {
+            leader.log.push(Record::Accessed(readings), None, 0);
         }
         let files = leader.collector.reap(self.cx.now);
         if !files.is_empty() {

@@ -11,7 +11,7 @@
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
-//! | `collector`, `heat` | the leader's own errands: reclaiming space, and splitting |
+//! | `collector`, `heat`, `readings` | the leader's own errands: space, splits, access times |
 
 mod change;
 mod claims;
@@ -25,6 +25,7 @@ mod log;
 mod participant;
 mod peer;
 mod query;
+mod readings;
 mod tally;
 mod waits;
 

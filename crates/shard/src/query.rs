@@ -7,9 +7,7 @@ use shoal_namespace::{Inode, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, LockKey};
 use shoal_proto::meta::{Answer, CutId, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal};
-use shoal_proto::{
-    Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time, Timestamp,
-};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time};
 use smallvec::{SmallVec, smallvec};
 
 use crate::holdings::Holdings;
@@ -22,8 +20,8 @@ const HEAD_BYTES: u64 = 2 * INLINE_BYTES;
 const SEGMENTS_BYTES: u64 = 1 << 20;
 /// How long the answer to a waiting `TestLock` is held back.
 const LOCK_WAIT: Duration = Duration::from_secs(1);
-/// As with Linux's `relatime`, an access time is renewed at least this often.
-const ACCESS_TIME_SECONDS: i64 = 24 * 60 * 60;
+/// The most names that a directory can have, and still send its subdirectories with a lookup.
+const SMALL_DIRECTORY: u64 = 256;
 
 pub struct QueryOp {
     query: Query,
@@ -119,8 +117,8 @@ impl Turn<'_, '_> {
             return Err(Unanswered::Refused(Refusal::Evicted));
         }
         Ok(match *query {
-            Query::Lookup { dir, ref name, intent } => {
-                Answer::Found(self.lookup(id, reader, dir, name, intent)?)
+            Query::Lookup { dir, ref name, intent, with_siblings } => {
+                Answer::Found(self.lookup(id, reader, dir, name, intent, with_siblings)?)
             }
             Query::Inode { file, intent } => Answer::Node(self.node(id, reader, file, intent)?),
             Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
@@ -179,6 +177,7 @@ impl Turn<'_, '_> {
         dir: FileId,
         name: &Name,
         intent: Intent,
+        with_siblings: bool,
     ) -> Answering<Found> {
         let stripe = self.stripe(id, reader, dir, Rights::EXECUTE)?;
         let hash = self.config.name_key.hash(name);
@@ -194,7 +193,22 @@ impl Turn<'_, '_> {
                 && (intent != Intent::Walk || entry.kind != Kind::Directory)
         });
         let node = wanted.map(|entry| self.node(id, reader, entry.file, intent)).transpose()?;
-        Ok(Found { dir: Summary::from(&stripe).into(), entry, node })
+        let is_subdir = entry.is_some_and(|entry| entry.kind == Kind::Directory);
+        let siblings =
+            if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
+        Ok(Found { dir: Summary::from(&stripe).into(), entry, node, siblings })
+    }
+
+    /// They are of use only under their lock, which is withheld while any is in doubt.
+    fn subdirs(&self, reader: &mut Reader, dir: &Attr) -> Vec<(Name, FileId)> {
+        let may_read = dir.access.check(dir.kind, &reader.caller, Rights::READ).is_ok();
+        if !may_read || dir.stripes.is_split() || dir.size > SMALL_DIRECTORY {
+            return Vec::new();
+        }
+        reader.locks.push(LockKey::Subdirs(dir.file));
+        let names = self.view().names(dir.file, None, dir.size as usize).into_iter();
+        let subdirs = names.filter(|(_, entry)| entry.kind == Kind::Directory);
+        subdirs.map(|(name, entry)| (name, entry.file)).collect()
     }
 
     /// Our stripe of a directory, on which the caller must have `rights`.
@@ -247,19 +261,16 @@ impl Turn<'_, '_> {
         }
         let opened = rights.map(|rights| {
             self.leader.collector.keep(self.cx.now, file);
-            let head = (rights != Rights::WRITE).then(|| self.read_head(&mut attr)).flatten();
-            Opened { capability: self.config.capability_key.issue(session, file, rights), head }
+            let head = (rights != Rights::WRITE).then(|| {
+                self.leader.readings.note(&mut attr, self.cx.wall);
+                self.view().head(&attr, HEAD_BYTES)
+            });
+            Opened {
+                capability: self.config.capability_key.issue(session, file, rights),
+                head: head.flatten(),
+            }
         });
         Ok(Node { attr, target, opened })
-    }
-
-    fn read_head(&mut self, attr: &mut Attr) -> Option<shoal_proto::data::Segment> {
-        if is_access_worth_noting(attr, self.cx.wall) {
-            // Nobody waits for this record, and no lock is recalled for it.
-            attr.accessed = self.cx.wall;
-            self.leader.accessed.push(attr.file);
-        }
-        self.view().head(attr, HEAD_BYTES)
     }
 
     /// Others must stop answering from their caches, or they would never ask for our writes.
@@ -298,7 +309,9 @@ impl Turn<'_, '_> {
     /// An inode with every change in it that may have been acknowledged.
     fn settled(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering<Inode> {
         self.await_outcome(id, LockKey::Inode(file), reader.horizon)?;
-        Ok(self.view().inode(file).ok_or(Errno::Stale)?)
+        let mut inode = self.view().inode(file).ok_or(Errno::Stale)?;
+        self.leader.readings.show(&mut inode.attr);
+        Ok(inode)
     }
 
     fn opened(
@@ -343,9 +356,4 @@ impl Turn<'_, '_> {
         let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
         Ok(Answer::Verdicts(verdicts.collect()))
     }
-}
-
-fn is_access_worth_noting(attr: &Attr, now: Timestamp) -> bool {
-    attr.accessed <= attr.modified.max(attr.changed)
-        || now.seconds.saturating_sub(attr.accessed.seconds) >= ACCESS_TIME_SECONDS
 }

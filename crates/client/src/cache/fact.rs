@@ -13,6 +13,8 @@ const BYTES_PER_WEIGHT: usize = 256;
 pub enum Fact {
     Name(Name, Option<Entry>),
     Access(Access),
+    /// In order.
+    Subdirs(Box<[(Name, FileId)]>),
     Inode(Box<Inode>),
 }
 
@@ -51,6 +53,7 @@ impl Fact {
     pub fn weight(&self) -> usize {
         match self {
             Self::Inode(inode) => 1 + inode.extra_bytes() / BYTES_PER_WEIGHT,
+            Self::Subdirs(subdirs) => 1 + subdirs.len() / 4,
             Self::Name(..) | Self::Access(_) => 1,
         }
     }
@@ -113,6 +116,9 @@ impl Topic {
                 facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access)));
                 facts.push(of_name(*dir, name, found.entry));
                 facts.extend(found.node.as_ref().map(Fact::of_node));
+                if !found.siblings.is_empty() {
+                    facts.push((LockKey::Subdirs(*dir), Fact::Subdirs(found.siblings[..].into())));
+                }
             }
             (Self::Listing(dir), Answer::Page(page)) => {
                 facts.push((LockKey::Access(*dir), Fact::Access(page.dir.access)));

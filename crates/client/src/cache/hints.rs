@@ -1,10 +1,18 @@
-//! Which directories have split. A wrong hint costs a `Moved`, never a wrong answer.
+//! Which directories have split, and whether we roam. A wrong hint costs a request, never a wrong
+//! answer.
+
+use std::time::Duration;
 
 use shoal_proto::meta::{Answer, Found, Page, Refusal};
 use shoal_proto::time::LEASE;
-use shoal_proto::{Attr, FileId, HashMap, Stripes, Time};
+use shoal_proto::{Attr, FileId, HashMap, Kind, Stripes, Time};
 
 use super::Topic;
+
+/// A client roams if it asks its way into this many directories within a lease.
+const ROAMING_LOOKUPS: u32 = 16;
+/// It is taken to go on for this long, since its lookups thin out as its cache fills.
+const ROAMING_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Hints {
@@ -12,6 +20,9 @@ pub struct Hints {
     split: HashMap<FileId, Stripes>,
     /// When a directory's home last served one of its names.
     whole: HashMap<FileId, Time>,
+    /// Since when how many lookups have found a directory.
+    descents: (Time, u32),
+    roams_until: Time,
 }
 
 impl Hints {
@@ -22,6 +33,12 @@ impl Hints {
     /// Whether many requests may be sent on the strength of [`Self::stripes`].
     pub fn is_sure(&self, now: Time, dir: FileId) -> bool {
         self.split.contains_key(&dir) || self.whole.get(&dir).is_some_and(|at| now < *at + LEASE)
+    }
+
+    /// Whether a lookup of one subdirectory should bring its siblings too. That saves a client
+    /// that reads all over a tree most of its requests; any other would only hold needless locks.
+    pub fn is_roaming(&self, now: Time) -> bool {
+        now < self.roams_until
     }
 
     /// "Not split" is learnt only from a request for one of the directory's own names. At a
@@ -36,6 +53,11 @@ impl Hints {
             let Attr { file, stripes, .. } = node.attr;
             self.widen(file, stripes);
         }
+        if let Ok(Answer::Found(Found { entry: Some(entry), node: None, .. })) = result
+            && entry.kind == Kind::Directory
+        {
+            self.note_descent(now);
+        }
         let (Topic::Name(dir, _) | Topic::Listing(dir)) = *topic else { return };
         match result {
             Ok(Answer::Found(Found { dir: view, .. }) | Answer::Page(Page { dir: view, .. })) => {
@@ -46,6 +68,14 @@ impl Hints {
         }
         if !self.split.contains_key(&dir) {
             self.confirm_whole(now, dir);
+        }
+    }
+
+    fn note_descent(&mut self, now: Time) {
+        let (since, count) = self.descents;
+        self.descents = if now < since + LEASE { (since, count + 1) } else { (now, 1) };
+        if self.descents.1 >= ROAMING_LOOKUPS {
+            self.roams_until = now + ROAMING_TIME;
         }
     }
 

@@ -13,7 +13,7 @@ mod tests;
 use hashlink::LinkedHashMap;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
-use shoal_proto::{Access, FileId, HashMap, Name, NameKey, ShardId, Time};
+use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
 
 use fact::Fact;
 pub use fact::{Inode, Topic};
@@ -65,12 +65,21 @@ impl Cache {
     /// What a lookup would answer to a caller who may search `dir`, less the inode.
     pub fn lookup(&mut self, now: Time, dir: FileId, name: &Name) -> Option<Found> {
         let (shard, key) = self.locate(dir, name);
-        let entry = match self.fact(now, shard, key)? {
-            Fact::Name(known, entry) if known == name => *entry,
-            _ => return None,
+        let entry = match self.fact(now, shard, key) {
+            Some(Fact::Name(known, entry)) if known == name => *entry,
+            _ => Some(self.subdir(now, shard, dir, name)?),
         };
         let access = self.access(now, shard, dir)?;
-        Some(Found { dir: DirView { access, stripes: self.hints.stripes(dir) }, entry, node: None })
+        let dir = DirView { access, stripes: self.hints.stripes(dir) };
+        Some(Found { dir, entry, node: None, siblings: Vec::new() })
+    }
+
+    fn subdir(&mut self, now: Time, shard: ShardId, dir: FileId, name: &Name) -> Option<Entry> {
+        let Fact::Subdirs(subdirs) = self.fact(now, shard, LockKey::Subdirs(dir))? else {
+            return None;
+        };
+        let found = subdirs.binary_search_by_key(&name, |(name, _)| name).ok()?;
+        Some(Entry { file: subdirs[found].1, kind: Kind::Directory })
     }
 
     /// A directory's owner and mode, on the word of its stripe on `shard`.

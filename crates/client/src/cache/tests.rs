@@ -46,6 +46,7 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
         parent: None,
     };
     Ok(Answer::Found(Found {
+        siblings: Vec::new(),
         dir: DirView { access: ACCESS, stripes },
         entry: Some(Entry { file: FILE, kind: Kind::File }),
         node: Some(Node { attr, target: bytes::Bytes::new(), opened: None }),

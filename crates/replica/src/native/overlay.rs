@@ -86,7 +86,10 @@ impl Overlay {
         }
         let Layer { writes, order, bytes } = &mut self.top;
         let order = RwLock::new(order.get_mut().clone());
-        Self { sealed: self.sealed.clone(), top: Layer { writes: writes.clone(), order, bytes: *bytes } }
+        Self {
+            sealed: self.sealed.clone(),
+            top: Layer { writes: writes.clone(), order, bytes: *bytes },
+        }
     }
 
     /// Scans these writes laid over the rows that `scan_below` shows.

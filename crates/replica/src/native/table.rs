@@ -376,7 +376,8 @@ impl Table for GroupTable {
         self.poll_saving();
         if let Some(unsaved) = &mut self.unsaved {
             let bytes = self.view.overlay.bytes();
-            let is_quiet = bytes <= std::mem::replace(&mut unsaved.bytes_at_checkpoint, bytes) + QUIET_BYTES;
+            let is_quiet =
+                bytes <= std::mem::replace(&mut unsaved.bytes_at_checkpoint, bytes) + QUIET_BYTES;
             unsaved.checkpoints += 1;
             if is_quiet || unsaved.checkpoints >= BURST_CHECKPOINTS {
                 self.start_saving();

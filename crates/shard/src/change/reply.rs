@@ -65,7 +65,7 @@ impl Turn<'_, '_> {
                     head: Some(Default::default()),
                 });
                 let node = Some(Node { attr, target: new.target.clone(), opened });
-                (Ok(Answer::Found(Found { dir: view, entry, node })), locks)
+                (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)
             }
             (Outcome::Updated(attr), _) => (Ok(Answer::Node(node(attr))), smallvec![]),
             (Outcome::Committed(committed), _) => {

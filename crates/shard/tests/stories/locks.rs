@@ -65,3 +65,21 @@ fn another_sessions_stat_waits_for_a_writer_to_commit() {
     world.answer_recalls();
     assert!(world.poll(&stat).is_some());
 }
+
+#[test]
+fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it() {
+    let mut world = World::new(1, 1);
+    let dirs = ["a", "b"].map(|text| (name(text), world.mkdir(ROOT, text)));
+    world.pass(2 * LEASE);
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    let call = world.begin_lookup(ROOT, "a");
+    let Ok(Answer::Found(found)) = world.finish(&call).0 else { panic!() };
+    assert_eq!(found.siblings, dirs);
+
+    world.session = others;
+    let addition = world.begin(create(ROOT, "c", Kind::Directory));
+    let removal = world.begin(Change::RemoveDir { dir: ROOT, name: name("b") });
+    world.pass(LEASE / 2);
+    assert!(world.poll(&addition).is_some() && world.poll(&removal).is_none());
+    assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Subdirs(ROOT));
+}

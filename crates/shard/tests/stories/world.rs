@@ -264,7 +264,8 @@ impl World {
     }
 
     pub fn begin_lookup(&mut self, dir: FileId, text: &str) -> Call {
-        let query = Query::Lookup { dir, name: name(text), intent: Intent::Stat };
+        let query =
+            Query::Lookup { dir, name: name(text), intent: Intent::Stat, with_siblings: true };
         self.send(self.locate(dir, &name(text)), Body::Query(query))
     }
 

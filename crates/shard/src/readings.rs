@@ -1,0 +1,48 @@
+//! Access times, gathered so that reading a file does not cost a sync.
+//!
+//! Nobody waits for them, no lock is recalled for them, and a failover loses the last second's.
+
+use std::time::Duration;
+
+use shoal_namespace::Reading;
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::{Attr, FileId, HashMap, Time, Timestamp};
+
+const LOG_PERIOD: Duration = Duration::from_secs(1);
+/// As with Linux's `relatime`, an access time is renewed at least this often.
+const RENEW_AFTER_SECONDS: i64 = 24 * 60 * 60;
+
+#[derive(Default)]
+pub struct Readings {
+    unlogged: HashMap<FileId, Reading>,
+    log_at: Time,
+}
+
+impl Readings {
+    /// The file is opened for reading. Moves its access time if `relatime` would.
+    pub fn note(&mut self, attr: &mut Attr, now: Timestamp) {
+        if attr.accessed <= attr.modified.max(attr.changed)
+            || now.seconds.saturating_sub(attr.accessed.seconds) >= RENEW_AFTER_SECONDS
+        {
+            attr.accessed = now;
+            self.unlogged
+                .insert(attr.file, Reading { file: attr.file, changed: attr.changed, at: now });
+        }
+    }
+
+    /// Brings stored attributes up to date.
+    pub fn show(&self, attr: &mut Attr) {
+        self.unlogged.get(&attr.file).into_iter().for_each(|reading| reading.apply(attr));
+    }
+
+    pub fn take_due(&mut self, now: Time) -> Option<Vec<Reading>> {
+        if self.unlogged.is_empty() {
+            self.log_at = now + LOG_PERIOD;
+        }
+        let is_due = self.log_at <= now || self.unlogged.len() >= PAGE_ITEMS;
+        is_due.then(|| {
+            self.log_at = now + LOG_PERIOD;
+            self.unlogged.drain().map(|(_, reading)| reading).collect()
+        })
+    }
+}
