@@ -9,13 +9,16 @@ use crate::waits::OpId;
 
 /// The most records in one entry of the log.
 const BATCH_RECORDS: usize = 1024;
+/// About what a record takes, without file data.
+const RECORD_BYTES: usize = 256;
 /// How many bytes of file data may be on their way through the log. Commits beyond that queue
 /// here, where creates pass them, and not in the log, where nothing can.
 const BULK_WINDOW_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Log {
-    unproposed: Vec<Record>,
+    /// Each with its bulk.
+    unproposed: Vec<(Record, u64)>,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
     unapplied: VecDeque<(Option<OpId>, u64)>,
     applied: u64,
@@ -26,7 +29,7 @@ pub struct Log {
 
 impl Log {
     pub fn push(&mut self, record: Record, waiter: Option<OpId>, bulk_bytes: u64) {
-        self.unproposed.push(record);
+        self.unproposed.push((record, bulk_bytes));
         self.unapplied.push_back((waiter, bulk_bytes));
         self.bulk_bytes += bulk_bytes;
     }
@@ -34,8 +37,11 @@ impl Log {
     pub fn propose(&mut self, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
-            let records = records.by_ref().take(BATCH_RECORDS).collect();
-            proposals.push(codec::encode(&Batch { wall, records }));
+            let (records, bulk): (Vec<_>, Vec<_>) = records.by_ref().take(BATCH_RECORDS).unzip();
+            // Growing it would copy the file data again.
+            let mut entry = Vec::with_capacity(RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize);
+            codec::encode_into(&Batch { wall, records }, &mut entry);
+            proposals.push(entry);
         }
     }
 
