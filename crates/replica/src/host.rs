@@ -188,7 +188,9 @@ impl<M: Machine> Replicas<M> {
     /// Whether some group's queue is half full.
     pub fn is_overloaded(&self) -> bool {
         let directory = self.directory.read();
-        directory.running.values().any(|it| it.mailbox.lock().inputs[Priority::Normal as usize].len() >= QUEUED_INPUTS / 2)
+        directory.running.values().any(|it| {
+            it.mailbox.lock().inputs[Priority::Normal as usize].len() >= QUEUED_INPUTS / 2
+        })
     }
 
     fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox<M::Input>)) {
@@ -293,7 +295,9 @@ impl<M: Machine> Worker<M> {
                 return None;
             }
             is_reads_turn = !(reads.is_empty() || is_reads_turn && has_normal);
-            urgent.pop_front().or_else(|| if is_reads_turn { reads.pop_front() } else { normal.pop_front() })
+            urgent
+                .pop_front()
+                .or_else(|| if is_reads_turn { reads.pop_front() } else { normal.pop_front() })
         });
         let deadline = replica.turn(now, platform.wall(), inputs);
 
@@ -316,7 +320,11 @@ impl<M: Machine> Worker<M> {
 
         let [has_urgent, has_reads, has_normal] =
             std::array::from_fn(|at| is_left[at] || !self.inputs[at].is_empty());
-        Some(if has_urgent || has_reads || (has_normal && replica.has_room()) { now } else { deadline })
+        Some(if has_urgent || has_reads || (has_normal && replica.has_room()) {
+            now
+        } else {
+            deadline
+        })
     }
 
     /// Says whether any are left waiting.

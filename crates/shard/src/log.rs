@@ -39,7 +39,9 @@ impl Log {
         while records.peek().is_some() {
             let (records, bulk): (Vec<_>, Vec<_>) = records.by_ref().take(BATCH_RECORDS).unzip();
             // Growing it would copy the file data again.
-            let mut entry = Vec::with_capacity(RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize);
+            let mut entry = Vec::with_capacity(
+                RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize,
+            );
             codec::encode_into(&Batch { wall, records }, &mut entry);
             proposals.push(entry);
         }

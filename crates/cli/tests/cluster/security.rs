@@ -150,7 +150,12 @@ async fn a_user_without_permission_is_refused_by_the_server_itself() {
     let shard = private.shard();
 
     // Straight to the shard, past the library's own checks.
-    let lookup = Query::Lookup { dir: private, name: name.clone(), intent: Intent::Stat };
+    let lookup = Query::Lookup {
+        with_siblings: false,
+        dir: private,
+        name: name.clone(),
+        intent: Intent::Stat,
+    };
     for query in [lookup, Query::List { dir: private, with_attrs: false }] {
         let outcome = session.query(shard, user.clone(), Vec::new(), query).await;
         assert_eq!(outcome.result, Err(Refusal::Errno(Errno::Denied)));

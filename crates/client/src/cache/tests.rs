@@ -8,7 +8,8 @@ use super::*;
 
 const DIR: FileId = FileId::ROOT;
 const HOME: ShardId = ShardId(0);
-const FILE: FileId = FileId(7);
+/// On `HOME`.
+const FILE: FileId = FileId(FileId::ROOT.0 + (7 << 20));
 const ACCESS: Access = Access { uid: 0, gid: 0, mode: 0o755 };
 
 fn at(ms: u64) -> Time {
