@@ -76,7 +76,8 @@ struct Shared {
 
 impl Client {
     pub async fn connect(config: &ClientConfig) -> Result<Self, OpenError> {
-        Self::start(Endpoint::for_client(config)?, Options::from(config)).await
+        let options = Options { data: config.data, ..config.into() };
+        Self::start(Endpoint::for_client(config)?, options).await
     }
 
     /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.

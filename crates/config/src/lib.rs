@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 pub use file::Error;
 pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret};
 use serde::{Deserialize, Serialize};
+use shoal_proto::data::INLINE_BYTES;
 use shoal_proto::map::Role;
 use shoal_proto::{NameKey, NodeId};
 
@@ -153,6 +154,32 @@ pub struct ClientConfig {
     pub route: RoutePolicy,
     /// Where a mount serves Prometheus metrics, if anywhere.
     pub metrics: Option<SocketAddr>,
+    #[serde(default)]
+    pub data: DataSettings,
+}
+
+/// How a client keeps file data: the `[data]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DataSettings {
+    /// A commit of up to this many bytes carries them itself, and touches no object server.
+    /// More than the default counts as that.
+    pub inline_bytes: usize,
+    /// Bounds written bytes that are not yet on the object servers. Parity comes on top, as does
+    /// up to `inline_bytes` for each file.
+    pub write_memory_bytes: usize,
+    /// Bounds bytes that are fetched before they are asked for.
+    pub read_memory_bytes: usize,
+}
+
+impl Default for DataSettings {
+    fn default() -> Self {
+        Self {
+            inline_bytes: INLINE_BYTES as usize,
+            write_memory_bytes: 512 << 20,
+            read_memory_bytes: 256 << 20,
+        }
+    }
 }
 
 /// How a client's requests reach the leader of a shard.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES, Segment};
-use shoal_proto::meta::{Commit, CommitMode, Committed};
+use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::{Attr, Capability, Errno, FileId};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
@@ -209,9 +209,9 @@ impl FileData {
             let first = self.data.0.objects.env().random() as usize % scattered.len();
             scattered.rotate_left(first);
         }
-        for segment in scattered {
-            if let Err(errno) = Box::pin(self.compact(link, segment)).await {
-                tracing::debug!(file = %self.file, segment, %errno, "compaction gave way");
+        for due in scattered {
+            if let Err(errno) = Box::pin(self.compact(link, &due)).await {
+                tracing::debug!(file = %self.file, due.segment, %errno, "compaction gave way");
             }
         }
         Ok(Some(attr))
@@ -269,18 +269,19 @@ impl FileData {
         }
     }
 
-    async fn compact(&self, link: &impl Link, index: u64) -> Result<(), Errno> {
+    async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
+        let index = due.segment;
         let page = link.segments(index, 1).await?;
         let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
             return Ok(());
         };
-        let small = compact::worth_rewriting(&segment.extents);
-        if small.is_empty() {
+        let chosen = compact::worth_rewriting(&segment.extents, &due.thin);
+        if chosen.is_empty() {
             return Ok(());
         }
         let mode = CommitMode::Compact { segment: index, version: segment.version };
         let batch = Batch::new(&self.data, link.capability(), page.attr.layout, mode);
-        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), &small).await? {
+        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), &chosen).await? {
             // The batch keeps a failure, and `send` reports it.
             let _ = batch.write(offset, &bytes).await;
         }

@@ -27,32 +27,11 @@ use shoal_proto::data::INLINE_BYTES;
 pub use cluster::Cluster;
 pub use file::{FileData, Link};
 pub use segments::SegmentPage;
+pub use shoal_config::DataSettings as Settings;
 
 use memory::Memory;
 use objects::Objects;
 use reader::Reader;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Settings {
-    /// A commit of up to this many bytes carries them itself, and touches no object server.
-    /// More than [`INLINE_BYTES`] counts as that.
-    pub inline_bytes: usize,
-    /// Bounds written bytes that are not yet on the object servers. Parity comes on top, as does
-    /// up to `inline_bytes` for each file.
-    pub write_memory_bytes: usize,
-    /// Bounds bytes that are fetched before they are asked for.
-    pub read_memory_bytes: usize,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            inline_bytes: INLINE_BYTES as usize,
-            write_memory_bytes: 512 << 20,
-            read_memory_bytes: 256 << 20,
-        }
-    }
-}
 
 /// What all the files of one session share. It holds no memory and opens no connection until a
 /// file needs an object. Clones are the same.

@@ -158,6 +158,7 @@ impl Plan {
         let founders: Vec<_> = self.lay_out(dir, self.founders).filter_map(founder).collect();
         let managers: Vec<_> = founders[..MANAGERS].iter().map(|it| it.address.clone()).collect();
         let client = |source: Option<IpAddr>| ClientConfig {
+            data: Default::default(),
             cluster: self.cluster,
             managers: managers.clone(),
             key_file: dir.join("config/client.key"),

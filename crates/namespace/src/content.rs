@@ -7,7 +7,7 @@ use shoal_machine::Store;
 use shoal_proto::data::{
     Extent, INLINE_BYTES, MAX_FILE_BYTES, Object, ObjectId, SEGMENT_BYTES, Segment, Source,
 };
-use shoal_proto::meta::{Commit, CommitMode};
+use shoal_proto::meta::{Commit, CommitMode, Scattered};
 use shoal_proto::{Attr, Errno, SessionId};
 
 use crate::View;
@@ -20,6 +20,9 @@ const EXTENT_WEIGHT: u64 = 48;
 const SCATTERED_EXTENTS: usize = 1024;
 /// So is one that weighs more, since each commit rewrites the segment whole.
 const SCATTERED_WEIGHT: u64 = 4 * INLINE_BYTES;
+/// And one that refers to a large object of which less than one part in this many is still in use.
+const THIN_SHARE: u64 = 4;
+const LARGE_OBJECT_BYTES: u32 = 1 << 20;
 
 /// About how many bytes a segment takes to store or send.
 pub fn weight(segment: &Segment) -> u64 {
@@ -28,6 +31,15 @@ pub fn weight(segment: &Segment) -> u64 {
 
 fn inline_bytes(extent: &Extent) -> u64 {
     if let Source::Inline(bytes) = &extent.source { bytes.len() as u64 } else { 0 }
+}
+
+fn due_for_compaction(segment: &Segment, thinned: &BTreeSet<ObjectId>) -> Option<Scattered> {
+    let objects = segment.extents.iter().filter_map(Extent::object_id);
+    let thin: BTreeSet<_> = objects.filter(|id| thinned.contains(id)).collect();
+    let is_due = !thin.is_empty()
+        || segment.extents.len() > SCATTERED_EXTENTS
+        || weight(segment) > SCATTERED_WEIGHT;
+    is_due.then(|| Scattered { segment: segment.index, thin: thin.into_iter().collect() })
 }
 
 /// Where a commit's offsets count from.
@@ -123,21 +135,8 @@ impl<'a> Editor<'a> {
 
     /// Writes the changes under the file's version, and adds the objects that are no longer
     /// needed to `garbage`. Returns the segments that are due for compaction.
-    pub fn finish(self, garbage: &mut Vec<Object>) -> Vec<u64> {
-        let mut scattered = Vec::new();
-        for (index, extents) in self.segments {
-            let (key, segment) =
-                ((self.attr.file, index), Segment { index, version: self.attr.version, extents });
-            if segment.extents.is_empty() {
-                SEGMENTS.delete(self.store, &key);
-            } else {
-                if segment.extents.len() > SCATTERED_EXTENTS || weight(&segment) > SCATTERED_WEIGHT
-                {
-                    scattered.push(index);
-                }
-                SEGMENTS.put(self.store, &key, &segment);
-            }
-        }
+    pub fn finish(self, garbage: &mut Vec<Object>) -> Vec<Scattered> {
+        let mut thinned = BTreeSet::new();
         for (id, (object, change)) in self.references {
             let before = OBJECTS.get(self.store, &id).map_or(0, |(_, bytes)| bytes);
             match before.checked_add_signed(change).expect("only counted bytes are uncounted") {
@@ -146,7 +145,23 @@ impl<'a> Editor<'a> {
                     GARBAGE.put(self.store, &id, &object);
                     garbage.push(object);
                 }
-                bytes => OBJECTS.put(self.store, &id, &(object, bytes)),
+                bytes => {
+                    OBJECTS.put(self.store, &id, &(object, bytes));
+                    if object.len >= LARGE_OBJECT_BYTES && bytes * THIN_SHARE < object.len.into() {
+                        thinned.insert(id);
+                    }
+                }
+            }
+        }
+        let mut scattered = Vec::new();
+        for (index, extents) in self.segments {
+            let (key, segment) =
+                ((self.attr.file, index), Segment { index, version: self.attr.version, extents });
+            if segment.extents.is_empty() {
+                SEGMENTS.delete(self.store, &key);
+            } else {
+                scattered.extend(due_for_compaction(&segment, &thinned));
+                SEGMENTS.put(self.store, &key, &segment);
             }
         }
         scattered

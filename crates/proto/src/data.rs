@@ -141,6 +141,10 @@ impl Extent {
         }
     }
 
+    pub fn object_id(&self) -> Option<ObjectId> {
+        if let Source::Object { object, .. } = self.source { Some(object.id) } else { None }
+    }
+
     pub fn is_inline(&self) -> bool {
         matches!(self.source, Source::Inline(_))
     }

@@ -303,7 +303,14 @@ pub struct Committed {
     /// The size before, which is where an append landed.
     pub old_size: u64,
     /// Segments that this commit touched and that are due for compaction.
-    pub scattered: Vec<u64>,
+    pub scattered: Vec<Scattered>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scattered {
+    pub segment: u64,
+    /// Objects that it refers to, and that are mostly overwritten. Moving the rest frees them.
+    pub thin: Vec<ObjectId>,
 }
 
 /// Names one snapshot of a directory.

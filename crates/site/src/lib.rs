@@ -88,6 +88,7 @@ impl Site {
         written(dir, |dir| fs::create_dir_all(dir))?;
         self.keys.client().save(&dir.join(CLIENT_KEY))?;
         let config = ClientConfig {
+            data: Default::default(),
             cluster: self.register.cluster,
             managers: self.managers(),
             key_file: CLIENT_KEY.into(),

@@ -197,6 +197,25 @@ fn a_much_overwritten_file_is_compacted_and_stays_exact() {
 }
 
 #[test]
+fn what_is_left_of_mostly_overwritten_objects_moves_out_of_them() {
+    let cluster = cluster!(mounts: 2);
+    let path = |mount| cluster.mount(mount).join("state");
+    write(&path(0), OLD, 64 * MIB);
+    let stored = || -> u64 {
+        stripe(&path(1))["servers"].as_object().unwrap().values().filter_map(Value::as_u64).sum()
+    };
+    let at_first = stored();
+
+    let file = File::options().write(true).open(path(1)).unwrap();
+    for offset in (0..64).map(|index| index * MIB) {
+        file.write_all_at(&pattern::bytes(OLD, offset..offset + MIB * 9 / 10), offset).unwrap();
+    }
+    file.sync_all().unwrap();
+    assert!(stored() < at_first * 3 / 2, "the old objects are still referred to");
+    assert!(holds(&path(0), OLD, 64 * MIB));
+}
+
+#[test]
 fn a_layout_is_inherited_and_honoured() {
     let cluster = cluster!(object: 8, mounts: 2);
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("run"));

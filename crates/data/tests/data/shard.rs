@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use shoal_data::{Link, SegmentPage};
 use shoal_proto::data::{Extent, Layout, Object, SEGMENT_BYTES, Segment, Source};
-use shoal_proto::meta::{Commit, CommitMode, Committed};
+use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::*;
 
 #[derive(Clone, Default)]
@@ -118,7 +118,8 @@ impl File {
         }
         (self.size, self.version) = (old_size.max(base + commit.min_size), self.version + 1);
         let all = 0..self.size.div_ceil(SEGMENT_BYTES);
-        let scattered = all.filter(|&index| self.is_scattered(index)).collect();
+        let scattered = all.filter(|&index| self.is_scattered(index));
+        let scattered = scattered.map(|segment| Scattered { segment, thin: Vec::new() }).collect();
         Ok(Committed { attr: self.attr(), old_size, scattered })
     }
 }
