@@ -75,6 +75,11 @@ for each mount. If it comes to matter, relays could hand out the map.
   wrong, but the alert would have cried wolf.
 - An idle metadata server had no latency histogram until its first request. A real Prometheus, asked
   to find one on every node, showed it.
+- A metadata server that was cut off from the managers alone went on leading its shards, but heard
+  of no fences. As a fence settles only when every shard has it, no dead client's `flock` would have
+  been freed anywhere until the link was back. Found by reading. The server cannot just give up its
+  leads, since it cannot tell this from all managers being down. Its heartbeats now take a detour
+  through another metadata server when the direct way is slow.
 
 ## Not done
 

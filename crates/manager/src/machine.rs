@@ -185,7 +185,7 @@ impl<Ticket> Lead<Ticket> {
             None
         };
         let reply = match (request, asker) {
-            (Request::Heartbeat(heartbeat), Asker::Server(id)) if id == heartbeat.id => {
+            (Request::Heartbeat(heartbeat), Asker::Server(_)) => {
                 self.hear(now, state, cluster, *heartbeat)
             }
             (Request::KeepAlive, Asker::Session(session)) => {

@@ -61,11 +61,11 @@ impl Shards for Intake {
 /// Makes the shards, and takes what they put out.
 #[derive(Clone)]
 pub struct Host {
+    pub me: NodeId,
     pub relay: Relay,
     pub peers: Arc<Peers>,
     /// The latest version of the fences that each shard has said is in its log.
     fenced: Arc<Mutex<BTreeMap<ShardId, u64>>>,
-    me: NodeId,
     env: Env,
     template: Config,
 }

@@ -6,6 +6,7 @@
 //!                             └──────── Steward ───────┘── heartbeats ──▶ managers
 //! ```
 
+mod detour;
 mod home;
 mod host;
 mod steward;
@@ -19,7 +20,8 @@ use shoal_config::NodeConfig;
 use shoal_node::{Error, Peers};
 use shoal_relay::Relay;
 use shoal_replica::{Platform, Replicas};
-use shoal_rpc::Endpoint;
+use shoal_rpc::{Endpoint, Lane};
+use shoal_session::Managers;
 use steward::Steward;
 
 /// Each replica has a thread besides.
@@ -49,6 +51,8 @@ pub async fn serve(
     tracing::info!(address = config.address(), "serving");
 
     let steward = Steward::new(&endpoint, config, &host, &replicas, home);
-    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run());
+    let managers = Managers::new(&endpoint, &config.managers);
+    let detours = detour::serve(listener.open(Lane::Detour), managers);
+    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), detours);
     Ok(())
 }

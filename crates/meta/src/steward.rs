@@ -15,6 +15,9 @@ use shoal_shard::{Input, Shard};
 use crate::host::{Host, group_of, shard_of};
 use crate::{Home, Memo};
 
+/// How many other servers are asked to pass on a heartbeat that does not get through.
+const DETOURS: usize = 3;
+
 pub struct Steward<'a, H> {
     host: &'a Host,
     replicas: &'a Replicas<Shard>,
@@ -103,7 +106,9 @@ impl<'a, H: Home> Steward<'a, H> {
 
     fn learn(&mut self, map: Arc<ClusterMap>) {
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
-        self.host.peers.set(servers.map(|(&id, node)| (id, node.address.as_str())));
+        self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
+        let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
+        self.reporter.set_detours(others.map(|(_, node)| &*node.address).take(DETOURS).collect());
         self.shards = self.shards.max(map.shards.len() as u16);
         self.host.relay.set_map(map);
     }

@@ -37,18 +37,23 @@ pub enum Lane {
     Session,
     Manager,
     Object,
-    /// An operator's questions to one server.
-    Admin,
+    /// From a metadata server that cannot reach the managers to one that may.
+    Detour,
 }
 
 impl Lane {
     pub(crate) fn admits(self, peer: Identity) -> bool {
         match self {
-            Self::Consensus | Self::Snapshot | Self::Control | Self::Forward | Self::Bulk => {
+            Self::Consensus
+            | Self::Snapshot
+            | Self::Control
+            | Self::Forward
+            | Self::Bulk
+            | Self::Detour => {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),
-            Self::Manager | Self::Object | Self::Admin => true,
+            Self::Manager | Self::Object => true,
         }
     }
 }

@@ -41,7 +41,15 @@ impl Managers {
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        let remote = |address| Remote::new(endpoint, Target::any(address), Lane::Manager);
+        Self::by_lane(endpoint, addresses, Lane::Manager)
+    }
+
+    pub(crate) fn by_lane(
+        endpoint: &Endpoint,
+        addresses: impl IntoIterator<Item = impl Into<String>>,
+        lane: Lane,
+    ) -> Self {
+        let remote = |address| Remote::new(endpoint, Target::any(address), lane);
         let remotes = addresses.into_iter().map(remote).collect();
         Self { env: endpoint.env().clone(), remotes, likely_leader: Arc::default() }
     }

@@ -8,17 +8,23 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::{
     Answer, Heartbeat, Identity, Orders, REPORT_PERIOD, Report, Request, Seen, Space,
 };
-use shoal_rpc::Endpoint;
+use shoal_rpc::{Endpoint, Lane};
+use tokio::time::sleep;
 
 use crate::{ManagerError, Managers};
 
 /// How long one heartbeat is tried before a fresher one takes its place.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long the direct way is tried alone.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Each heartbeat tells the managers that the orders before it were acted on. So its owner must
 /// act on one's orders *before* it looks at its state for the next.
 pub struct Reporter {
+    endpoint: Endpoint,
     managers: Managers,
+    /// The same managers, by way of other servers.
+    detour: Option<Managers>,
     id: NodeId,
     identity: Identity,
     seen: Seen,
@@ -31,7 +37,9 @@ impl Reporter {
     pub fn new(endpoint: &Endpoint, config: &NodeConfig, formation: Option<u64>) -> Self {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
+            endpoint: endpoint.clone(),
             managers: Managers::new(endpoint, &config.managers),
+            detour: None,
             id: config.id,
             identity: Identity { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
@@ -39,9 +47,14 @@ impl Reporter {
         }
     }
 
+    /// Names the metadata servers that may pass heartbeats on.
+    pub fn set_detours(&mut self, addresses: Vec<&str>) {
+        self.detour = Some(Managers::by_lane(&self.endpoint, addresses, Lane::Detour));
+    }
+
     /// Waits until the next heartbeat is due.
     pub async fn pause(&self) {
-        tokio::time::sleep(REPORT_PERIOD).await;
+        sleep(REPORT_PERIOD).await;
     }
 
     /// Returns `None` if no manager took it.
@@ -50,7 +63,7 @@ impl Reporter {
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, identity, seen) = (self.id, self.identity.clone(), self.seen);
         let request = Request::Heartbeat(Box::new(Heartbeat { id, identity, seen, space, report }));
-        let error = match self.managers.call_within(PATIENCE, &request).await {
+        let error = match self.call(&request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
@@ -67,5 +80,19 @@ impl Reporter {
             tracing::warn!(%error, "out of touch with the managers");
         }
         None
+    }
+
+    async fn call(&self, request: &Request) -> Result<Answer, ManagerError> {
+        let by_detour = async {
+            let detour = self.detour.as_ref()?;
+            sleep(HEAD_START).await;
+            detour.call_within(PATIENCE, request).await.ok()
+        };
+        let direct = self.managers.call_within(PATIENCE, request);
+        tokio::select! {
+            biased;
+            answer = direct => answer,
+            Some(answer) = by_detour => Ok(answer),
+        }
     }
 }

@@ -1,5 +1,8 @@
 //! The managers are off the path of every file operation.
 
+use std::process::Child;
+
+use shoal_config::NodeConfig;
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_testkit::{Role, cluster, eventually, run};
 
@@ -41,20 +44,58 @@ fn a_manager_on_an_empty_disk_catches_up_and_then_another_may_die() {
 #[test]
 fn status_names_the_holder_of_a_contended_lock_and_evict_frees_it() {
     let cluster = cluster!(mounts: 2);
-    let holder = File::create(cluster.mount(0).join("lock")).unwrap();
-    holder.lock().unwrap();
-    let mut waiter = Command::new("flock");
-    let mut waiter = waiter.arg(cluster.mount(1).join("lock")).arg("true").spawn().unwrap();
-
-    let mut blocker = Value::Null;
-    eventually("the holder is named", PATIENCE, || {
-        blocker = cluster.json("status")["blockers"][0].clone();
-        !blocker.is_null()
-    });
+    let (_holder, mut waiter, blocker) = contend(&cluster);
     assert_eq!(blocker["waiting"], 1);
     assert_eq!(blocker["host"], run(Command::new("uname").arg("-n")).trim());
 
     run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
     assert!(waiter.wait().unwrap().success());
     assert!(complaint(&mut cluster.shoal("evict 999999")).contains("never opened"));
+}
+
+#[test]
+fn a_leader_that_cannot_reach_the_managers_does_not_hold_up_an_eviction() {
+    let cluster = cluster!(mounts: 2);
+    let path = &cluster.node("meta0").config;
+    let config = NodeConfig::load(path).unwrap();
+    // Nothing listens at the mounts' addresses.
+    let managers = vec![cluster.node("mount0").address.to_string()];
+    NodeConfig { managers, ..config }.save(path).unwrap();
+    cluster.restart("meta0");
+    run(&mut cluster.shoal("status --wait 60"));
+    assert_eq!(server(&cluster, "meta0")["leads"], 2);
+
+    let (_holder, mut waiter, blocker) = contend(&cluster);
+    run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
+    eventually("the lock is freed", PATIENCE, || waiter.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn what_has_lost_every_disk_refuses_to_serve_and_does_not_start_afresh() {
+    let sign_of_loss =
+        [(Role::Meta, "is empty, and so are the others"), (Role::Manager, "is down")];
+    for (role, sign) in sign_of_loss {
+        let cluster = cluster!();
+        cluster.names(role).iter().for_each(|name| cluster.wipe(name));
+        cluster.names(role).iter().for_each(|name| cluster.restart(name));
+        eventually(sign, PATIENCE, || {
+            let status = cluster.shoal("status").output().unwrap();
+            String::from_utf8_lossy(&status.stdout).contains(sign)
+        });
+        let status = cluster.json("status");
+        assert!(column(&status["shards"], "leader").iter().all(|leader| leader.is_null()));
+    }
+}
+
+/// Mount 0 holds a lock, and a program on mount 1 waits for it. Also returns what status says.
+fn contend(cluster: &TestCluster) -> (File, Child, Value) {
+    let holder = File::create(cluster.mount(0).join("lock")).unwrap();
+    holder.lock().unwrap();
+    let waiter = Command::new("flock").arg(cluster.mount(1).join("lock")).arg("true").spawn();
+    let mut blocker = Value::Null;
+    eventually("the holder is named", PATIENCE, || {
+        blocker = cluster.json("status")["blockers"][0].clone();
+        !blocker.is_null()
+    });
+    (holder, waiter.unwrap(), blocker)
 }
