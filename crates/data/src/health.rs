@@ -18,8 +18,10 @@ pub const LEAST_PATIENCE: Duration = Duration::from_millis(600);
 /// A server is slow if it takes this many times the median of recent answers.
 const SLOW_FACTOR: u32 = 3;
 const RECENT_ANSWERS: usize = 32;
-/// How long a server that failed or was full is not asked to store anything.
+/// How long a server that failed is not asked for anything.
 const REST: Duration = Duration::from_millis(500);
+/// How long a server that refused a fragment counts as short of space.
+const FULL_FOR: Duration = Duration::from_secs(5);
 /// How long a server is avoided: the first time, and at most if it keeps giving cause.
 const FIRST_AVOIDANCE: Duration = Duration::from_secs(2);
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(64);
@@ -84,7 +86,7 @@ impl Record {
 }
 
 impl Health {
-    pub fn for_reading(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
+    pub fn condition(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
         if !map.nodes.get(&server).is_some_and(|node| node.up) {
             return Condition::Down;
         }
@@ -98,16 +100,11 @@ impl Health {
         }
     }
 
-    pub fn for_writing(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
+    /// Whether a server is full or nearly so, by the map or by its own recent word.
+    pub fn is_short_of_space(&self, map: &ClusterMap, server: NodeId, now: Instant) -> bool {
         let refused = self.servers.get(&server).and_then(|record| record.full_since);
-        let nearly_full = map.groups.servers.get(&server).is_some_and(|standing| standing.is_full);
-        let space = match refused.map(|since| now - since) {
-            Some(ago) if ago < REST => Condition::Full,
-            Some(ago) if ago < 10 * REST => Condition::Doubtful,
-            _ if nearly_full => Condition::Doubtful,
-            _ => Condition::Fit { load: 0 },
-        };
-        space.max(self.for_reading(map, server, now))
+        refused.is_some_and(|since| now < since + FULL_FOR)
+            || map.groups.servers.get(&server).is_some_and(|standing| standing.is_full)
     }
 
     pub fn asked(&mut self, server: NodeId, bytes: u64) {

@@ -27,6 +27,8 @@ pub struct Wish {
     pub session: SessionId,
     /// How many objects the session has placed before.
     pub turn: u64,
+    /// A server has had no room for it. Until then those that are short of space are worth a try.
+    pub was_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +50,9 @@ pub fn object_bytes(map: &ClusterMap, layout: Layout) -> usize {
         0 => DEFAULT_STRIPE_BYTES,
         bytes => bytes.clamp(BLOCK_BYTES, MAX_FRAGMENT_BYTES),
     };
-    stripe as usize * widest(map, layout)
+    // It must still fit the narrower code that is left when servers are lost.
+    let narrowest = width(map).saturating_sub(2 * parity(map)).max(1);
+    (stripe as usize * widest(map, layout)).min(MAX_FRAGMENT_BYTES as usize * narrowest)
 }
 
 pub fn choose(

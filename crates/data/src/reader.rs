@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use shoal_proto::data::{BLOCK_BYTES, Extent, Object, ObjectId, Source};
 use shoal_proto::{Capability, Errno, FileId, HashMap};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::objects::Objects;
 
@@ -129,7 +130,8 @@ impl Reader {
             }
             let objects = self.objects.clone();
             let task = async move { objects.get(capability, object, 0..object.len).await };
-            let fetch = tokio::spawn(task).map(|ended| Ok(ended.or(Err(Errno::Io))??.into()));
+            let task = AbortOnDropHandle::new(tokio::spawn(task));
+            let fetch = task.map(|ended| Ok(ended.or(Err(Errno::Io))??.into()));
             let (fetch, len) = (fetch.boxed().shared(), object.len);
             ahead.insert(object.id, Ahead { fetch, len, unread: len, expires: now + UNREAD_LIFE });
         }

@@ -130,8 +130,7 @@ impl Objects {
             return Vec::new();
         }
         let condition = |index| {
-            first_holder(index)
-                .map_or(Condition::Down, |server| health.for_reading(map, server, now))
+            first_holder(index).map_or(Condition::Down, |server| health.condition(map, server, now))
         };
         let mut unasked: Vec<_> =
             (0..progress.len()).filter(|&index| progress[index] == Progress::Unasked).collect();

@@ -15,6 +15,7 @@ use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, GLANCE, Objects, WRITE_PATIENCE};
+use crate::health::Condition;
 use crate::place::{self, Plan, Unplaceable, Wish};
 
 /// Why an attempt was given up.
@@ -33,16 +34,21 @@ impl Objects {
         bytes: Bytes,
     ) -> Result<Object, Errno> {
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
-        let (mut backoff, mut troubled_since) = (BACKOFF, None);
+        let (mut backoff, mut troubled_since, mut was_refused) = (BACKOFF, None, false);
         loop {
             let map = self.map();
-            let wish = Wish { file, layout, len, session, turn: self.turn.fetch_add(1, Relaxed) };
+            let turn = self.turn.fetch_add(1, Relaxed);
+            let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish) {
                 Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
                     Ok(object) => return Ok(object),
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
                         tracing::warn!(%file, %server, "an object server denied a write");
                         return Err(Errno::Io);
+                    }
+                    Err(Trouble::Failed(_, Failure::Refused(Refusal::NoSpace))) => {
+                        // Each refusal rules out one more server, so there is no reason to pause.
+                        (backoff, was_refused) = (BACKOFF, true);
                     }
                     // Only a newer map can help, and sending the bytes again meanwhile is costly.
                     Err(Trouble::Failed(_, Failure::Refused(Refusal::Stale { epoch }))) => {
@@ -55,7 +61,7 @@ impl Objects {
             }
             if troubled_since.get_or_insert_with(Instant::now).elapsed() > WRITE_PATIENCE {
                 tracing::warn!(%file, "too few object servers take writes");
-                return Err(Errno::Io);
+                return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }
             self.await_change(&map, &mut backoff).await;
         }
@@ -63,7 +69,12 @@ impl Objects {
 
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
         let (health, now) = (self.health.lock(), Instant::now());
-        place::choose(map, wish, |server| health.for_writing(map, server, now))
+        let if_short = if wish.was_refused { Condition::Full } else { Condition::Doubtful };
+        place::choose(map, wish, |server| {
+            let condition = health.condition(map, server, now);
+            let is_short = health.is_short_of_space(map, server, now);
+            if is_short { condition.max(if_short) } else { condition }
+        })
     }
 
     /// Puts every fragment under the epoch of one map.

@@ -125,3 +125,23 @@ async fn a_refused_commit_fails_every_later_write() {
     assert_eq!(handle.commit().await, Err(Errno::Io));
     assert_eq!(shard.attr().size, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_cluster_that_is_full_says_so_promptly() {
+    let (servers, shard) = (Servers::start(40), Shard::new(1));
+    servers.disks().for_each(|mut disk| disk.is_full = true);
+    let (handle, began) = (Handle::open(&servers, &shard), Instant::now());
+    handle.write(0, &noise(1, MIB)).await.unwrap();
+
+    assert_eq!(handle.commit().await, Err(Errno::NoSpace));
+    assert!(began.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_largest_stripes_can_be_written_with_a_server_down() {
+    let (servers, shard, bytes) = (Servers::start(3), Shard::new(1), noise(1, 16 * MIB));
+    shard.file().layout.stripe_bytes = 4 << 20;
+    servers.kill(0);
+    Handle::open(&servers, &shard).save(0, &bytes).await;
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
