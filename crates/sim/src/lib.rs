@@ -10,6 +10,8 @@ mod history;
 mod linearize;
 mod model;
 mod panics;
+#[cfg(test)]
+mod patience;
 mod perform;
 mod server;
 mod workload;

@@ -1,0 +1,87 @@
+//! What a client does by the clock, which on real processes would take minutes to see.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_client::{Client, OpenFlags};
+use shoal_proto::meta::{Answer, Intent, NewNode, Query};
+use shoal_proto::{Caller, FileId, Kind, Name};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::panics;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const NEW_FILE: OpenFlags = OpenFlags::WRITE.create_new(0o644);
+
+/// Has one client of a quiet cluster go through `story`.
+fn tell(story: impl AsyncFnOnce(&Client, &Caller) + 'static) {
+    let is_told = Rc::new(Cell::new(false));
+    let outcome = panics::catch(|| {
+        let (mut cluster, told) = (Cluster::boot(0), is_told.clone());
+        cluster.start_client(cluster.clients[0], |client| async move {
+            story(&client, &Caller::root()).await;
+            told.set(true);
+        });
+        cluster.world.run_until(400_000, || is_told.get())
+    });
+    assert_eq!(outcome, Ok(true));
+}
+
+#[test]
+fn an_open_file_stays_readable_long_after_its_unlink() {
+    tell(async |client, root| {
+        let (paths, bytes) = (client.paths(root), vec![7; 100_000]);
+        let writer = paths.open("/file", NEW_FILE).await.unwrap();
+        writer.write(0, &bytes).await.unwrap();
+        writer.close().await.unwrap();
+
+        let reader = paths.open("/file", OpenFlags::READ).await.unwrap();
+        paths.unlink("/file").await.unwrap();
+        sleep(4 * MINUTE).await;
+        assert!(reader.read(0, bytes.len()).await.unwrap() == bytes);
+        assert_eq!(reader.stat().await.unwrap().links, 0);
+    });
+}
+
+#[test]
+fn a_write_that_nobody_asks_for_is_committed_after_half_a_minute() {
+    tell(async |client, root| {
+        let writer = client.paths(root).open("/file", NEW_FILE).await.unwrap();
+        let committed = async || {
+            let query = Query::Inode { file: writer.id(), intent: Intent::Walk };
+            let answer = client.query(writer.id().shard(), root, query).await;
+            let Ok(Answer::Node(node)) = answer else { panic!("{answer:?}") };
+            node.attr.size
+        };
+
+        writer.write(0, b"x").await.unwrap();
+        sleep(Duration::from_secs(29)).await;
+        assert_eq!(committed().await, 0);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(committed().await, 1);
+    });
+}
+
+#[test]
+fn a_listing_that_is_read_slowly_keeps_its_snapshot() {
+    tell(async |client, root| {
+        client.split(root, FileId::ROOT, 2).await.unwrap();
+        let create = async |number: u32| {
+            let (name, node) =
+                (Name::new(number.to_string()).unwrap(), NewNode::new(Kind::File, 0));
+            client.make(root, FileId::ROOT, &name, node).await.unwrap();
+        };
+        // Over three pages on each stripe, which is more than is read ahead.
+        join_all((0..7000).map(create)).await;
+
+        let (mut listing, mut count) = (client.list(root, FileId::ROOT, false).await.unwrap(), 0);
+        sleep(3 * MINUTE).await;
+        while listing.next().await.unwrap().is_some() {
+            count += 1;
+        }
+        assert_eq!(count, 7000);
+    });
+}
