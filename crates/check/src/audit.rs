@@ -10,7 +10,7 @@ use crate::action::Action;
 use crate::actor::Actor;
 use crate::history::{Clock, History};
 use crate::topic::Topic;
-use crate::{Error, Verdict};
+use crate::Error;
 
 /// Time for a lock's dead holder to be evicted, in seconds.
 const EVICTION_WAIT: usize = 60;
@@ -23,14 +23,9 @@ pub fn set_up(config: &Path, history: &Path) -> Result<(), Error> {
     failed.map_or(Ok(()), |topic| Err(Error::SetUp(topic.directory())))
 }
 
-/// Has a new client read back all that the history mentions, and then judges the whole.
-pub fn conclude(
-    config: &Path,
-    history: &Path,
-    clock: Clock,
-    skew: Duration,
-) -> Result<Verdict, Error> {
-    let before = History::load(history, skew)?;
+/// Has a new client read back all that the history mentions, and adds that to the history.
+pub fn audit(config: &Path, history: &Path, clock: Clock) -> Result<(), Error> {
+    let before = History::load(history, Duration::ZERO)?;
     let auditor = Actor::outsider(config, history, clock)?;
     let subjects = before.subjects();
     subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(
@@ -45,6 +40,5 @@ pub fn conclude(
         },
     );
     auditor.leave();
-    drop(before);
-    Ok(Verdict::on(&History::load(history, skew)?))
+    Ok(())
 }

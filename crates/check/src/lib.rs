@@ -15,7 +15,7 @@ mod topic;
 mod verdict;
 
 pub use crate::actor::{Role, Way};
-pub use crate::audit::{conclude, set_up};
+pub use crate::audit::{audit, set_up};
 pub use crate::rig::sandbox;
 pub use crate::verdict::{Promise, Verdict};
 

@@ -220,19 +220,15 @@ impl Rig {
         self.require(Promise::Available, failed == 0, format!("{failed} actors hung or crashed"));
         self.servers().try_for_each(|node| self.cluster.kill(&node.name))?;
         self.servers().try_for_each(|node| self.start_server(node))?;
-        if !self.heal()? {
-            // An audit would wait for ever. What the actors saw can still be judged.
-            self.add(Verdict::on(&History::load(&self.history(), Duration::ZERO)?));
-            return Ok(());
+        // On a broken cluster an audit would wait for ever. What the actors saw can still be judged.
+        if self.heal()? {
+            crate::audit(&self.cluster.client_config(), &self.history(), self.journal.clock)?;
+            self.fsck()?;
         }
-        let (config, clock) = (self.cluster.client_config(), self.journal.clock);
-        self.add(crate::conclude(&config, &self.history(), clock, Duration::ZERO)?);
-        self.fsck().map(drop)
-    }
-
-    fn add(&self, more: Verdict) {
+        let judged = Verdict::on(&History::load(&self.history(), Duration::ZERO)?);
         let mut verdict = self.verdict.lock();
-        *verdict = std::mem::take(&mut *verdict).merge(more);
+        *verdict = std::mem::take(&mut *verdict).merge(judged);
+        Ok(())
     }
 
     /// Leaves the logs and the history, and gives back the space of the rest.

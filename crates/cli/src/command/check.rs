@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
-use shoal_check::history::Clock;
+use shoal_check::history::{Clock, History};
 use shoal_check::scenario::{self, Faults, Storm};
 use shoal_check::{Error, Role, Verdict, Way, sandbox};
 
@@ -97,10 +97,14 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
-    /// On any cluster: read everything back, and judge the files of all clients' histories.
+    /// Judge the files of all clients' histories.
     Judge {
-        #[command(flatten)]
-        run: Run,
+        /// The folder of the history.
+        #[arg(long, value_name = "DIR")]
+        history: PathBuf,
+        /// First read everything back from this cluster, and add that to the history.
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
         /// The most by which the wall clock of a machine that recorded may be off.
         #[arg(long, default_value_t = 0)]
         skew_ms: u64,
@@ -152,9 +156,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let role = Role { way, number, company: of.get(), seed, clock, history };
             Ok(role.play(|| std::thread::sleep(Duration::from_secs(seconds)))?)
         }
-        Check::Judge { run: Run { config, history }, skew_ms, output } => {
+        Check::Judge { history, config, skew_ms, output } => {
             let skew = Duration::from_millis(skew_ms);
-            conclude(output, shoal_check::conclude(&config, &history, Clock::set_now(), skew)?)
+            if let Some(config) = config {
+                // Or the audit's first calls would seem to overlap the last ones of the run.
+                std::thread::sleep(2 * skew);
+                shoal_check::audit(&config, &history, Clock::set_now())?;
+            }
+            conclude(output, Verdict::on(&History::load(&history, skew)?))
         }
         Check::Actor => {
             let role: Role =
