@@ -133,7 +133,7 @@ impl Analysis {
                 let seen = door.perform(&op).await;
                 let laps = &mut state.borrow_mut().laps;
                 let lap = laps.iter().rposition(|(begins, _)| *begins <= due).unwrap_or(0);
-                laps[lap].1.count(due, &seen, expected);
+                laps[lap].1.count(None, due, &seen, expected);
             });
         }
         in_flight.join_all().await;

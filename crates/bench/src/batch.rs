@@ -134,7 +134,7 @@ impl Batch {
                         let (op, expected) = batch.files.op(batch.verb, index);
                         let seen = door.perform(&op).await;
                         let mut tally = tally.borrow_mut();
-                        due = tally.count(due, &seen, expected);
+                        due = tally.count(Some(index), due, &seen, expected);
                         tally.span = due - origin;
                     }
                 }

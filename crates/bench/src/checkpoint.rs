@@ -103,9 +103,9 @@ impl Options {
         if let Some(old) = old {
             let deleted = crew.finish("deleting", old.count).await?;
             delete_s = Some(deleted.span.as_secs_f64());
-            untimed = untimed.merge(deleted);
+            untimed = untimed.merge(deleted.labelled("delete"));
         }
-        let round = Round {
+        let mut round = Round {
             directory: files.root.clone(),
             barrier_unix_s: barrier
                 .duration_since(SystemTime::UNIX_EPOCH)
@@ -123,9 +123,9 @@ impl Options {
             server_cpu_us_per_create,
             servers,
             delete_s,
-            failed: written.merge(untimed).wrong,
             ..Round::default()
         };
+        round.add_failures(written.merge(untimed));
         Ok((round, release.lap))
     }
 }
@@ -139,9 +139,7 @@ async fn verify(crew: &mut Crew, files: &Files, mut round: Round) -> Result<Roun
     };
     round.verified = read.right;
     round.read_s = read.span.as_secs_f64();
-    round
-        .failed
-        .extend(read.wrong.into_iter().map(|(what, count)| (format!("read: {what}"), count)));
+    round.add_failures(read.labelled("read"));
 
     let began = Instant::now();
     let listing = crew.outsider.list(&files.root).await;

@@ -213,7 +213,7 @@ impl Player {
             let unix_ns = |time: Instant| (wall + (time - start)).as_nanos() as u64;
             let seen = self.door.perform(&op).await;
             let mut tally = self.tally.borrow_mut();
-            let end = tally.count(start, &seen, Expected::Success);
+            let end = tally.count(None, start, &seen, Expected::Success);
             tally.span = end - origin;
 
             let addition = Addition {

@@ -1,6 +1,6 @@
 //! Counts and times that many workers' results add up in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::op::Seen;
 use crate::pattern;
+
+const MOST_CULPRITS: usize = 1000;
+
+pub type Culprits = BTreeMap<String, BTreeSet<u64>>;
 
 /// The right answer to an operation.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +32,7 @@ impl Expected {
             (Self::Size(size) | Self::Contents { size, .. }, None)
                 if seen.got_size != Some(size) =>
             {
-                Err("wrong size".into())
+                Err(if seen.got_size == Some(0) { "empty" } else { "wrong size" }.into())
             }
             (Self::Contents { size, seed }, None)
                 if seen.crc32 != Some(pattern::crc32(seed, size)) =>
@@ -47,6 +51,8 @@ pub struct Tally {
     pub right: u64,
     /// The others, by what they gave.
     pub wrong: BTreeMap<String, u64>,
+    /// Which files of a batch they were, up to [`MOST_CULPRITS`] of each kind from each worker.
+    pub culprits: Culprits,
     /// From when an operation was due to the return of its open.
     pub opened: Times,
     /// From when an operation was due to its end.
@@ -57,7 +63,13 @@ pub struct Tally {
 
 impl Tally {
     /// Counts an operation that has just ended, and returns the time.
-    pub fn count(&mut self, due: Instant, seen: &Seen, expected: Expected) -> Instant {
+    pub fn count(
+        &mut self,
+        file: Option<u64>,
+        due: Instant,
+        seen: &Seen,
+        expected: Expected,
+    ) -> Instant {
         let now = Instant::now();
         self.ended.record(now - due);
         if let Some(opened) = seen.opened {
@@ -65,7 +77,11 @@ impl Tally {
         }
         match expected.judge(seen) {
             Ok(()) => self.right += 1,
-            Err(what) => *self.wrong.entry(what).or_default() += 1,
+            Err(what) => {
+                let culprits = self.culprits.entry(what.clone()).or_default();
+                culprits.extend(file.filter(|_| culprits.len() < MOST_CULPRITS));
+                *self.wrong.entry(what).or_default() += 1;
+            }
         }
         now
     }
@@ -78,10 +94,28 @@ impl Tally {
         self.right + self.errors()
     }
 
+    /// Puts `step` before what each wrong operation gave.
+    pub fn labelled(mut self, step: &str) -> Self {
+        self.wrong = self
+            .wrong
+            .into_iter()
+            .map(|(what, count)| (format!("{step}: {what}"), count))
+            .collect();
+        self.culprits = self
+            .culprits
+            .into_iter()
+            .map(|(what, files)| (format!("{step}: {what}"), files))
+            .collect();
+        self
+    }
+
     pub fn merge(mut self, other: Self) -> Self {
         self.right += other.right;
         for (what, count) in other.wrong {
             *self.wrong.entry(what).or_default() += count;
+        }
+        for (what, files) in other.culprits {
+            self.culprits.entry(what).or_default().extend(files);
         }
         self.span = self.span.max(other.span);
         self.opened.0 += other.opened.0;

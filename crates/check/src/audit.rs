@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
+use crate::Error;
 use crate::action::Action;
 use crate::actor::Actor;
 use crate::history::{Clock, History};
 use crate::topic::Topic;
-use crate::Error;
 
 /// Time for a lock's dead holder to be evicted, in seconds.
 const EVICTION_WAIT: usize = 60;

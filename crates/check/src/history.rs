@@ -96,7 +96,7 @@ pub enum Excuse {
     Nothing,
     /// This client was itself the victim: it may wait as long as the fault lasts, and be evicted.
     Client(u32),
-    /// Writes may fail with `ENOSPC`.
+    /// Changes may fail with `ENOSPC`.
     NoSpace,
     /// The fault is beyond what the redundancy bears: all may wait as long as it lasts.
     Outage,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::analysis;
 use crate::crew::Shape;
 use crate::servers::Work;
-use crate::tally::Percentiles;
+use crate::tally::{Culprits, Percentiles, Tally};
 
 /// Each time is that of the round in which it was worst. Counts are over all rounds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,8 +59,17 @@ pub struct Round {
     /// Files that another client found with the right bytes.
     pub verified: u64,
     pub failed: BTreeMap<String, u64>,
+    /// Some of the ranks that failed in each way.
+    pub failed_ranks: Culprits,
     pub analysis_before: Option<analysis::Report>,
     pub analysis_during: Option<analysis::Report>,
+}
+
+impl Round {
+    pub(super) fn add_failures(&mut self, tally: Tally) {
+        self.failed.extend(tally.wrong);
+        self.failed_ranks.extend(tally.culprits);
+    }
 }
 
 impl Report {

@@ -54,8 +54,8 @@ pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
         let jobs = scope.spawn(|| checkpoints::run(&rig, || is_over.load(Ordering::Relaxed)));
         let result = ordeal.undergo(faults);
         is_over.store(true, Ordering::Relaxed);
-        let reports = jobs.join().expect("the jobs do not panic");
-        reports.iter().for_each(|report| checkpoints::judge(&rig, report));
+        let jobs = jobs.join().expect("the jobs do not panic");
+        jobs.iter().for_each(|job| checkpoints::judge(&rig, job));
         result
     })?;
     rig.judge(ordeal.company)?;

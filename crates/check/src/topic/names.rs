@@ -14,7 +14,7 @@
 
 mod model;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use porcupine_rs::{CheckResult, check_operations_info_timeout, check_operations_timeout};
 use rand::RngExt;
@@ -33,7 +33,7 @@ const TICK: Duration = Duration::from_millis(40);
 const CALLS_A_TICK: usize = 3;
 /// In a calm arena caches fill and must be called back. In a wild one changes race.
 const SHARES_OF_CHANGES: [f64; 4] = [0.02, 0.1, 0.3, 0.7];
-const SEARCH_LIMIT: Duration = Duration::from_secs(300);
+const SEARCH_LIMIT: Duration = Duration::from_secs(60);
 
 const PARENTS: [&str; 2] = ["a", "b"];
 const FILES: [&str; 2] = ["f0", "f1"];
@@ -124,7 +124,10 @@ pub fn audit(arena: &str) -> Vec<Action> {
 pub fn judge(arena: &Subject, verdict: &mut Verdict) {
     let steps = model::steps(&arena.records);
     verdict.count("arenas searched by Porcupine", 1);
-    match check_operations_timeout(&steps, SEARCH_LIMIT) {
+    let began = Instant::now();
+    let result = check_operations_timeout(&steps, SEARCH_LIMIT);
+    verdict.time("longest search of an arena", began.elapsed().as_secs_f64());
+    match result {
         CheckResult::Ok => {}
         CheckResult::Unknown => {
             verdict.broken(Promise::Linearizable, format!("{}: the search gave up", arena.path));

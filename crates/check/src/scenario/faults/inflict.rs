@@ -29,8 +29,12 @@ impl Ordeal<'_> {
         match fault.victim {
             Victim::Node(role, number) => {
                 let node = rig.cluster.node(&format!("{}{number}", role.name()))?;
-                let excuse =
-                    if fault.kind == Kind::FullDisk { Excuse::NoSpace } else { Excuse::Nothing };
+                // A full object server must be written around.
+                let excuse = if (role, fault.kind) == (Role::Meta, Kind::FullDisk) {
+                    Excuse::NoSpace
+                } else {
+                    Excuse::Nothing
+                };
                 rig.disturb(&label, &node.name, excuse, || self.strike_node(node, fault, random))
             }
             Victim::Client(number) => {

@@ -141,7 +141,17 @@ impl Model for Tree {
         let mut tree = tree.clone();
         if number + 1 < call.legs.len() {
             tree.walks.insert(call.index, (number + 1, reached));
-            return (reached.is_some() || call.got(Err("ENOENT")), tree);
+            // The last step would refuse these too, but only after a long search in vain.
+            let is_last_lookup = number + 2 == call.legs.len();
+            let is_legal = match (reached, &call.op) {
+                (None, _) => call.got(Err("ENOENT")),
+                (Some(inode), Op::Stat { .. } | Op::Read { .. }) if is_last_lookup => {
+                    call.got(Ok(())) && tree.tell(call, inode)
+                }
+                (Some(_), Op::Chmod { .. }) if is_last_lookup => call.got(Ok(())),
+                _ => true,
+            };
+            return (is_legal, tree);
         }
         tree.walks.remove(&call.index);
         let is_legal = match reached {
