@@ -185,14 +185,6 @@ impl<M: Machine> Replicas<M> {
         directory.running.values().filter_map(|it| it.mailbox.lock().status.clone()).collect()
     }
 
-    /// Whether some group's queue is half full.
-    pub fn is_overloaded(&self) -> bool {
-        let directory = self.directory.read();
-        directory.running.values().any(|it| {
-            it.mailbox.lock().inputs[Priority::Normal as usize].len() >= QUEUED_INPUTS / 2
-        })
-    }
-
     fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox<M::Input>)) {
         if let Some(handle) = self.directory.read().running.get(&group) {
             write(&mut handle.mailbox.lock());

@@ -61,8 +61,12 @@ pub enum Op {
         file: FileId,
         blocks: usize,
     },
-    /// By a user who owns nothing, and so depends on the directory's mode.
-    Lookup(Place),
+    /// By users who own nothing, and so depend on the directory's mode. The last one's answer is
+    /// checked. Many at once make the client ask for whole sets of subdirectories from then on.
+    Lookup {
+        at: Place,
+        users: u32,
+    },
     /// The lookup within a stat by name. The `Stat` that follows has its attributes.
     StatAt(Place),
     /// The lookup within an open by name. The `Read` that follows uses the handle.

@@ -81,7 +81,9 @@ impl Model {
             _ => None,
         };
         Rule::Sees(match (op, inode) {
-            (Op::Lookup(at) | Op::StatAt(at) | Op::OpenAt(at), _) => Seen::File(self.names[at]),
+            (Op::Lookup { at, .. } | Op::StatAt(at) | Op::OpenAt(at), _) => {
+                Seen::File(self.names[at])
+            }
             (&Op::Parent(dir), _) => Seen::File(self.parent(dir).unwrap_or(dir)),
             (&Op::List(dir), _) => Seen::Names(self.children(dir).collect()),
             (Op::Split(_) | Op::Flock { .. }, _) => return Rule::Succeeds,
@@ -140,7 +142,7 @@ impl Model {
                     None => {}
                 }
             }
-            Op::Lookup(at) => match self.inodes.get(&at.0) {
+            Op::Lookup { at, .. } => match self.inodes.get(&at.0) {
                 None => fails(true, &GONE),
                 Some(dir) if dir.mode & 0o001 == 0 => fails(true, &[Errno::Denied]),
                 Some(_) => fails(!self.names.contains_key(&at), &[Errno::NotFound]),

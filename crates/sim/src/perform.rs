@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
@@ -85,8 +86,10 @@ impl Performer<'_> {
                 sleep(Duration::from_millis(hold)).await;
                 file.close().await?;
             }
-            Op::Lookup((dir, letter)) => {
-                let entry = client.lookup(&Caller::new(1000, 1000), dir, &name(letter)).await?;
+            Op::Lookup { at: (dir, letter), users } => {
+                let look =
+                    async |uid| client.lookup(&Caller::new(uid, uid), dir, &name(letter)).await;
+                let entry = join_all((1..=users).map(look)).await.pop().expect("somebody asks")?;
                 return Ok(Seen::File(self.meet(entry)));
             }
             Op::StatAt((dir, letter)) => {

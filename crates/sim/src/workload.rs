@@ -181,7 +181,7 @@ impl Workload {
     fn draw_cached(&self, rng: &mut Rng) -> Op {
         match rng.choice(&self.known.borrow().files) {
             Some(&file) if rng.u8(..3) == 0 => Op::Stat(file),
-            _ => Op::Lookup(self.draw_place(rng)),
+            _ => Op::Lookup { at: self.draw_place(rng), users: 1 },
         }
     }
 
@@ -219,7 +219,7 @@ impl Workload {
             }
             10 if rng.u8(..4) == 0 => Op::Truncate { file, blocks: rng.usize(..6) },
             10 | 11 => Op::Read(file),
-            12 => Op::Lookup(at),
+            12 => Op::Lookup { at, users: if rng.bool() { 1 } else { 20 } },
             13 => Op::Stat(any),
             14 => Op::Parent(dir),
             15 => Op::Create { at, what: Making::OpenFile },

@@ -88,6 +88,8 @@ pub struct Consensus {
     everyone_has: u64,
     horizon: Horizon,
     next_housekeeping: Time,
+    /// Since when the table has taken no entries.
+    backlogged_since: Option<Time>,
 }
 
 impl Consensus {
@@ -132,6 +134,7 @@ impl Consensus {
             everyone_has: 0,
             horizon: Horizon::new(setup.limits.spare_log_bytes),
             next_housekeeping: now,
+            backlogged_since: None,
         }
     }
 
@@ -204,6 +207,8 @@ impl Consensus {
             return;
         }
         self.report_applied();
+        self.backlogged_since =
+            self.backlogged_since.or(Some(now)).filter(|_| self.table.is_backlogged());
         self.tick_standing(now);
         self.tick_election(now);
         self.tick_leader(now);
@@ -402,7 +407,8 @@ impl Consensus {
     }
 
     fn is_stalled(&self, now: Time) -> bool {
-        self.raft.store().delay(now) >= timing::STALL || self.table.is_backlogged()
+        let backlog = now - self.backlogged_since.unwrap_or(now);
+        self.raft.store().delay(now).max(backlog) >= timing::STALL
     }
 
     fn last(&self) -> Position {

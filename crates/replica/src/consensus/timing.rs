@@ -30,7 +30,7 @@ pub const ALLOWED_LAG: Duration = millis(500);
 pub const QUESTION: Duration = millis(200);
 /// How often the table is checkpointed and the log compacted.
 pub const HOUSEKEEPING: Duration = millis(1000);
-/// A log write that takes this long means that the disk has stalled.
+/// A write that takes this long means that the disk has stalled.
 pub const STALL: Duration = millis(3000);
 /// How long a piece of a snapshot may go unanswered before it is sent again.
 pub const PIECE_RETRY: Duration = millis(1000);

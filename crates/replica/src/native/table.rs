@@ -388,7 +388,10 @@ impl Table for GroupTable {
 
     fn is_backlogged(&self) -> bool {
         let is_waiting = self.saving.as_ref().is_some_and(|(thread, _)| !thread.is_finished());
-        is_waiting && self.view.overlay.bytes() >= self.burst_bytes + 2 * BURST_BYTES as usize
+        let overlay = &self.view.overlay;
+        // Each snapshot may add a layer, and a scan recurses through them all.
+        let is_deep = overlay.sealed_layers() >= 16 * MOST_LAYERS;
+        is_waiting && (is_deep || overlay.bytes() >= self.burst_bytes + 2 * BURST_BYTES as usize)
     }
 
     fn stage(&mut self, rows: &[Row]) {

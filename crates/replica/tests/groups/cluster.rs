@@ -29,6 +29,8 @@ pub struct Node {
     replica: Option<Replica<Ledger>>,
     pub is_paused: bool,
     pub is_disk_stalled: bool,
+    /// It is asked for no appends.
+    pub is_idle: bool,
     clock_rate: f64,
 }
 
@@ -130,6 +132,12 @@ impl Cluster {
         self.cuts.extend((0..self.nodes.len()).flat_map(|other| [(node, other), (other, node)]));
     }
 
+    /// Leaves `node` in touch with `peer` alone.
+    pub fn pair(&mut self, node: usize, peer: usize) {
+        self.isolate(node);
+        self.cuts.retain(|pair| ![(node, peer), (peer, node)].contains(pair));
+    }
+
     pub fn vouch(&mut self, node: usize) {
         let now = self.clock(node);
         self.nodes[node].replica.as_mut().expect("it is up").vouch(now);
@@ -204,7 +212,7 @@ impl Cluster {
             node.disk.sync();
         }
         let text = self.rng.u64(..).to_le_bytes().to_vec();
-        let append = (self.rng.u8(..6) == 0).then_some(Input::Append(text));
+        let append = (self.rng.u8(..6) == 0 && !node.is_idle).then_some(Input::Append(text));
         replica.turn(now, Timestamp::default(), append.into_iter().chain([Input::Length]));
 
         for (to, message) in replica.drain_messages() {

@@ -114,6 +114,40 @@ fn a_member_with_an_old_disk_waits_for_the_one_that_knows_better() {
     cluster.settle();
 }
 
+#[test]
+fn a_member_with_an_old_disk_does_not_go_back_to_a_deposed_leader() {
+    let mut cluster = three();
+    cluster.isolate(0);
+    let mut old = [1, 2].map(|node| Some(cluster.copy_disk(node)));
+    while cluster.run(5) == 0 || cluster.terms.len() == 1 {}
+    let successor = cluster.leader().unwrap().0;
+    let forgetful = 3 - successor;
+    cluster.restart_on(forgetful, old[forgetful - 1].take().unwrap());
+    // It hears the successor's answer, and from then on only the leader of the old term.
+    cluster.run(60);
+    cluster.pair(forgetful, 0);
+    cluster.run(1000);
+    cluster.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn a_restart_does_not_free_a_member_from_its_promise_to_the_leader() {
+    let mut cluster = three();
+    cluster.nodes[0].is_idle = true;
+    cluster.pair(2, 1);
+    cluster.run(2000);
+    cluster.place(&[1, 0, 2]);
+    cluster.crash(1);
+    cluster.start(1);
+    // It hears the leader's answer, and then could win with the third while the lease still runs.
+    cluster.pair(1, 0);
+    cluster.run(60);
+    cluster.pair(1, 2);
+    assert!(cluster.run(2000) > 0);
+    assert_eq!(cluster.breach, None);
+}
+
 /// A vouch skips the rule, so this is what Raft alone would do.
 #[test]
 fn without_the_rule_an_old_disk_loses_acknowledged_lines() {
