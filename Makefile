@@ -44,7 +44,7 @@ demo: build
 
 # The tests mount file systems and act as other users, so they need root.
 test: lint test-tools
-	PATH="$(TARGET)/tools/bin:$$PATH" $(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
+	$(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
 
 lint: rocksdb
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 \

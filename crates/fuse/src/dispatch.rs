@@ -15,8 +15,8 @@ use shoal_proto::{Caller, Errno, Name};
 use tokio::runtime::Handle;
 
 use crate::caller::Thread;
-use crate::convert;
 use crate::volume::Volume;
+use crate::{convert, locks};
 
 /// File ids are never reused, so one generation is enough.
 const GENERATION: Generation = Generation(0);
@@ -133,7 +133,7 @@ replies! {
         Sized::Data(bytes) => reply.data(&bytes),
     };
     ReplyLock: |reply, lock: FileLock| {
-        reply.locked(lock.first, lock.last, convert::lock_type(lock.mode), lock.pid)
+        reply.locked(lock.first, lock.last.min(locks::END), convert::lock_type(lock.mode), lock.pid)
     };
     ReplyStatfs: |reply, space: Space| {
         let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);

@@ -16,7 +16,8 @@ use crate::volume::Volume;
 pub enum Pages {
     /// Reads and writes pass it by, and only mappings use it. Needs Linux 6.6.
     Bypassed,
-    /// Before each read the kernel asks for the attributes, and drops its pages if they changed.
+    /// Before each read the kernel asks for the attributes, unless it may cache those, and drops
+    /// its pages if they have changed.
     Revalidated,
 }
 

@@ -106,8 +106,9 @@ impl Filesystem for Kernel {
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
-        let maps_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        let pages = if maps_direct { Pages::Bypassed } else { Pages::Revalidated };
+        let is_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+            && self.0.volume.kernel_cache.is_zero();
+        let pages = if is_direct { Pages::Bypassed } else { Pages::Revalidated };
         self.0.volume.pages.get_or_init(|| pages);
         Ok(())
     }
@@ -130,9 +131,9 @@ impl Filesystem for Kernel {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let previous = self.0.volume.walks.take(request.pid());
+        let trail = self.0.volume.walks.take(request.pid());
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.stat(&caller, previous, inode).await
+            volume.stat(&caller, trail, inode).await
         });
     }
 

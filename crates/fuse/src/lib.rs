@@ -69,7 +69,12 @@ impl Mount {
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+        // Permissions are ours to check, unless the kernel is to walk paths or open devices
+        // without asking.
+        let is_kernel_guard =
+            !options.kernel_cache.is_zero() || options.flags.contains(&MountOption::Dev);
         config.mount_options = options.flags;
+        config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
         config.mount_options.extend([
             MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.

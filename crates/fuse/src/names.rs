@@ -10,32 +10,30 @@ use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
 use crate::volume::Volume;
-use crate::walks::Step;
+use crate::walks::{Step, Trail};
 
 impl Volume {
     pub async fn lookup(
         &self,
         caller: &Caller,
-        (thread, previous): (u32, Option<Step>),
+        (thread, mut trail): (u32, Trail),
         (parent, name): Place,
     ) -> Result<Inode, Errno> {
         let dir = self.file(parent);
         if let Some(inode) = self.handoffs.retrace(thread, caller, dir, &name) {
             return Ok(self.placed(inode, (parent, name)));
         }
-        let mut inode = self.walk(caller, dir, &name).await?;
-        let step = Step { dir, name: name.clone(), found: FileId(inode.attr.ino.0) };
-        let is_directory = inode.attr.kind == FileType::Directory;
-        match previous.filter(|previous| !is_directory && previous.is_twin_of(&step)) {
-            // `rename` looks up both names, and if they give one inode it succeeds without asking
-            // us. Had another client made the same rename in between, both would be told that they
-            // had moved the file. So the kernel is shown two inodes, and the shard decides.
-            Some(source) => {
-                inode.attr.ino = self.inodes.lock().alias(step.found);
-                inode.name_for = Duration::ZERO;
-                self.walks.record(thread, source);
-            }
-            None => self.walks.record(thread, step),
+        let inode = self.walk(caller, dir, &name).await;
+        let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
+        let is_twin = trail.extend(dir, &name, found);
+        self.walks.record(thread, trail);
+        let mut inode = inode?;
+        // `rename` looks up both names, and if they give one inode it succeeds without asking us.
+        // Had another client made the same rename in between, both would be told that they had
+        // moved the file. So the kernel is shown two inodes, and the shard decides.
+        if is_twin && inode.attr.kind != FileType::Directory {
+            inode.attr.ino = self.inodes.lock().alias(FileId(inode.attr.ino.0));
+            inode.name_for = Duration::ZERO;
         }
         Ok(self.placed(inode, (parent, name)))
     }
@@ -58,16 +56,16 @@ impl Volume {
         inode
     }
 
-    /// If `previous` found this inode, this is the second half of a `stat` by name, and another
+    /// If `trail` leads to this inode, this is the second half of a `stat` by name, and another
     /// client may have removed or replaced it since the first.
     pub async fn stat(
         &self,
         caller: &Caller,
-        previous: Option<Step>,
+        trail: Trail,
         inode: INodeNo,
     ) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        let by_name = previous.filter(|step| step.found == file);
+        let by_name = trail.step_to(file);
         let is_directory = || self.inodes.lock().is_directory(inode);
         match (self.client.stat(caller, file).await, by_name) {
             // No path leads to a file without links, so show it as it was just before.

@@ -14,7 +14,7 @@ use nix::sys::stat::Mode;
 use nix::sys::statvfs::statvfs;
 use shoal_testkit::{cluster, eventually, run};
 
-use super::{errno, on_both};
+use super::{errno, on_both, remount};
 
 /// Whether `script` succeeds as user and group 1000, with these supplementary groups.
 fn user_may(groups: &str, script: &str, path: &Path) -> bool {
@@ -175,6 +175,22 @@ fn a_listing_is_a_snapshot_until_it_is_rewound() {
     (0..100).for_each(|number| fs::remove_file(name(number * 30)).unwrap());
     assert_eq!(1 + names.map(Result::unwrap).count(), 2 + NAMES);
     assert_eq!(dir.iter().map(Result::unwrap).count(), 2 + NAMES - 100);
+}
+
+#[test]
+fn a_kernel_that_may_cache_answers_alone_but_lets_nobody_past_a_directory() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount(&cluster, "ro,kernel_cache=600");
+    let [here, there] = on_both(&cluster, "private/notes");
+    fs::create_dir(there.parent().unwrap()).unwrap();
+    chmod(there.parent().unwrap(), 0o700);
+    fs::write(&there, "secret").unwrap();
+
+    assert_eq!(fs::read(&here).unwrap(), b"secret");
+    assert!(here.exists() && !user_may("1", r#"stat "$0" || cat "$0""#, &here));
+    assert_eq!(errno(fs::remove_file(&here)), libc::EROFS);
+    fs::remove_file(there).unwrap();
+    assert!(here.exists(), "this is the price of the option");
 }
 
 #[test]

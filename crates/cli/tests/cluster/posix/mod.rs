@@ -8,10 +8,14 @@ pub mod suites;
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
+use std::time::Duration;
 
-use shoal_testkit::TestCluster;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{TestCluster, eventually, run};
 
 /// Starts programs, each with a library preloaded or without.
 #[derive(Default)]
@@ -35,6 +39,29 @@ fn fixture(name: &str) -> PathBuf {
 /// One name, as two clients see it.
 fn on_both(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
     [0, 1].map(|number| cluster.mount(number).join(name))
+}
+
+/// A daemon that stops when this is dropped.
+struct Daemon(Child);
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM).unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Puts a mount with these options in the place of the cluster's first.
+fn remount(cluster: &TestCluster, options: &str) -> Daemon {
+    cluster.kill("mount0");
+    run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
+    let mut mount = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
+    let daemon = Daemon(mount.arg(cluster.mount(0)).spawn().unwrap());
+    let is_root = |attr: std::fs::Metadata| attr.ino() == 1;
+    eventually("it is mounted", Duration::from_secs(60), || {
+        cluster.mount(0).metadata().is_ok_and(is_root)
+    });
+    daemon
 }
 
 /// The errno of a call that must have failed.

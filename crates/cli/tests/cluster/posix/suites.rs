@@ -1,8 +1,10 @@
 //! Other people's test suites.
 
-use shoal_testkit::{cluster, run};
+use std::path::{Path, PathBuf};
 
-use super::{Launcher, fixture};
+use shoal_testkit::{TestCluster, cluster, run};
+
+use super::{Launcher, fixture, remount};
 
 #[test]
 fn pjdfstest_passes() {
@@ -14,9 +16,17 @@ fn fsx_finds_no_wrong_byte_in_100_000_operations() {
     fsx(&Launcher::default());
 }
 
+/// Kernels before 6.6 take this way too.
+#[test]
+fn fsx_finds_no_wrong_byte_through_the_page_cache() {
+    let cluster = cluster!(mounts: 1);
+    let _daemon = remount(&cluster, "kernel_cache=0.001");
+    exercise(&Launcher::default(), &cluster, 10_000);
+}
+
 pub fn pjdfstest(launcher: &Launcher) {
     let cluster = cluster!(meta: 4, mounts: 1);
-    let mut suite = launcher.command("pjdfstest");
+    let mut suite = launcher.command(tool("pjdfstest"));
     suite.arg("-c").arg(fixture("pjdfstest.toml")).arg("-p").arg(cluster.mount(0));
     let report = run(suite.env("NO_COLOR", "1"));
     // On ext4 it also runs `link_count_max`. Here it cannot: the C library knows that limit only
@@ -27,8 +37,18 @@ pub fn pjdfstest(launcher: &Launcher) {
 
 pub fn fsx(launcher: &Launcher) {
     let cluster = cluster!(mounts: 1);
-    let mut suite = launcher.command("fsx");
-    suite.args(["-N", "100000", "-S", "1", "-f"]).arg(fixture("fsx.toml"));
+    exercise(launcher, &cluster, 100_000);
+}
+
+fn exercise(launcher: &Launcher, cluster: &TestCluster, operations: u32) {
+    let mut suite = launcher.command(tool("fsx"));
+    suite.args(["-N", &operations.to_string(), "-S", "1", "-f"]).arg(fixture("fsx.toml"));
     let report = run(suite.arg("-P").arg(cluster.scratch("")).arg(cluster.mount(0).join("fsx")));
     assert!(report.contains("All operations completed A-OK!"), "{report}");
+}
+
+/// Where `make test` installs it, or else on the path.
+fn tool(name: &str) -> PathBuf {
+    let installed = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../tools/bin").join(name);
+    if installed.exists() { installed } else { name.into() }
 }
