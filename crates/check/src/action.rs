@@ -10,7 +10,7 @@ use shoal_bench::op::{Op, Seen};
 use shoal_bench::pattern::CHUNK_BYTES;
 
 use crate::blocks::{self, BLOCK_BYTES, Run, Stamp};
-use crate::history::{Clock, Nanos};
+use crate::clock::{Clock, Nanos};
 
 /// A writer dawdles, so that faults find it with unflushed writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(15);

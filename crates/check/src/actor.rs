@@ -15,7 +15,8 @@ use tokio::runtime::Runtime;
 
 use crate::Error;
 use crate::action::{Action, Outcome};
-use crate::history::{Clock, Journal, Nanos, nanos};
+use crate::clock::{Clock, Nanos, nanos};
+use crate::history::Journal;
 use crate::topic::Topic;
 
 /// The number of a client of the harness itself.

@@ -9,7 +9,8 @@ use rayon::prelude::*;
 use crate::Error;
 use crate::action::Action;
 use crate::actor::Actor;
-use crate::history::{Clock, History};
+use crate::clock::Clock;
+use crate::history::History;
 use crate::topic::Topic;
 
 /// Time for a lock's dead holder to be evicted, in seconds.
@@ -25,7 +26,7 @@ pub fn set_up(config: &Path, history: &Path) -> Result<(), Error> {
 
 /// Has a new client read back all that the history mentions, and adds that to the history.
 pub fn audit(config: &Path, history: &Path, clock: Clock) -> Result<(), Error> {
-    let before = History::load(history, Duration::ZERO)?;
+    let before = History::load(history)?;
     let auditor = Actor::outsider(config, history, clock)?;
     let subjects = before.subjects();
     subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(

@@ -10,45 +10,14 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
 
-use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::action::{Action, Outcome};
+use crate::clock::{Clock, Nanos, SECOND};
 
-/// Nanoseconds on a [`Clock`].
-pub type Nanos = i64;
-pub const SECOND: Nanos = 1_000_000_000;
 /// When a call that was never answered is taken to end: it may still take effect at any time.
 pub const NEVER: Nanos = Nanos::MAX;
-
-/// The machine's monotonic clock, set to the wall clock once. Copies of one value agree exactly on
-/// one machine, whatever the wall clock does later.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Clock {
-    offset: Nanos,
-}
-
-impl Clock {
-    pub fn set_now() -> Self {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { offset: nanos(wall) - Self { offset: 0 }.now() }
-    }
-
-    pub fn now(self) -> Nanos {
-        let reading = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has this clock");
-        nanos(reading.into()) + self.offset
-    }
-}
-
-pub fn nanos(span: Duration) -> Nanos {
-    span.as_nanos() as Nanos
-}
-
-pub fn seconds(span: Nanos) -> f64 {
-    span as f64 / SECOND as f64
-}
 
 /// One call of one client.
 #[derive(Clone, Debug, Serialize)]
@@ -148,14 +117,12 @@ pub struct History {
     /// In the order of their starts.
     pub records: Vec<Record>,
     pub disturbances: Vec<Disturbance>,
-    /// The most by which the clock of a machine that recorded may be off.
-    pub skew: Nanos,
 }
 
 impl History {
-    /// Merges every journal in `folder`. Each call is widened by `skew` at both ends.
-    pub fn load(folder: &Path, skew: Duration) -> io::Result<Self> {
-        let mut history = Self { skew: nanos(skew), ..Self::default() };
+    /// Merges every journal in `folder`.
+    pub fn load(folder: &Path) -> io::Result<Self> {
+        let mut history = Self::default();
         for entry in fs::read_dir(folder)? {
             history.add(BufReader::new(File::open(entry?.path())?))?;
         }
@@ -164,18 +131,17 @@ impl History {
     }
 
     fn add(&mut self, journal: impl BufRead) -> io::Result<()> {
-        let (mut unanswered, skew) = (HashMap::new(), self.skew);
+        let mut unanswered = HashMap::new();
         for line in journal.lines() {
             match serde_json::from_str(&line?) {
                 Ok(Line::Call { number, client, at, action }) => {
                     unanswered.insert(number, self.records.len());
-                    let (start, outcome) = (at - skew, Outcome::unknown());
+                    let (start, outcome) = (at, Outcome::unknown());
                     self.records.push(Record { client, start, end: NEVER, action, outcome });
                 }
-                Ok(Line::Return { number, at, mut outcome }) => {
-                    outcome.synced = outcome.synced.map(|at| at + skew);
+                Ok(Line::Return { number, at, outcome }) => {
                     let index = unanswered.remove(&number).ok_or(io::ErrorKind::InvalidData)?;
-                    (self.records[index].end, self.records[index].outcome) = (at + skew, outcome);
+                    (self.records[index].end, self.records[index].outcome) = (at, outcome);
                 }
                 Ok(Line::Fault(disturbance)) => self.disturbances.push(disturbance),
                 // Its author was killed in the middle of the line.

@@ -1,14 +1,15 @@
 //! Checks the promises from outside, on real processes and real mounts.
 //!
 //! Recorded clients, the *actors*, work while a [`scenario`] hurts the cluster. Afterwards their
-//! merged [`history`] is judged against each [`Promise`]. The checks know the promises and POSIX,
+//! merged [`History`] is judged against each [`Promise`]. The checks know the promises and POSIX,
 //! and nothing of how Shoal keeps them. `docs/reliability.md` tells how to run them.
 
 mod action;
 mod actor;
 mod audit;
 mod blocks;
-pub mod history;
+mod clock;
+mod history;
 mod rig;
 pub mod scenario;
 mod topic;
@@ -16,6 +17,8 @@ mod verdict;
 
 pub use crate::actor::{Role, Way};
 pub use crate::audit::{audit, set_up};
+pub use crate::clock::Clock;
+pub use crate::history::History;
 pub use crate::rig::sandbox;
 pub use crate::verdict::{Promise, Verdict};
 

@@ -20,7 +20,8 @@ use shoal_local::{Cluster, Node, Role, Shape};
 
 use self::company::Company;
 use self::disk::Disk;
-use crate::history::{Clock, Disturbance, Excuse, History, Journal};
+use crate::clock::Clock;
+use crate::history::{Disturbance, Excuse, History, Journal};
 use crate::{Error, Promise, Verdict};
 
 /// How soon after its writer's eviction an orphan must be gone.
@@ -225,7 +226,7 @@ impl Rig {
             crate::audit(&self.cluster.client_config(), &self.history(), self.journal.clock)?;
             self.fsck()?;
         }
-        let judged = Verdict::on(&History::load(&self.history(), Duration::ZERO)?);
+        let judged = Verdict::on(&History::load(&self.history())?);
         let mut verdict = self.verdict.lock();
         *verdict = std::mem::take(&mut *verdict).merge(judged);
         Ok(())

@@ -6,7 +6,8 @@ use std::fmt;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::history::{Excuse, History, Nanos, Record, SECOND, seconds};
+use crate::clock::{Nanos, SECOND, seconds};
+use crate::history::{Excuse, History, Record};
 use crate::topic::{Subject, Topic};
 
 const LONGEST_STALL: Nanos = 60 * SECOND;

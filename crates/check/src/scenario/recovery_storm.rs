@@ -13,7 +13,8 @@ use shoal_bench::servers::Census;
 use shoal_local::{Node, Role, Shape};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 
-use crate::history::{Excuse, seconds};
+use crate::clock::seconds;
+use crate::history::Excuse;
 use crate::rig::Rig;
 use crate::rig::network::{Cut, Direction};
 use crate::{Error, Promise, Verdict};

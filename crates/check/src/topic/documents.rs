@@ -10,7 +10,8 @@ use super::{Subject, Topic};
 use crate::action::{Action, Manner};
 use crate::actor::Player;
 use crate::blocks::{Run, Stamp};
-use crate::history::{Nanos, Record, SECOND};
+use crate::clock::{Nanos, SECOND};
+use crate::history::Record;
 use crate::verdict::{Promise, Verdict};
 
 /// The sizes of a writer's files: with the inode, in one small object, and in several large ones.

@@ -36,7 +36,7 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
     holds.sort_by_key(|(held, _)| *held);
     verdict.count("holds of a flock", holds.len() as u64);
     for (((_, freed), first), ((taken, _), second)) in holds.iter().zip(holds.iter().skip(1)) {
-        if taken + 2 * file.history.skew < *freed {
+        if taken < freed {
             verdict.contradicted(Promise::FileLocks, "two holders at once", [*first, *second]);
         }
     }

@@ -1,12 +1,12 @@
 use std::io::{self, stdin};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
-use shoal_check::history::{Clock, History};
+use anyhow::{Context, ensure};
 use shoal_check::scenario::{self, Faults, Storm};
-use shoal_check::{Error, Role, Verdict, Way, sandbox};
+use shoal_check::{Clock, Error, History, Role, Verdict, Way, sandbox};
 
 use crate::output::Output;
 
@@ -24,8 +24,10 @@ Examples, as root. Each starts a cluster of its own, in namespaces of its own:
   shoal check stuck-holder --dir /tmp/stuck
 On a cluster of separate machines, while you inflict the faults:
   shoal check prepare --config client.toml --history history
-  shoal check record --config client.toml --history history --number 0 --of 8 --seconds 300
-  shoal check judge --config client.toml --history merged --skew-ms 50";
+  shoal check clock 0.0.0.0:7900 &
+  shoal check record --config client.toml --history history --clock login1:7900 \\
+      --number 0 --of 8 --seconds 300
+  shoal check judge --config client.toml --history merged";
 
 #[derive(clap::Subcommand)]
 enum Check {
@@ -79,6 +81,11 @@ enum Check {
     },
     /// On any cluster: make what `record` works on. Once for each file system.
     Prepare(Run),
+    /// On any cluster: tell the time to all who `record`. Run `judge` on the same machine.
+    Clock {
+        #[arg(value_name = "HOST:PORT", value_parser = address)]
+        listen: SocketAddr,
+    },
     /// On any cluster: be one client of the mixed load, and write down all that it sees.
     Record {
         #[command(flatten)]
@@ -86,6 +93,9 @@ enum Check {
         /// Work through this mount instead of the library.
         #[arg(long, value_name = "DIR")]
         mount: Option<PathBuf>,
+        /// Where `shoal check clock` listens.
+        #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+        clock: SocketAddr,
         /// Which of the clients this is, from 0.
         #[arg(long)]
         number: u32,
@@ -105,9 +115,6 @@ enum Check {
         /// First read everything back from this cluster, and add that to the history.
         #[arg(long, value_name = "FILE")]
         config: Option<PathBuf>,
-        /// The most by which the wall clock of a machine that recorded may be off.
-        #[arg(long, default_value_t = 0)]
-        skew_ms: u64,
         #[command(flatten)]
         output: Output,
     },
@@ -135,6 +142,10 @@ struct Run {
     history: PathBuf,
 }
 
+fn address(text: &str) -> anyhow::Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the name has no address")
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.check {
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
@@ -151,19 +162,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
         Check::Prepare(Run { config, history }) => Ok(shoal_check::set_up(&config, &history)?),
-        Check::Record { run: Run { config, history }, mount, number, of, seconds, seed } => {
-            let (way, clock) = (mount.map_or(Way::Library(config), Way::Mount), Clock::set_now());
+        Check::Record { run: Run { config, history }, mount, clock, number, of, seconds, seed } => {
+            let (way, clock) = (mount.map_or(Way::Library(config), Way::Mount), Clock::At(clock));
             let role = Role { way, number, company: of.get(), seed, clock, history };
             Ok(role.play(|| std::thread::sleep(Duration::from_secs(seconds)))?)
         }
-        Check::Judge { history, config, skew_ms, output } => {
-            let skew = Duration::from_millis(skew_ms);
+        Check::Clock { listen } => Ok(Clock::set_now().serve(&TcpListener::bind(listen)?)?),
+        Check::Judge { history, config, output } => {
             if let Some(config) = config {
-                // Or the audit's first calls would seem to overlap the last ones of the run.
-                std::thread::sleep(2 * skew);
                 shoal_check::audit(&config, &history, Clock::set_now())?;
             }
-            conclude(output, Verdict::on(&History::load(&history, skew)?))
+            conclude(output, Verdict::on(&History::load(&history)?))
         }
         Check::Actor => {
             let role: Role =

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use shoal_bench::checkpoint::{Report, Round};
 
-use crate::history::{Excuse, Nanos, SECOND};
+use crate::clock::{Nanos, SECOND};
+use crate::history::Excuse;
 use crate::rig::Rig;
 use crate::{Error, Promise};
 
