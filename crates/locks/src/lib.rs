@@ -84,6 +84,8 @@ pub struct LockTable {
     recalled: BTreeSet<(LockKey, Round, SessionId)>,
     /// The sessions with a lock in `recalled`.
     owing: BTreeSet<SessionId>,
+    /// Locks that another shard granted, and when their holders' leases are surely over.
+    inherited: BTreeMap<LockKey, Time>,
     /// How many changes are under way in each scope.
     withheld: HashMap<Scope, u32>,
     cleared: Vec<Scope>,
@@ -102,6 +104,7 @@ impl LockTable {
             held: BTreeMap::new(),
             recalled: BTreeSet::new(),
             owing: BTreeSet::new(),
+            inherited: BTreeMap::new(),
             withheld: HashMap::default(),
             cleared: Vec::new(),
             poll_at: None,
@@ -197,6 +200,13 @@ impl LockTable {
         let (first, last) = scope.keys().into_inner();
         let range = (first, Round(0), SessionId(0))..=(last, round, SessionId(u64::MAX));
         self.recalled.range(range).next().is_none()
+            && self.inherited.range(scope.keys()).next().is_none()
+    }
+
+    /// Takes over a lock that another shard has recalled. That shard renews its holder's lease no
+    /// more, so it ends within one lease from now.
+    pub fn inherit(&mut self, now: Time, key: LockKey) {
+        self.inherited.insert(key, now + LEASE_WITH_DRIFT);
     }
 
     pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
@@ -239,6 +249,8 @@ impl LockTable {
         if self.sweep_at <= now {
             self.sweep_at = now + SWEEP_PERIOD;
             self.sweep(now);
+            let ended = self.inherited.extract_if(.., |_, ends| *ends <= now);
+            self.cleared.extend(ended.flat_map(|(key, _)| Scope::around(key)));
         }
         Effects { recalls, cleared: std::mem::take(&mut self.cleared) }
     }
@@ -246,6 +258,13 @@ impl LockTable {
     /// How many locks are recorded, void ones included.
     pub fn count(&self) -> usize {
         self.held.len() + self.recalled.len()
+    }
+
+    /// The locks in `scope` that are recalled and not yet back.
+    pub fn owed_in(&self, scope: Scope) -> impl Iterator<Item = LockKey> {
+        let (first, last) = scope.keys().into_inner();
+        let range = (first, Round(0), SessionId(0))..=(last, Round(u64::MAX), SessionId(u64::MAX));
+        self.recalled.range(range).map(|&(key, ..)| key)
     }
 
     /// The locks that are recalled and not yet back, and who has them.

@@ -213,7 +213,7 @@ impl Writer<'_> {
                 let committed = self.commit(file, session, commit, keeps_privileges);
                 return Some(Outcome::Committed(committed));
             }
-            Step::Expect(..) | Step::Pin(_) => {}
+            Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),

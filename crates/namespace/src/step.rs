@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
-use shoal_proto::lock::{HeldLock, LockMode};
+use shoal_proto::lock::{HeldLock, LockKey, LockMode};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
@@ -68,6 +68,9 @@ pub enum Step {
         attr: Attr,
         names: Vec<(Name, Entry)>,
     },
+    /// Writes nothing: the leader counts these cache locks, which the home of a split has recalled
+    /// in vain, as held for one more lease.
+    Inherit(Vec<LockKey>),
     RemoveStripe(FileId),
     /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
     Pin(FileId),
@@ -168,6 +171,7 @@ impl Step {
             | Self::Update(..)
             | Self::AddStripe { .. }
             | Self::RemoveStripe(_)
+            | Self::Inherit(_)
             | Self::Pin(_)
             | Self::Swept(_) => Ok(()),
         }

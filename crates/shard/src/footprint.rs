@@ -78,7 +78,7 @@ impl Footprint {
                 self.spoils.push(Scope::NamesIn(dir));
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
-            Step::Swept(_) => {}
+            Step::Inherit(_) | Step::Swept(_) => {}
         }
     }
 

@@ -166,8 +166,16 @@ impl Turn<'_, '_> {
         let txn = part.age.txn;
         match (part.stage, applied) {
             (Stage::Preparing, Applied::Prepared(ticket)) => {
-                if part.steps.iter().any(|step| matches!(step, Step::Pin(_))) {
-                    self.pin(txn.into());
+                for step in &part.steps {
+                    match step {
+                        Step::Pin(_) => self.pin(txn.into()),
+                        // Should we be deposed, the next leader waits out a whole lease anyway.
+                        Step::Inherit(keys) => {
+                            keys.iter()
+                                .for_each(|key| self.leader.locks.inherit(self.cx.now, *key));
+                        }
+                        _ => {}
+                    }
                 }
                 self.send(txn.coordinator, Message::Vote(txn, Some(ticket)));
                 Err(self.doubt(id, part, ticket, self.cx.now + INQUIRE_AFTER))

@@ -12,23 +12,22 @@
 
 mod coordinator;
 mod reply;
+mod split;
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use coordinator::Ballot;
 pub use coordinator::Deliveries;
-use shoal_namespace::plan::{Halt, Heard, MAX_NAMES_TO_SPLIT, Plan, Setting};
+use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
 use shoal_proto::data::Source;
 use shoal_proto::meta::{Change, Refusal};
-use shoal_proto::{Caller, FileId, HashSet, Kind, ShardId, Slot, Time, Timestamp};
+use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp};
 use smallvec::SmallVec;
 
 use crate::claims::{Age, ClaimSet};
 use crate::footprint::Footprint;
-use crate::heat::SPLIT_NAMES;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Op, Turn};
 use crate::peer::{Message, RESEND_AFTER};
@@ -37,12 +36,6 @@ use crate::waits::{Event, OpId};
 /// A request that has made no headway for this long is dropped. Its client sends it again if it
 /// still cares.
 const LIFETIME: Duration = Duration::from_secs(90);
-/// New names wait this long for a split that is recalling locks. Each one let in would tell its
-/// client that the directory has not split, and bring all that client's other creates here.
-const SPLIT_HEAD_START: Duration = Duration::from_millis(100);
-/// If a silent holder delays the split for longer, the directory may grow to this many names.
-const NAMES_BEFORE_SPLIT: u64 = 8 * SPLIT_NAMES;
-const _: () = assert!(2 * NAMES_BEFORE_SPLIT <= MAX_NAMES_TO_SPLIT);
 /// The pause after a failed attempt doubles from the first of these to the second.
 const BACK_OFF_MICROS: (u64, u64) = (1_000, 128_000);
 
@@ -65,7 +58,7 @@ pub struct ChangeOp {
     /// For the id of the inode that it may make.
     serial: u64,
     since: Timestamp,
-    expires: Time,
+    began: Time,
     attempts: u32,
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
@@ -134,7 +127,7 @@ impl Turn<'_, '_> {
             stage: Stage::Planning { not_before: not_before.max(self.leader.changes_from) },
             holdings: Holdings::default(),
             serial: self.leader.last_serial,
-            expires: self.cx.now + LIFETIME,
+            began: self.cx.now,
             attempts: 0,
             inquiry: None,
             claimed_at: 0,
@@ -172,7 +165,7 @@ impl Turn<'_, '_> {
         if let Some(past) = request.and_then(|id| self.namespace.recall(self.cx.store, id)) {
             return self.on_change_applied(id, op, past);
         }
-        if request.is_some() && self.cx.now >= op.expires {
+        if request.is_some() && self.cx.now >= op.began + LIFETIME {
             return self.on_change_applied(id, op, Applied::Superseded);
         }
         let bulk_bytes = op.task.bulk_bytes();
@@ -205,7 +198,12 @@ impl Turn<'_, '_> {
             self.await_writers(id, &mut op.holdings, file, request.session)
                 .inspect_err(|_| self.unclaim(&mut op.holdings))?;
         }
+        let split = here.iter().find_map(|step| match step {
+            Step::Split { dir, .. } => Some(*dir),
+            _ => None,
+        });
         self.revoke(id, &mut op.holdings, &footprint.spoils, None)
+            .or_else(|blocked| self.bequeath_locks(id, op, split.ok_or(blocked)?, &mut elsewhere))
             .inspect_err(|_| self.unclaim(&mut op.holdings))?;
 
         // The log orders changes that are one record each, so they need no claims among themselves.
@@ -216,8 +214,7 @@ impl Turn<'_, '_> {
         }
         let age = self.claim(id, op, footprint.claims)?;
         // A split carries the names with it, so creates already in the log must land first.
-        let is_split = here.iter().any(|step| matches!(step, Step::Split { .. }));
-        if is_split && !self.leader.log.has_applied(op.claimed_at) {
+        if split.is_some() && !self.leader.log.has_applied(op.claimed_at) {
             return Err(self.block_on(id, Event::Applied));
         }
         op.stage = Stage::Voting(Box::new(Ballot::new(
@@ -251,35 +248,6 @@ impl Turn<'_, '_> {
             Task::Split(dir) => setting.split(*dir),
             Task::Cut(dir) => setting.cut(*dir),
         }
-    }
-
-    /// Splits the directory that this change adds a name to, if it is time.
-    fn watch_growth(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
-        let Task::Request { asker, change, .. } = &op.task else { return Ok(()) };
-        let (&Change::Create { dir, .. } | &Change::Link { dir, .. }) = change else {
-            return Ok(());
-        };
-        let is_ours = dir.shard() == self.config.id && self.config.id.0 < self.config.shards;
-        let Some(attr) = is_ours.then(|| self.view().attr(dir)).flatten() else { return Ok(()) };
-        let can_split = attr.kind == Kind::Directory && !attr.stripes.is_split();
-        if !can_split || self.config.shards == 1 || attr.size > MAX_NAMES_TO_SPLIT {
-            return Ok(());
-        }
-        let now = self.cx.now;
-        if self.leader.heat.note(dir, attr.size, asker.session)
-            && let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
-        {
-            splitting.insert(now + SPLIT_HEAD_START);
-            self.start(Task::Split(dir), now);
-        }
-        let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
-        if now < until {
-            self.leader.waits.wake_at(id, until);
-        } else if attr.size < NAMES_BEFORE_SPLIT {
-            return Ok(());
-        }
-        self.unclaim(&mut op.holdings);
-        Err(self.block_on(id, Event::Split(dir)))
     }
 
     fn fetch(&mut self, id: OpId, op: &mut ChangeOp, probes: Vec<(ShardId, Probe)>) -> Blocked {

@@ -83,3 +83,27 @@ fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it
     assert!(world.poll(&addition).is_some() && world.poll(&removal).is_none());
     assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Subdirs(ROOT));
 }
+
+#[test]
+fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "run");
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    let absent: Vec<_> = (0..8).map(|n| format!("absent{n}")).collect();
+    absent.iter().for_each(|text| assert_eq!(world.lookup(dir, text), None));
+    world.session = others;
+
+    let split = world.begin(Change::Split { dir, stripes: 0 });
+    world.pass(LEASE / 10);
+    assert!(world.poll(&split).is_some());
+    let conflicting: Vec<_> =
+        absent.iter().map(|text| world.begin(create(dir, text, Kind::File))).collect();
+    let unrelated: Vec<_> =
+        (0..8).map(|n| world.begin(create(dir, &n.to_string(), Kind::File))).collect();
+    assert!(conflicting.iter().any(|call| call.shard != dir.shard()));
+    world.pass(LEASE * 9 / 10);
+    assert!(unrelated.iter().all(|call| world.poll(call).is_some()));
+    assert!(conflicting.iter().all(|call| world.poll(call).is_none()));
+    world.pass(LEASE / 2);
+    assert!(conflicting.iter().all(|call| world.poll(call).is_some()));
+}

@@ -1,0 +1,83 @@
+//! Starting a split in time, and keeping it from being held up.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use shoal_locks::Scope;
+use shoal_namespace::Step;
+use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::Change;
+use shoal_proto::{FileId, Kind, ShardId};
+
+use super::{ChangeOp, Task};
+use crate::heat::SPLIT_NAMES;
+use crate::leader::{Blocked, Turn};
+use crate::waits::{Event, OpId};
+
+/// How long a split waits for its recalls, before it leaves the rest to the new stripes.
+const RECALL_TIME: Duration = Duration::from_millis(50);
+/// New names wait this long for a split. Each one let in would tell its client that the directory
+/// has not split, and bring all that client's other creates here.
+const HEAD_START: Duration = Duration::from_secs(5);
+/// If a shard that is down delays the split for longer, the directory may grow to this many names.
+const NAMES_BEFORE_SPLIT: u64 = 8 * SPLIT_NAMES;
+const _: () = assert!(2 * NAMES_BEFORE_SPLIT <= MAX_NAMES_TO_SPLIT);
+
+impl Turn<'_, '_> {
+    /// Splits the directory that this change adds a name to, if it is time.
+    pub(super) fn watch_growth(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        let Task::Request { asker, change, .. } = &op.task else { return Ok(()) };
+        let (&Change::Create { dir, .. } | &Change::Link { dir, .. }) = change else {
+            return Ok(());
+        };
+        let is_ours = dir.shard() == self.config.id && self.config.id.0 < self.config.shards;
+        let Some(attr) = is_ours.then(|| self.view().attr(dir)).flatten() else { return Ok(()) };
+        let can_split = attr.kind == Kind::Directory && !attr.stripes.is_split();
+        if !can_split || self.config.shards == 1 || attr.size > MAX_NAMES_TO_SPLIT {
+            return Ok(());
+        }
+        let now = self.cx.now;
+        if self.leader.heat.note(dir, attr.size, asker.session)
+            && let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
+        {
+            splitting.insert(now + HEAD_START);
+            self.start(Task::Split(dir), now);
+        }
+        let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
+        if now < until {
+            self.leader.waits.wake_at(id, until);
+        } else if attr.size < NAMES_BEFORE_SPLIT {
+            return Ok(());
+        }
+        self.unclaim(&mut op.holdings);
+        Err(self.block_on(id, Event::Split(dir)))
+    }
+
+    /// Lets a split go ahead of a slow holder of locks on names. The new stripes hold back the
+    /// changes to those names, so that nobody else waits.
+    pub(super) fn bequeath_locks(
+        &mut self,
+        id: OpId,
+        op: &ChangeOp,
+        dir: FileId,
+        stripes: &mut BTreeMap<ShardId, Vec<Step>>,
+    ) -> Result<(), Blocked> {
+        // Every create conflicts with this one. It is likely back long before its lease is over.
+        let attributes = Scope::One(LockKey::Inode(dir));
+        if self.leader.locks.owed_in(attributes).next().is_some() {
+            return Err(self.block_on(id, Event::Cleared(attributes)));
+        }
+        if self.cx.now < op.began + RECALL_TIME {
+            return Err(self.block_until(id, op.began + RECALL_TIME));
+        }
+        let scopes = [Scope::NamesIn(dir), Scope::One(LockKey::Subdirs(dir))];
+        let owed: BTreeSet<_> =
+            scopes.into_iter().flat_map(|it| self.leader.locks.owed_in(it)).collect();
+        for steps in stripes.values_mut() {
+            steps.push(Step::Inherit(owed.iter().copied().collect()));
+        }
+        Ok(())
+    }
+}
