@@ -1,0 +1,78 @@
+# How a client writes and reads file data
+
+**Problem.** Users must get most of the disks' rate without choosing a layout, an evicted client's
+writes must vanish whole, and ranks that interleave 47,008-byte records in one file must not wait
+for each other. `docs/data.md` has the result; `slow-servers.md` has the part that took most tries.
+
+## Decisions
+
+**An object is a pack of whatever a client has dirtied, not a stripe of the file.** With objects at
+fixed offsets, an unaligned record means locking, reading and re-encoding a stripe that other ranks
+write too. A pack needs none of that: interleaved writers make full 8 MiB objects and one commit
+each, and read nothing (`interleaved_writers_of_one_file_each_make_full_objects_and_one_commit`).
+The price is an extent for each record, about 35 bytes, and compaction. Not built the other way.
+
+**The buffer is a log and two range maps.** A range's value is the *difference* between its place in
+the log and in the file, which is the same all along it. So the `rangemap` crate cuts and merges
+ranges with no code of ours, a million one-byte writes are one range, and a sequential file is
+handed to the erasure coder without another copy.
+
+**Fragments are consecutive pieces, not interleaved.** A 4 KiB read fetches one 16 KiB block from one
+server. Which position holds which fragment rotates with the object's id. Without that a group's
+last positions would hold only parity and serve no reads; we saw it on paper, and did not measure it.
+
+**Read-ahead fetches whole objects.** The first plan was 1 MiB chunks. With a server dead, the chunk
+that it held would cost eight more reads of fragments that the stream was fetching anyway: 15 in
+place of 8. Any eight fragments give a whole object, and a test holds the extra bytes under 4%.
+
+**A commit stops the file's other writes.** Letting them go on needs a second, frozen layer under
+every read, and an answer to where a half-committed append is. One buffer is much less code, and
+the cost is one drained pipeline for each `fsync`, which the figures below include.
+
+**The writer that scatters a segment compacts it, before its `fsync` returns.** In the background,
+compaction would lose its version check to busy appenders for ever. In the foreground they all end
+up compacting, the commits stop, and one wins: four racing appenders never pass 1,100 extents. The
+threshold, 1,024 extents in 32 MiB, is above the 714 that 47,008-byte records make.
+
+**A failed write loses the whole batch, and says so until the file is closed.** Keeping the bytes to
+try again would hold memory without bound on a full cluster, and committing the rest would show
+half of what the program meant.
+
+## Against throttled disks, on separate machines
+
+Twelve object servers of 2 cores, each disk capped at 20 MiB/s; 8 client machines with 16 clients
+and 64 ranks; the default layout, so 8+2; commit 5ccf0bf. `dd` with `O_DIRECT` on all twelve at once
+measured 20.3 MiB/s a disk for writes and 20.1 for reads. One run each, on virtual machines whose
+speed varies. Servers' caches were dropped before each read, and every byte was checked.
+
+    shoal bench bandwidth --config C --clients 16 --ranks 64 --bytes 232MiB --write-only --part I/8 --barrier H:P
+    shoal bench bandwidth --config C --clients 16 --ranks 64 --bytes 232MiB --read DIRECTORY --part I/8 --barrier H:P
+
+| | MiB/s | over | of the live disks' raw rate | goal |
+|---|---|---|---|---|
+| write, to the last durable close | 188.9 | 78.6 s | **77.7%** (8+2 allows 80%) | 68% |
+| cold read | 221.1 | 67.1 s | **91.8%** | 85% |
+| cold read, one server just killed | 204.7 | 72.5 s | 92.7% | |
+| write, one server dead and being rebuilt | 169.2 | 69.6 s | 75.9% | |
+| write, one disk slowed to 2 MiB/s | 149.7 | 68.4 s | 66.6% | |
+
+The twelve disks ended within 0.7% of each other. The disks read 8% more than the ranks did. Our
+guess, not checked, is reads around queues that happened to be long, and scrub.
+
+## Bugs and wrong guesses
+
+- **Unflushed appends were shown to their own client at a guessed offset.** When another client's
+  append committed first, a reader met ours twice. The linearizability check found it; the model
+  test could not, having one writer. A read now commits appends first.
+- **A write gave up after 55 s**, inside the 60 s that a failover may take, and took the batch with it.
+  The simulator found it (seed 836, a 75 s outage). Writes now wait 120 s.
+- **A full cluster of 40 servers gave `EIO` after two minutes, not `ENOSPC`.** A refusal was remembered
+  for 0.5 s and each attempt learned of one, so the writer never knew of enough at once. The test had
+  six servers, where it just works out. Found by reading; now tested with 40.
+- **With 4 MiB stripes, three servers and one down, nothing could be written**: the object did not fit
+  in a single copy. Objects are now never larger than the narrowest code can carry.
+- **Space did not come back after a partial overwrite.** An object lived while one byte of it did, and
+  we had counted on compaction, which only small extents set off. The shard now reports objects that
+  are under a quarter in use. Truncation does not, so it can leave one such object for each writer.
+- We expected random first groups to fill 300 servers evenly, and a test with tiny stripes agreed.
+  Real processes gave 1.52 times the mean. See `repair.md`.
