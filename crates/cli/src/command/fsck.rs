@@ -1,13 +1,12 @@
 use std::fmt;
-use std::path::PathBuf;
 
 use serde::Serialize;
-use shoal_config::ClientConfig;
 use shoal_fsck::Findings;
 use shoal_proto::object::Depth;
 use shoal_session::Session;
 
 use crate::output::Output;
+use crate::reach::Reach;
 
 /// Check names, inodes and objects against each other, while the file system is in use.
 ///
@@ -16,9 +15,8 @@ use crate::output::Output;
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// A client's configuration.
-    #[arg(long, default_value = "/etc/shoal/client.toml")]
-    config: PathBuf,
+    #[command(flatten)]
+    reach: Reach,
     /// Trust the object servers' indexes, instead of having them read every byte.
     #[arg(long)]
     quick: bool,
@@ -32,7 +30,7 @@ Examples:
   shoal fsck --config /tmp/shoal/client.toml --json";
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = ClientConfig::load(&args.config)?;
+    let config = args.reach.load()?;
     let depth = if args.quick { Depth::Index } else { Depth::Bytes };
     let findings = tokio::runtime::Runtime::new()?.block_on(async {
         let (session, _recalls) = Session::connect(&config).await?;

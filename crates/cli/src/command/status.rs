@@ -9,7 +9,7 @@ use shoal_proto::manager::{Answer, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_session::Session;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::output::{Output, table};
 use crate::reach::{self, Reach};
@@ -35,8 +35,9 @@ Examples:
   shoal status
   systemctl restart shoal-meta@meta-mds1 && shoal status --wait 300";
 
-/// The search for lock holders is given up after this long, so that a sick cluster gets its verdict.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
+/// Longer than the search for lock holders takes among dead servers: one that is cut short leaves
+/// its session to be evicted.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default, Serialize)]
 struct Verdict {
@@ -76,16 +77,8 @@ struct Shard {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = args.reach.load()?;
-    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0));
-    let verdict = loop {
-        let verdict = reach::block_on(examine(&config));
-        if verdict.as_ref().is_ok_and(|verdict| verdict.healthy) || Instant::now() >= deadline {
-            break verdict;
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    };
-    let verdict = verdict.or_else(|error| {
+    let (config, wait) = (args.reach.load()?, Duration::from_secs(args.wait.unwrap_or(0)));
+    let verdict = reach::block_on(examine(&config, Instant::now() + wait)).or_else(|error| {
         args.output.print(&Verdict { problems: vec![error.to_string()], ..Verdict::default() })?;
         Err(error)
     })?;
@@ -94,10 +87,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn examine(config: &ClientConfig) -> anyhow::Result<Verdict> {
-    let (status, blockers) =
-        tokio::join!(reach::status(config), timeout(SEARCH_PATIENCE, find_blockers(config)));
-    Ok(Verdict::new(status?, blockers.ok().flatten().unwrap_or_default()))
+/// Asks until the cluster is healthy or the deadline has passed, and at least once.
+async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Verdict> {
+    let status = loop {
+        let status = reach::status(config).await;
+        if status.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
+            break status?;
+        }
+        sleep(Duration::from_millis(100)).await;
+    };
+    let may_have_blockers = status.sessions > 0 && !status.leaders().is_empty();
+    let blockers = match may_have_blockers {
+        true => timeout(SEARCH_PATIENCE, find_blockers(config)).await.ok().flatten(),
+        false => None,
+    };
+    Ok(Verdict::new(status, blockers.unwrap_or_default()))
 }
 
 async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
