@@ -1,0 +1,33 @@
+# Connections: noticing the dead, and not the slow
+
+**Problem.** A server that loses power sends no reset, and must be given up in under 2 s. A server
+under a checkpoint may take several seconds to answer, and giving *it* up makes things worse. And
+packets are what a server runs out of, so 20,000 clients cannot all ping.
+
+## Decisions
+
+**No timeout on a request, only on silence.** The acceptor sends four bytes if it has owed a word for
+600 ms, even while it is too busy to read. The dialer pings only if it expects a reply and has heard
+nothing for as long, and gives up at 1.8 s. An exchange that takes under 300 ms so costs nothing
+extra. Pings alone were the first plan, but a ping waits behind a 16 MiB frame, and is never read by
+a server that applies back-pressure.
+
+**Count ticks, not time.** A process that was paused for 40 s sees one tick, and reads before it
+judges. A client's patience also grows when one relay after another falls silent.
+
+**No buffer for an idle connection.** Reads go through one scratch buffer for each thread. With 19,200
+idle clients on three metadata servers, the servers grew by 2.1 KiB for each client, not counting the
+kernel. The load generator took 16 KiB for each whole client, cache and all.
+
+**A large frame takes its memory before it is read**, from a budget for its lane. Otherwise thousands
+of writers each make an object server hold a fragment at once.
+
+## Mistakes
+
+- **A full server turned every newcomer away.** Short of files, it closed the connections of least
+  standing, and one that has not yet proved itself has the least. A test with more clients than files
+  found it. Strangers now have a small share of their own.
+- **Idle links were pinged every 600 ms**, which seemed cheap until it was multiplied by 31 peers and
+  five lanes. Now it is every 10 s. With 32 metadata servers and 19,200 idle clients on one machine
+  (load average about 110), a server's share fell from 1,370 to 710 TCP segments a second, and its CPU
+  from 52 to 41 ms a second. The price: an *idle* link's death is noticed after 12 s, or on first use.
