@@ -51,6 +51,9 @@ pub struct Courier<W> {
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
+    /// Stretches every pause. It differs between sessions, so that they do not act as one, but not
+    /// between calls, so that a burst is repeated in one packet.
+    skew: f64,
 }
 
 impl<W: Wires> Courier<W> {
@@ -68,7 +71,8 @@ impl<W: Wires> Courier<W> {
         let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
-        let mut courier = Self { wires, session, map, calls, links, routes, chance };
+        let skew = 0.5 + chance.f64();
+let mut courier = Self { wires, session, map, calls, links, routes, chance, skew };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)
@@ -107,7 +111,7 @@ impl<W: Wires> Courier<W> {
         self.carry(now, seq, None);
         if let Some(call) = self.calls.get_mut(seq) {
             let pause = REFUSAL_PAUSE.0 * (1 << call.refusals.min(REFUSAL_PAUSE.1));
-            (call.due, call.refusals) = (now + jitter(&mut self.chance, pause), call.refusals + 1);
+            (call.due, call.refusals) = (now + pause.mul_f64(self.skew), call.refusals + 1);
             self.wires.reschedule();
         }
     }
@@ -128,7 +132,7 @@ impl<W: Wires> Courier<W> {
         self.hang_up(server);
         if server == self.links.relay {
             let pause = self.links.note_relay_lost(now, fell_silent);
-            let pause = jitter(&mut self.chance, pause);
+            let pause = pause.mul_f64(self.skew);
             let next = routes::other_relay(&self.map, Some(server), self.chance.u64(..));
             self.adopt_relay(now, next.unwrap_or(server), pause);
         } else {
@@ -214,7 +218,7 @@ impl<W: Wires> Courier<W> {
     fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
-        call.due = now + jitter(&mut self.chance, SILENCE);
+        call.due = now + SILENCE.mul_f64(self.skew);
         if !self.wires.send(server, ToRelay::Request { shard: call.shard, seq }, &call.request) {
             self.refused(now, seq);
         }
@@ -268,8 +272,4 @@ impl<W: Wires> Courier<W> {
         self.links.remove(server);
         self.wires.hang_up(server);
     }
-}
-
-fn jitter(chance: &mut fastrand::Rng, span: Duration) -> Duration {
-    span.mul_f64(0.5 + chance.f64())
 }

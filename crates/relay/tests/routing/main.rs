@@ -165,17 +165,26 @@ async fn a_reply_lost_between_servers_is_asked_for_again_when_the_link_is_back()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overloaded_shard_is_asked_ever_less_often() {
+async fn a_refused_burst_is_repeated_ever_less_often_and_in_one_packet() {
     let (mut world, session) = start().await;
-    let (began, call, mut attempts) = (Instant::now(), change(&session, SHARD), 0);
+    let (began, before, mut attempts) = (Instant::now(), world.net.packets_from(ip(CLIENTS)), 0);
+    let burst = Vec::from_iter((0..21).map(|_| change(&session, SHARD)));
     while began.elapsed() < Duration::from_secs(10) {
-        let attempt = world.next().await;
-        world.reply(&attempt, Err(Refusal::Overloaded));
+        for _ in &burst {
+            let attempt = world.next().await;
+            world.reply(&attempt, Err(Refusal::Overloaded));
+        }
         attempts += 1;
     }
     assert!((8..20).contains(&attempts), "{attempts}");
-    world.answer_next().await;
-    assert_eq!(call.await.result, Ok(Answer::Done));
+    // The others are heartbeats.
+    assert!(world.net.packets_from(ip(CLIENTS)) - before <= attempts + 3);
+    for _ in &burst {
+        world.answer_next().await;
+    }
+    for call in burst {
+        assert_eq!(call.await.result, Ok(Answer::Done));
+    }
 }
 
 #[tokio::test(start_paused = true)]
