@@ -41,34 +41,38 @@ notices and 20,000 packets back, at the worst moment. But the relay already has 
 keeps it until the reply, and repeats it to a new leader, or over a mended link, in a few packets.
 Only the clients of the dead server itself have anything to do.
 
+**A bug, found by reading and then shown by a test:** a leader answered by way of the relay that had
+sent a request last. If that was a relay which the client had already left, the client waited out its
+whole timer. A leader now answers every relay that asked.
+
 ## Lingering
 
 Nothing waits while a server has under 128 requests under way. Above that a message waits 2 µs for
-each, from 1 to 10 ms, and a lone request never over 1 ms at a hop.
+each, from 1 to 10 ms, and a lone request about 1 ms at a hop.
 
 - **Wrong at first:** a client's replies were gathered while it had *any* request outstanding. A mount
   creates one file at a time while its closes are pending, and would have paid the linger on each
   create. Replies now wait only for those that came in the same read.
 - **A lane of their own did not put creates ahead of commits.** On separate machines, creates took
   0.7 s with empty files and about 1.5 s with 4 KiB, because what the two share is CPU. So while 32 or
-  more bursts are open, a relay keeps all but 32 large requests in line, for a second at most. It
+  more bursts are open, a relay keeps all but 32 large requests in line, for 1.5 s at most. It
   counts bursts and not requests, so that a few clients deleting old checkpoints do not slow every close.
 
 ## Overload
 
 `shoal bench checkpoint --clients 19200 --ranks 403200 --bytes 4096 --rounds 2` on 8 metadata servers
 on tmpfs, on the same machine at a load average of 70 to 105: four times the design's load for each
-server, with creates taking 6 to 13 s. In four runs there was no error and no election, and the
+server, with creates taking 6 to 13 s. In three runs there was no error and no election, and the
 servers' logs showed two things.
 
 - **567 evictions in the first run, all false.** A manager forgot a closing session's last heartbeat,
   and in the same turn found it silent. Nobody was harmed, but the alert would have fired. Since the
-  fix, three runs have had none.
+  fix, two runs have had none.
 - **Load fed itself a little.** Clients repeated after 2.5 to 7.5 s without an answer, which such a
   load exceeds: 2.53 messages for each rank in the first round. That timer had two jobs. One was to
   notice a relay that is cut off from a leader, which the relay can see for itself, and now says
   within about 4 s. What is left waits 5 to 15 s: 2.17 to 2.21 messages.
 
-In second rounds a shard's queue filled, and about 130,000 small requests were refused and sent again
-(counted in one session in twenty). Each drew its own pause, so one packet came back as 21. A session
-now has one skew for all its pauses.
+In the last run a shard's queue filled while a directory waited to split, and about 130,000 small
+requests were refused and sent again (counted in one session in twenty). Each drew its own pause, so
+one packet came back as 21. A session now has one skew for all its pauses.

@@ -2,6 +2,7 @@
 
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
+use smallvec::SmallVec;
 
 use crate::front::HOLD;
 
@@ -13,10 +14,13 @@ pub struct Origin {
     pub is_lone: bool,
 }
 
+type Origins = SmallVec<[Origin; 1]>;
+
 #[derive(Default)]
 pub struct Back {
-    /// A session may use two routes at once, and each relay must hear of what it holds.
-    unanswered: HashMap<(SessionId, RequestSeq), (Origin, ShardId, Time)>,
+    /// Copies of a request may come by two relays, and the one that came last need not be the one
+    /// that the client still listens to.
+    unanswered: HashMap<(SessionId, RequestSeq), (Origins, ShardId, Time)>,
     /// For recalls. A session that has not been heard for [`HOLD`] has no lease.
     latest: HashMap<SessionId, (NodeId, Time)>,
 }
@@ -34,14 +38,18 @@ impl Back {
         shard: ShardId,
         origin: Origin,
     ) {
-        self.unanswered.insert((session, seq), (origin, shard, now));
+        let (origins, _, since) =
+            self.unanswered.entry((session, seq)).or_insert((Origins::new(), shard, now));
+        origins.retain(|earlier| earlier.relay != origin.relay);
+        origins.push(origin);
+        *since = now;
         self.latest.insert(session, (origin.relay, now));
     }
 
-    pub fn take(&mut self, session: SessionId, seq: RequestSeq) -> Option<Origin> {
-        let noted = self.unanswered.remove(&(session, seq)).map(|(origin, ..)| origin);
+    pub fn take(&mut self, session: SessionId, seq: RequestSeq) -> Origins {
+        let noted = self.unanswered.remove(&(session, seq)).map(|(origins, ..)| origins);
         let latest = |relay| Origin { relay, lane: Lane::Forward, is_lone: false };
-        noted.or_else(|| self.relay_of(session).map(latest))
+        noted.unwrap_or_else(|| self.relay_of(session).map(latest).into_iter().collect())
     }
 
     pub fn relay_of(&self, session: SessionId) -> Option<NodeId> {

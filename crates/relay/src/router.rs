@@ -221,10 +221,10 @@ impl<W: Wires> Router<W> {
     pub fn emit(&mut self, now: Time, shard: ShardId, output: Emitted) {
         match output {
             Emitted::Reply(session, seq, fate, payload) => {
-                if let Some(Origin { relay, lane, is_lone }) = self.back.take(session, seq) {
+                for Origin { relay, lane, is_lone } in self.back.take(session, seq) {
                     let urgency = Linger::between_servers(is_lone).urgency(self.load());
                     let hop = Hop::Reply { session, seq, fate };
-                    self.pass(now, Wire::Accepted(relay, lane), hop, payload, urgency);
+                    self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), urgency);
                 }
             }
             Emitted::Recall(session, payload) => {

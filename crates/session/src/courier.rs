@@ -72,7 +72,7 @@ impl<W: Wires> Courier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let skew = 0.5 + chance.f64();
-let mut courier = Self { wires, session, map, calls, links, routes, chance, skew };
+        let mut courier = Self { wires, session, map, calls, links, routes, chance, skew };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)

@@ -137,6 +137,21 @@ async fn a_client_whose_relay_dies_silently_repeats_through_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_copy_from_the_old_relay_does_not_steal_the_reply() {
+    let (mut world, session) = start().await;
+    world.net.cut(ip(0), Some(ip(CLIENTS)));
+    let call = change(&session, SHARD);
+    let by_new_relay = world.next().await;
+    world.net.heal();
+    assert_eq!(world.next().await.request(), by_new_relay.request());
+
+    let answered = Instant::now();
+    world.reply(&by_new_relay, Ok(Answer::Done));
+    call.await;
+    assert_eq!(answered.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_whose_relay_cannot_reach_the_leader_finds_one_that_can() {
     let (mut world, session) = start().await;
     sleep(Duration::from_secs(10)).await;
