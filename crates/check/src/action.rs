@@ -15,6 +15,7 @@ use crate::clock::{Clock, Nanos};
 /// A writer dawdles, so that faults find it with unflushed writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(15);
 const WRITES_TO_A_FILE: u64 = 4;
+const LATE: Duration = Duration::from_secs(10);
 const LOCK_HELD: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub enum Manner {
     Sync,
     /// Into a new file that is then renamed over the old.
     Replace,
+    /// As `Replace`, but the close comes only after any collector has had a look at the objects.
+    ReplaceLate,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,6 +105,14 @@ impl Action {
         }
     }
 
+    /// How long it sleeps on purpose, where that is long enough to be taken for a stall.
+    pub fn idles(&self) -> Duration {
+        match self {
+            Self::Save { manner: Manner::ReplaceLate, .. } => LATE,
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Blocks its thread at times, so each caller must have its own.
     pub async fn perform(&self, calls: &impl Calls, clock: Clock) -> Outcome {
         let mut outcome = Outcome::default();
@@ -121,9 +132,13 @@ impl Action {
                 got.seen = op.perform(calls).await;
                 got.seen.error.map_or(Ok(()), Err)
             }
-            Self::Save { path, stamp, blocks, manner: Manner::Replace } => {
+            Self::Save { path, stamp, blocks, manner: Manner::Replace | Manner::ReplaceLate } => {
                 let draft = format!("{path}.{stamp:x}");
-                let fill = async |file: &_| fill(calls, file, *stamp, *blocks).await;
+                let fill = async |file: &_| {
+                    fill(calls, file, *stamp, *blocks).await?;
+                    sleep(self.idles());
+                    Ok(())
+                };
                 calls.with_file(&draft, Opening::Create, fill).await?;
                 calls.rename(&draft, path).await
             }

@@ -157,6 +157,9 @@ impl Rig {
             Err(refusal @ shoal_local::Error::Exited { .. }) => refusal,
             other => return Ok(other?),
         };
+        if !self.is_down(node) {
+            return Ok(());
+        }
         if !self.flawed.lock().remove(&node.name) {
             self.require(Promise::Heals, false, refusal);
             return Ok(());
@@ -166,11 +169,20 @@ impl Rig {
         self.start_server(node)
     }
 
+    /// A server that restarts itself in place looks dead for a moment.
+    pub fn is_down(&self, node: &Node) -> bool {
+        let looks_dead = || self.cluster.pid(node).is_none();
+        looks_dead() && {
+            sleep(Duration::from_millis(500));
+            looks_dead()
+        }
+    }
+
     /// Waits for the cluster to be healthy, which it must become. False if it does not.
     pub fn heal(&self) -> Result<bool, Error> {
         let began = Instant::now();
         loop {
-            for node in self.servers().filter(|node| self.cluster.pid(node).is_none()) {
+            for node in self.servers().filter(|node| self.is_down(node)) {
                 let how = format!("{} stopped: {}", node.name, self.cluster.log_tail(node, 3));
                 self.require(Promise::Heals, self.flawed.lock().contains(&node.name), how);
                 self.start_server(node)?;

@@ -94,7 +94,7 @@ impl Topic {
             Self::Names => &[names::play_small, names::play_striped],
             Self::Crowd => &[crowd::play],
             Self::Knots => &[knots::play],
-            Self::Documents => &[documents::write, documents::read],
+            Self::Documents => &[documents::write, documents::read, documents::write_slowly],
             Self::Logs => &[logs::play],
             Self::Locks => &[locks::play],
         }

@@ -6,7 +6,7 @@ use std::fmt;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::clock::{Nanos, SECOND, seconds};
+use crate::clock::{Nanos, SECOND, nanos, seconds};
 use crate::history::{Excuse, History, Record};
 use crate::topic::{Subject, Topic};
 
@@ -127,7 +127,7 @@ impl Verdict {
         let faults = history.excusing(own).chain(history.excusing(Excuse::Outage));
         let excused: Nanos =
             faults.map(|it| (it.end.min(end) - it.start.max(record.start)).max(0)).sum();
-        let stall = end - record.start - excused;
+        let stall = end - record.start - excused - nanos(record.action.idles());
         if stall > SECOND {
             self.count("calls that stalled over 1 s", 1);
         }

@@ -20,6 +20,8 @@ use crate::rig::{Rig, wall_clock};
 use crate::{Error, Promise, Verdict};
 
 const SHAPE: Shape = Shape { meta: 4, object: 7, mounts: 4 };
+/// The faults of ambushes come on top of the count.
+const FAULTS_TO_AN_AMBUSH: usize = 25;
 const LIBRARY_CLIENTS: u8 = 4;
 /// Where, in the cluster's directory, the copies for old disks are kept.
 const BACKUPS: &str = "backup";
@@ -70,24 +72,34 @@ impl Ordeal<'_> {
     fn undergo(&self, faults: Faults) -> Result<(), Error> {
         let longest = if faults.is_brief { Duration::from_secs(4) } else { Duration::MAX };
         let mut planner = Planner::new(faults.seed, SHAPE, self.company.members.len(), longest);
-        let mut inflicted = 0;
+        let (mut inflicted, mut ambushes) = (0, 0);
         while inflicted < faults.count {
-            sleep(Duration::from_secs(2));
             let episode = planner.episode();
             inflicted += episode.len();
             tracing::info!("an episode up to fault {inflicted} of {}", faults.count);
-            thread::scope(|scope| {
-                let run = |&fault: &Fault| scope.spawn(move || self.inflict(fault));
-                let threads: Vec<_> = episode.iter().map(run).collect();
-                threads
-                    .into_iter()
-                    .try_for_each(|thread| thread.join().expect("a fault does not panic"))
-            })?;
-            if !self.heal(&episode)? {
+            let mut is_well = self.endure(&episode)?;
+            if is_well && inflicted >= (ambushes + 1) * FAULTS_TO_AN_AMBUSH {
+                is_well = self.endure(&planner.ambush(ambushes))?;
+                ambushes += 1;
+            }
+            if !is_well {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// False if the cluster does not recover.
+    fn endure(&self, episode: &[Fault]) -> Result<bool, Error> {
+        sleep(Duration::from_secs(2));
+        thread::scope(|scope| {
+            let run = |&fault: &Fault| scope.spawn(move || self.inflict(fault));
+            let threads: Vec<_> = episode.iter().map(run).collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("a fault does not panic"))
+        })?;
+        self.heal(episode)
     }
 
     /// Waits for health, and brings the killed clients back. False if health does not come.

@@ -19,6 +19,9 @@ const SIZES_IN_BLOCKS: [u64; 6] = [8, 9, 100, 300, 3000, 18_000];
 const POPULARITY: [usize; 16] = [0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5];
 /// A file that is never written again is made this often. It must outlast every later fault.
 const KEEPSAKE_PERIOD: Duration = Duration::from_secs(5);
+/// So many that a client sends objects without waiting for the close.
+const SLOW_BLOCKS: u64 = 50_000;
+const SLOW_TURN: Duration = Duration::from_secs(10);
 /// A live writer commits what it has after this long, finished or not.
 const COMMIT_TIMER: Nanos = 30 * SECOND;
 
@@ -53,6 +56,19 @@ pub fn write(player: &mut Player) {
         let era = player.era(KEEPSAKE_PERIOD);
         if std::mem::replace(&mut kept, era) != era {
             save(keepsake(actor.number, era), player.any_of(&[8, 300, 1200]), Manner::Replace);
+        }
+    }
+}
+
+/// One client at a time leaves objects uncommitted for a while, and then reads the file back.
+pub fn write_slowly(player: &mut Player) {
+    let actor = player.actor;
+    let path = draft(actor.number, SIZES_IN_BLOCKS.len());
+    while player.tick(Duration::from_secs(1)) {
+        if player.era(SLOW_TURN) as u32 % actor.company == actor.number {
+            let (stamp, manner) = (rand::random(), Manner::ReplaceLate);
+            actor.act(Action::Save { path: path.clone(), stamp, blocks: SLOW_BLOCKS, manner });
+            actor.act(Action::Inspect { path: path.clone() });
         }
     }
 }

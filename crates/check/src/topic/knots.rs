@@ -20,9 +20,12 @@ pub fn play(player: &mut Player) {
     while player.tick(Duration::from_millis(250)) {
         let era = player.era(KNOT_LIFE);
         let knot = format!("{}/{era}", Topic::Knots.directory());
-        if entered.replace(era) != Some(era) && era as u32 % actor.company == actor.number {
-            for name in ["", "/k0", "/k1", "/k2", "/k3"] {
-                actor.op(Op::Mkdir { path: format!("{knot}{name}") });
+        let is_ours =
+            entered.replace(era) != Some(era) && era as u32 % actor.company == actor.number;
+        // An actor that was killed and is back must not make a second of what has since moved.
+        if is_ours && actor.op(Op::Mkdir { path: knot.clone() }).result == "ok" {
+            for name in ["k0", "k1", "k2", "k3"] {
+                actor.op(Op::Mkdir { path: format!("{knot}/{name}") });
             }
         }
         let walked = actor.act(Action::Walk { path: knot.clone() });

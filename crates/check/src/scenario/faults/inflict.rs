@@ -95,7 +95,7 @@ impl Ordeal<'_> {
                 disk.fill()?;
                 sleep(fault.lasts);
                 disk.make_room()?;
-                if cluster.pid(node).is_none() {
+                if self.rig.is_down(node) {
                     self.rig
                         .count("servers that stopped on a full disk, and were started again", 1);
                     self.rig.start_server(node)?;

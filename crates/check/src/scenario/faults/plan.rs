@@ -104,6 +104,23 @@ impl Planner {
         faults
     }
 
+    /// What consensus is most easily got wrong for, and chance seldom brings: one metadata server
+    /// falls behind, and then of the two that are ahead one stops and one forgets. The laggard and
+    /// the amnesiac are now a majority, and must not act as one.
+    pub fn ambush(&self, number: usize) -> Vec<Fault> {
+        // An old disk is restored two seconds after it is copied.
+        let forgetting = [(EmptyDisk, 2000, 100), (OldDisk, 0, 100)][number % 2];
+        let script = [(Partition, 0, 4500), forgetting, (Pause, 2000, 9000)];
+        let fault = |(place, (kind, after, lasts))| Fault {
+            kind,
+            victim: Victim::Node(Role::Meta, (number + place) % self.shape.meta),
+            after: Duration::from_millis(after),
+            lasts: Duration::from_millis(lasts),
+            seed: number as u64,
+        };
+        script.into_iter().enumerate().map(fault).collect()
+    }
+
     fn strike_servers(&mut self, faults: &mut Vec<Fault>) {
         let meta = self.server_fault(Role::Meta, self.shape.meta);
         faults.push(meta);
