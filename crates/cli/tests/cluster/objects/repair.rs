@@ -94,9 +94,7 @@ fn servers_are_added_and_drained_while_files_are_written_and_read() {
             number
         });
         let changes = scope.spawn(|| {
-            let local = cluster.local();
-            let shape = Shape { object: 6, ..local.shape() };
-            Cluster::create(local.program(), local.dir(), shape).unwrap().up().unwrap();
+            grow(&cluster, 6).up().unwrap();
             run(&mut cluster.shoal("server drain object0 --wait"));
             cluster.wait_until_healthy();
         });
@@ -114,22 +112,26 @@ fn servers_are_added_and_drained_while_files_are_written_and_read() {
 
 #[test]
 fn servers_that_were_written_off_together_bring_their_data_back() {
-    let cluster = cluster!(object: 8);
-    write_files(&cluster, 0..12);
-    let away = ["object0", "object1", "object2", "object3"];
+    let cluster = cluster!(object: 3);
+    write_files(&cluster, 0..18);
+    let away = ["object0", "object1"];
     away.iter().for_each(|server| cluster.kill(server));
+    let grown = grow(&cluster, 5);
+    ["object3", "object4"].iter().for_each(|heir| grown.start(heir).unwrap());
     for server in away {
         let vouch = format!("server vouch {server}");
-        eventually("written off", PATIENCE, || {
-            cluster.shoal(&vouch).output().unwrap().status.success()
-        });
+        let is_taken = || cluster.shoal(&vouch).output().unwrap().status.success();
+        eventually("written off", PATIENCE, is_taken);
     }
-    let is_stuck =
-        || outcome(&cluster, "status").0["problems"].to_string().contains("cannot rebuild");
-    eventually("the loss is reported", PATIENCE, is_stuck);
+    eventually("the heirs have all positions, and report the loss", PATIENCE, || {
+        let status = outcome(&cluster, "status").0;
+        let mut servers = status["servers"].as_array().unwrap().iter();
+        servers.all(|it| !away.iter().any(|&away| it["name"] == away) || it["holds"] == 0)
+            && status["problems"].to_string().contains("cannot rebuild")
+    });
     cluster.up();
     assert_whole_once_healthy(&cluster);
-    check_files(&cluster, 0..12);
+    check_files(&cluster, 0..18);
 }
 
 #[test]
@@ -169,4 +171,10 @@ fn rot_that_a_reader_meets_is_read_around_and_mended() {
 /// Grows when a fragment is mended: it is written anew, and the old one is punched out.
 fn written_bytes(cluster: &TestCluster, server: &str) -> u64 {
     segments(cluster, server).iter().map(|path| path.metadata().map_or(0, |it| it.len())).sum()
+}
+
+/// Configures more object servers, and starts none.
+fn grow(cluster: &TestCluster, object: usize) -> Cluster {
+    let local = cluster.local();
+    Cluster::create(local.program(), local.dir(), Shape { object, ..local.shape() }).unwrap()
 }
