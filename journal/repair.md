@@ -85,6 +85,18 @@ a flaw counts only if three whole scans show it with the inode's change time the
 the order does the work: the shards are scanned first, so an object that was referred to then and
 is still live at the end must have been stored throughout.
 
+## Planted bugs, and a real one
+
+Five bugs were planted to see the tests fail. Four were caught: not checking the last batch at a
+start, not syncing it, not judging after a survey, and counting as caught up before the first scrub.
+Dropping strays without asking their owner was *not*: that test's cluster had one spare, so most
+positions never moved.
+
+Made stricter, with two new servers for two dead ones, it failed on the real code. The newcomers had
+widened the groups while the dead still counted, and three servers could then never fill four
+positions. Groups now widen only once all servers are up and every move has ended. The test then
+passed unchanged, and caught the planted bug.
+
 ## A test that was wrong
 
 The first test of late copies paused two of three servers and expected writes to succeed. The client

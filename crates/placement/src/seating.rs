@@ -57,9 +57,18 @@ impl<'a> Seating<'a> {
     pub fn arrange(mut self) {
         if !self.servers.is_empty() {
             self.replace_leavers();
-            self.grow();
             self.balance();
+            if self.groups.is_empty() || self.is_at_rest() {
+                self.grow();
+            }
         }
+    }
+
+    /// Groups never narrow, so they widen only on servers that have all just shown that they work
+    /// together. A newcomer may well be there to replace one that has died.
+    fn is_at_rest(&self) -> bool {
+        self.servers.keys().all(|&server| self.map.is_up(server))
+            && self.groups.iter().all(|group| group.catching_up == 0)
     }
 
     /// As wide as can be, while a server is left over to rebuild a lost one's fragments on, and

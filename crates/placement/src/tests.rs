@@ -185,6 +185,24 @@ fn a_full_server_is_given_nothing_and_a_drain_with_nowhere_to_go_says_so() {
 }
 
 #[test]
+fn servers_that_are_added_in_place_of_dead_ones_do_not_widen_the_groups() {
+    let mut cluster = Cluster::new(3, 3);
+    [3, 4].into_iter().for_each(|id| cluster.add(id, id, DISK));
+    // Nobody has noticed yet, but nobody can catch up without them either.
+    cluster.step();
+    cluster.step();
+    [0, 1].into_iter().for_each(|id| cluster.node(id).up = false);
+    cluster.settle();
+    [0, 1].into_iter().for_each(|id| cluster.node(id).gone = true);
+    cluster.settle();
+    assert_eq!((cluster.holds(0), cluster.holds(1)), (0, 0));
+
+    [0, 1].into_iter().for_each(|id| (cluster.node(id).up, cluster.node(id).gone) = (true, false));
+    cluster.settle();
+    assert!(cluster.map.groups.list.iter().all(|group| group.owners.len() == 4));
+}
+
+#[test]
 fn a_domain_that_returns_relieves_the_crowded_ones() {
     let mut cluster = Cluster::new(24, 6);
     let rack = [0, 6, 12, 18];
