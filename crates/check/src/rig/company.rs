@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -79,7 +79,7 @@ impl<'a> Company<'a> {
             member.kill()?;
             self.rig.cluster.start(&mount.name)?;
         }
-        if !member.is_alive() {
+        if member.demise().is_some() || member.process.lock().is_none() {
             let log = self.rig.cluster.dir().join(format!("log/actor{}.log", member.role.number));
             let mut command = Command::new(&self.rig.shoal);
             command.args(["check", "actor"]).stdin(Stdio::piped()).stdout(Stdio::null());
@@ -111,8 +111,9 @@ impl<'a> Company<'a> {
 }
 
 impl Member<'_> {
-    pub fn is_alive(&self) -> bool {
-        self.process.lock().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+    /// How the actor has ended by itself, if it has.
+    pub fn demise(&self) -> Option<ExitStatus> {
+        self.process.lock().as_mut()?.try_wait().ok()?
     }
 
     pub fn kill(&self) -> Result<(), Error> {

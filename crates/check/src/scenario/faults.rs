@@ -111,8 +111,9 @@ impl Ordeal<'_> {
         for (number, member) in self.company.members.iter().enumerate() {
             let was_killed = episode.iter().any(|fault| fault.kills_client(number));
             let is_mounted = member.mount.is_none_or(|mount| rig.cluster.pid(mount).is_some());
-            let is_well = was_killed || member.is_alive() && is_mounted;
-            rig.require(Promise::Heals, is_well, format!("client {number} has crashed"));
+            let demise = member.demise();
+            let how = format!("client {number} has crashed; its actor's end: {demise:?}");
+            rig.require(Promise::Heals, was_killed || demise.is_none() && is_mounted, how);
             self.company.revive(member)?;
         }
         Ok(true)
