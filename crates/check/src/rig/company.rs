@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread::sleep;
@@ -83,6 +84,8 @@ impl<'a> Company<'a> {
             let log = self.rig.cluster.dir().join(format!("log/actor{}.log", member.role.number));
             let mut command = Command::new(&self.rig.shoal);
             command.args(["check", "actor"]).stdin(Stdio::piped()).stdout(Stdio::null());
+            // In our group, a paused actor would be hung up on when the shell that started us left.
+            command.process_group(0);
             command.stderr(File::options().create(true).append(true).open(log)?);
             let mut child =
                 command.envs(member.preload.iter().map(|path| ("LD_PRELOAD", path))).spawn()?;
