@@ -32,7 +32,9 @@ the cost is one drained pipeline for each `fsync`, which the figures below inclu
 **The writer that scatters a segment compacts it, before its `fsync` returns.** In the background,
 compaction would lose its version check to busy appenders for ever. In the foreground they all end
 up compacting, the commits stop, and one wins: four racing appenders never pass 1,100 extents. The
-threshold, 1,024 extents in 32 MiB, is above the 714 that 47,008-byte records make.
+threshold, 1,024 extents in 32 MiB, is above the 714 that 47,008-byte records make. Eight
+clients that interleave 4 KiB records do pass it, and at first each compacted what the last had left:
+5.4 times the file was written. Compacting only when that leaves a fifth of the extents makes it 2.6.
 
 **A failed write loses the whole batch, and says so until the file is closed.** Keeping the bytes to
 try again would hold memory without bound on a full cluster, and committing the rest would show

@@ -1,7 +1,7 @@
 //! Which bytes of a scattered segment to write again, so that it has fewer extents and keeps
 //! fewer overwritten bytes on disk.
 //!
-//! Holes stay holes. Afterwards a segment has at most two extents for each [`LARGE_BYTES`] of data,
+//! Holes stay holes. A compacted segment has at most two extents for each [`LARGE_BYTES`] of data,
 //! and one for each hole. An append-only file is never rewritten as a whole: each byte moves a few
 //! times, then lies in a large extent for good.
 
@@ -21,7 +21,7 @@ pub fn worth_rewriting(extents: &[Extent], thin: &[ObjectId]) -> Vec<Extent> {
 }
 
 /// The runs of small neighbours among a segment's extents. Empty if rewriting them would gain
-/// little: another client was quicker, or the file really has that many holes.
+/// little: another client was quicker, or there are many holes, which other writers may yet fill.
 fn small_runs(extents: &[Extent]) -> Vec<Extent> {
     let is_small = |extent: &Extent| extent.bytes() < LARGE_BYTES;
     let runs: Vec<_> = extents
@@ -31,6 +31,6 @@ fn small_runs(extents: &[Extent]) -> Vec<Extent> {
 
     let saved: usize = runs.iter().map(|run| run.len() - 1).sum();
     let inline: u64 = extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum();
-    let pays = saved >= (extents.len() / 4).max(64) || inline > 2 * INLINE_BYTES;
+    let pays = saved >= (extents.len() * 4 / 5).max(64) || inline > 2 * INLINE_BYTES;
     if pays { runs.concat() } else { Vec::new() }
 }

@@ -66,7 +66,7 @@ enum Unflushed {
 }
 
 impl State {
-    /// For one who has the turn: a commit that is still `Sent` was dropped, with an unknown outcome.
+    /// For one who has the turn: a commit that is still `Sent` was dropped, its outcome unknown.
     fn batch(&self) -> Result<Option<Batch>, Errno> {
         match &self.unflushed {
             Unflushed::None => Ok(None),

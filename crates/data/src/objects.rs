@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::Cluster;
 use crate::health::Health;
 
-/// How long a read waits for enough servers to come back. It fails with `EIO`, and may be tried again.
+/// How long a read waits for enough servers to come back. Giving up loses nothing.
 const READ_PATIENCE: Duration = Duration::from_secs(55);
 /// A write that gives up loses all since the last commit, so it outlasts any failover.
 const WRITE_PATIENCE: Duration = Duration::from_secs(120);

@@ -11,7 +11,7 @@ use crate::output::Output;
 /// Choose how a file's data is spread, or that of new files in a directory.
 ///
 /// This is seldom needed: by default a file widens as it grows, until it is on every object server.
-/// A layout holds for what is written from now on. A path that does not exist becomes an empty file.
+/// A layout holds for what is written from now on. A path that does not exist is made a file.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {

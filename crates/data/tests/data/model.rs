@@ -49,7 +49,7 @@ async fn run(seed: u64) {
     let writer = Handle::of(&servers.client(settings), &shard);
     let reader = Handle::open(&servers, &shard);
     // Now and then the action straddles the end of the first segment.
-    let base = if seed % 8 == 0 { SEGMENT_BYTES as usize - MIB } else { 0 };
+    let base = if seed.is_multiple_of(8) { SEGMENT_BYTES as usize - MIB } else { 0 };
     let mut model = Model::default();
 
     for step in 0..400 {

@@ -151,3 +151,19 @@ async fn a_file_that_is_mostly_holes_is_not_compacted_in_vain() {
     let modes: Vec<_> = shard.file().commits.iter().map(|commit| commit.mode).collect();
     assert_eq!(modes, [CommitMode::Write]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_of_small_interleaved_records_is_not_compacted_by_every_writer() {
+    let (servers, shard, bytes) = (Servers::start(12), Shard::new(1), noise(1, 32 * MIB));
+    for client in 0..8 {
+        let handle = Handle::open(&servers, &shard);
+        for (index, record) in bytes.chunks(4 * KIB).enumerate().skip(client).step_by(8) {
+            handle.write(index * 4 * KIB, record).await.unwrap();
+        }
+        handle.commit().await.unwrap();
+    }
+    let times_written = servers.bytes_written() as f64 / 1.25 / bytes.len() as f64;
+    assert!(times_written < 3.0, "{times_written}");
+    assert!(shard.file().extents.len() <= 1024);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
