@@ -3,41 +3,46 @@
 use std::time::Duration;
 
 use shoal_proto::{FileId, HashMap, SessionId, Time};
-use smallvec::SmallVec;
 
 /// A directory splits when it has this many names...
 pub const SPLIT_NAMES: u64 = 1024;
-/// ...or when this many sessions add names to it within one window. A checkpoint is then known by
-/// its first few requests, while there is next to nothing to move.
-const SPLIT_SESSIONS: usize = 16;
+/// ...or when several sessions add this many within one window. A checkpoint is then known within
+/// milliseconds, while a small directory stays whole however many sessions fill it.
+const SPLIT_ADDITIONS: u32 = 128;
 const WINDOW: Duration = Duration::from_millis(250);
 
-/// Who has lately added names to each directory that has not split.
+/// The names lately added to each directory that has not split.
 #[derive(Default)]
 pub struct Heat {
-    sessions: HashMap<FileId, SmallVec<[SessionId; 2]>>,
+    additions: HashMap<FileId, Additions>,
     window_ends: Time,
+}
+
+struct Additions {
+    count: u32,
+    /// `None` if several sessions made them.
+    by: Option<SessionId>,
 }
 
 impl Heat {
     /// Notes that `session` adds a name to `dir`, which has `names`. Returns whether to split it.
     pub fn note(&mut self, dir: FileId, names: u64, session: SessionId) -> bool {
-        let sessions = self.sessions.entry(dir).or_default();
-        if sessions.len() < SPLIT_SESSIONS && !sessions.contains(&session) {
-            sessions.push(session);
-        }
-        sessions.len() == SPLIT_SESSIONS || names >= SPLIT_NAMES
+        let Additions { count, by } =
+            self.additions.entry(dir).or_insert(Additions { count: 0, by: Some(session) });
+        *count += 1;
+        by.take_if(|first| *first != session);
+        by.is_none() && *count >= SPLIT_ADDITIONS || names >= SPLIT_NAMES
     }
 
     /// Whether a lock on `dir` for `session` would likely be recalled at once.
     pub fn is_contended(&self, dir: FileId, session: SessionId) -> bool {
-        self.sessions.get(&dir).is_some_and(|sessions| sessions[..] != [session])
+        self.additions.get(&dir).is_some_and(|additions| additions.by != Some(session))
     }
 
     pub fn pass_time(&mut self, now: Time) {
         if self.window_ends <= now {
             self.window_ends = now + WINDOW;
-            self.sessions.clear();
+            self.additions.clear();
         }
     }
 }

@@ -60,6 +60,8 @@ pub struct ChangeOp {
     since: Timestamp,
     began: Time,
     attempts: u32,
+    /// It has been counted towards its directory's split.
+    is_counted: bool,
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
     claimed_at: u64,
@@ -129,6 +131,7 @@ impl Turn<'_, '_> {
             serial: self.leader.last_serial,
             began: self.cx.now,
             attempts: 0,
+            is_counted: false,
             inquiry: None,
             claimed_at: 0,
         }

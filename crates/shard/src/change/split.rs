@@ -39,7 +39,8 @@ impl Turn<'_, '_> {
             return Ok(());
         }
         let now = self.cx.now;
-        if self.leader.heat.note(dir, attr.size, asker.session)
+        if !std::mem::replace(&mut op.is_counted, true)
+            && self.leader.heat.note(dir, attr.size, asker.session)
             && let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
         {
             splitting.insert(now + HEAD_START);

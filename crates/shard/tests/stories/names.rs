@@ -34,21 +34,31 @@ fn a_refusal_is_remembered_so_that_a_late_copy_cannot_apply() {
     assert_eq!(world.lookup(ROOT, "taken"), None);
 }
 
-#[test]
-fn a_directory_that_many_sessions_fill_at_once_splits_after_a_few_names() {
+/// How many of so many sessions' simultaneous creates in a new directory its home takes.
+fn creates_taken_before_a_split(sessions: u64) -> usize {
     let mut world = World::new(8, 1);
     let dir = world.mkdir(ROOT, "checkpoint");
-    let calls: Vec<_> = (0..200)
+    let calls: Vec<_> = (0..sessions)
         .map(|rank| {
             world.session = SessionId(100 + rank);
             world.begin(create(dir, &format!("r{rank}"), Kind::File))
         })
         .collect();
-    let is_moved = |call| matches!(world.finish(call).0, Err(Refusal::Moved(_)));
-    let moved = calls.iter().map(is_moved).filter(|is_moved| *is_moved).count();
-    assert!(moved > 150, "{moved}");
-    assert_eq!(world.list(dir).len(), 200 - moved);
+    let taken = calls.iter().filter(|call| world.finish(call).0.is_ok()).count();
+    assert_eq!(world.list(dir).len(), taken);
     world.assert_sound();
+    taken
+}
+
+#[test]
+fn a_checkpoint_splits_its_directory_after_a_few_names() {
+    // The home keeps an eighth of the later ones.
+    assert!((128..300).contains(&creates_taken_before_a_split(1000)));
+}
+
+#[test]
+fn a_small_directory_stays_whole_however_many_sessions_fill_it() {
+    assert_eq!(creates_taken_before_a_split(100), 100);
 }
 
 #[test]
