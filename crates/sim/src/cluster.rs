@@ -11,9 +11,8 @@ use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
 
-use crate::history::BLOCK_BYTES;
 use crate::server::{self, Drive};
-use crate::workload::Workload;
+use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
 
 pub struct Cluster {
@@ -112,8 +111,8 @@ impl Cluster {
         let name = self.world.name(host).to_owned();
         let options = Options {
             session: shoal_session::Options { managers: self.managers(), route, name },
-            // One block lives with the inode, and more go to the object servers.
-            data: shoal_data::Settings { inline_bytes: BLOCK_BYTES, ..Default::default() },
+            // One small block lives with the inode, and more go to the object servers.
+            data: shoal_data::Settings { inline_bytes: SMALL_BLOCK_BYTES, ..Default::default() },
         };
         let (id, keys) = (self.id, self.keys.client());
         self.world.start(host, |env| async move {

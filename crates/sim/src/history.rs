@@ -12,8 +12,6 @@ use crate::world::{Host, Millis};
 /// A directory, and a name in it. That is the unit that is promised to be linearizable.
 pub type Place = (FileId, char);
 
-pub const BLOCK_BYTES: usize = 1000;
-
 /// What a block of a file is filled with: the number of the call that wrote it, or 0 for a hole.
 pub type Fill = u32;
 
@@ -126,7 +124,7 @@ pub enum Seen {
     Attr {
         mode: u16,
         links: u32,
-        size: usize,
+        blocks: usize,
     },
     /// From when a lock was granted to when its unlocking began, if it was granted.
     Held(Option<Range<Millis>>),

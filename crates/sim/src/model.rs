@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Errno, FileId};
 
-use crate::history::{BLOCK_BYTES, Fill, Making, Op, Outcome, Place, Seen};
+use crate::history::{Fill, Making, Op, Outcome, Place, Seen};
 
 pub const NEW_MODE: u16 = 0o755;
 
@@ -93,7 +93,7 @@ impl Model {
             }
             (&Op::Stat(file), Some(inode)) => {
                 let links = self.names.values().filter(|it| **it == file).count() as u32;
-                Seen::Attr { mode: inode.mode, links, size: inode.blocks.len() * BLOCK_BYTES }
+                Seen::Attr { mode: inode.mode, links, blocks: inode.blocks.len() }
             }
             _ => return Rule::Changes,
         })

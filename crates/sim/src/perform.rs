@@ -10,13 +10,14 @@ use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name};
 use tokio::time::sleep;
 
-use crate::history::{BLOCK_BYTES, Fill, Making, Op, Outcome, Seen};
+use crate::history::{Fill, Making, Op, Outcome, Seen};
 use crate::model::NEW_MODE;
 use crate::world::Millis;
 
 /// One program's calls.
 pub struct Performer<'a> {
     pub client: &'a Client,
+    pub block_bytes: usize,
     pub stopwatch: &'a dyn Fn() -> Millis,
     /// What the last call fetched for the next.
     pub in_hand: Option<InHand>,
@@ -61,7 +62,7 @@ impl Performer<'_> {
                     .await?;
             }
             Op::Truncate { file, blocks } => {
-                let size = Some((blocks * BLOCK_BYTES) as u64);
+                let size = Some((blocks * self.block_bytes) as u64);
                 client.set_attr(root, file, SetAttr { size, ..SetAttr::default() }).await?;
             }
             Op::Split(dir) => match client.split(root, dir, 0).await {
@@ -81,8 +82,8 @@ impl Performer<'_> {
                             .await?
                     }
                 };
-                let offset = (at.unwrap_or_default() * BLOCK_BYTES) as u64;
-                file.write(offset, &block(fill).repeat(blocks)).await?;
+                let offset = (at.unwrap_or_default() * self.block_bytes) as u64;
+                file.write(offset, &self.block(fill).repeat(blocks)).await?;
                 sleep(Duration::from_millis(hold)).await;
                 file.close().await?;
             }
@@ -110,7 +111,8 @@ impl Performer<'_> {
                 };
                 return Ok(match kind {
                     Kind::Directory => Seen::Directory { mode },
-                    _ => Seen::Attr { mode, links, size: size as usize },
+                    _ if !size.is_multiple_of(self.block_bytes as u64) => Seen::Garbage,
+                    _ => Seen::Attr { mode, links, blocks: size as usize / self.block_bytes },
                 });
             }
             Op::Parent(dir) => return client.parent(root, dir).await.map(Seen::File),
@@ -131,11 +133,11 @@ impl Performer<'_> {
                     Some(InHand::Reader(file)) => file,
                     _ => client.open(root, file, OpenFlags::READ).await?,
                 };
-                let bytes = file.read(0, 16 << 20).await?;
+                let bytes = file.read(0, 64 << 20).await?;
                 file.close().await?;
-                let fills = bytes.chunks(BLOCK_BYTES).map(|bytes| {
+                let fills = bytes.chunks(self.block_bytes).map(|bytes| {
                     let fill = Fill::from_le_bytes(*bytes.first_chunk()?);
-                    (bytes == block(fill)).then_some(fill)
+                    (bytes == self.block(fill)).then_some(fill)
                 });
                 return Ok(fills.collect::<Option<_>>().map_or(Seen::Garbage, Seen::Blocks));
             }
@@ -168,6 +170,10 @@ impl Performer<'_> {
         if session.is_ended() { Err(Errno::Io) } else { Ok(Seen::Held(span)) }
     }
 
+    fn block(&self, fill: Fill) -> Vec<u8> {
+        fill.to_le_bytes().repeat(self.block_bytes / size_of::<Fill>())
+    }
+
     fn meet(&mut self, entry: Entry) -> FileId {
         self.met.push(entry);
         entry.file
@@ -181,8 +187,4 @@ impl Performer<'_> {
 
 fn name(letter: char) -> Name {
     Name::new([letter as u8]).expect("a letter is a name")
-}
-
-fn block(fill: Fill) -> Vec<u8> {
-    fill.to_le_bytes().repeat(BLOCK_BYTES / size_of::<Fill>())
 }

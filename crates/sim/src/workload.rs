@@ -19,6 +19,9 @@ use crate::world::{Host, Millis};
 /// How soon a read may give up on an outage, since it can be tried again. Nothing else may within
 /// the stall limit.
 const READ_PATIENCE: Millis = 50_000;
+pub const SMALL_BLOCK_BYTES: usize = 1000;
+/// Two of these are erasure-coded. They cost time, so few runs have them.
+const LARGE_BLOCK_BYTES: usize = 140_000;
 const KINDS_OF_OP: usize = 20;
 
 /// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
@@ -33,6 +36,7 @@ pub struct Workload {
     /// Kinds of call, each as many times as it should be likely. Every run has its own mix.
     mix: Rc<[usize]>,
     names: u8,
+    block_bytes: usize,
     longest_pause: Millis,
 }
 
@@ -79,6 +83,7 @@ impl Workload {
             pace: Rc::new(Pace::Busy.into()),
             stopwatch: Rc::new(stopwatch),
             mix: mix.into(),
+            block_bytes: if rng.u8(..8) == 0 { LARGE_BLOCK_BYTES } else { SMALL_BLOCK_BYTES },
             names: rng.u8(2..=5),
             longest_pause: rng.u64(40..300),
         }
@@ -145,7 +150,13 @@ impl Workload {
     }
 
     pub fn performer<'a>(&'a self, client: &'a Client) -> Performer<'a> {
-        Performer { client, stopwatch: &*self.stopwatch, in_hand: None, met: Vec::new() }
+        Performer {
+            client,
+            block_bytes: self.block_bytes,
+            stopwatch: &*self.stopwatch,
+            in_hand: None,
+            met: Vec::new(),
+        }
     }
 
     /// Makes a call, records it, and returns its number.

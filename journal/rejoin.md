@@ -1,0 +1,66 @@
+# Coming back on a disk that may be old
+
+**The problem.** A member that forgets an acknowledged entry can help to elect one that never had it.
+In a model of three members, stock Raft lost a committed entry in 18% of random schedules, and a
+three-step rule lost none: ask both the others, spend the vote, respect the best log reported (from
+the customer's notes, not measured here). That model had no membership changes and no snapshots.
+`docs/replication.md` has the rule as built. This is how it got there.
+
+**"Ask both the others" cannot replace a dead member.** The newcomer has an empty disk, cannot tell
+that from having lost one, and would wait for the very server that it is meant to replace. The rule
+had to be restated as what it is for: hear from somebody in every majority that you can have been in.
+A replica's own membership may be as old as its disk, so it uses the newest that any answer reports,
+and also each membership one change from that, since a change may be committed and not yet known. For
+a voter of three this is still "both the others"; for a newcomer it is any two.
+
+Considered and not built:
+
+| way | why not |
+|---|---|
+| A new member id for each empty disk | An old disk does not look empty, so the rule is needed anyway. |
+| Trust a disk that was shut down cleanly | A copy of it is as clean. |
+| Keep a boot counter at the managers | They are a group with the same problem, and must be allowed to be down. |
+| Let only the leader readmit | When all restart at once there is none. |
+
+**The first version deadlocked**, within the first 150 seeds. A healthy replica restarts, and takes
+its floor from the leader's longer log. Then the leader's disk turns out old. No log reaches the floor
+any more, and nobody can be elected, with only one disk damaged. I had seen this on paper and judged
+it too narrow to matter. The cure was to notice that *any* answers given after the restart make a
+valid inquiry: the replica keeps asking until it is whole, and takes the lowest floor. That also let
+answers stop waiting for a sync.
+
+**Each step is needed.** One group on five nodes, with crashes, pauses, cuts, stalled disks, moves,
+snapshots, and one old or empty disk at a time (`crates/replica/tests/groups/seeded.rs`). Each variant
+was a temporary edit, run for 1,000 seeds.
+
+| left out | seeds that failed | the story that fails |
+|---|---|---|
+| nothing | 0, and after the fix below 0 in 10,000 | |
+| asking at all | 61: 4 lost entries, 57 stale reads | `without_the_rule_an_old_disk_loses_acknowledged_lines` shows it |
+| the floor | 150: 14 lost entries, 136 stale reads | |
+| forgetting the old incarnation | 86 never recovered | |
+| the leader's lease | 154 stale reads | |
+| the second answer | not counted | `a_member_with_an_old_disk_waits_for_the_one_that_knows_better` |
+| taking the highest term | **0** | `a_member_with_an_old_disk_does_not_go_back_to_a_deposed_leader` |
+| keeping a promise across a restart | **0** | `a_restart_does_not_free_a_member_from_its_promise_to_the_leader` |
+
+The last two need three or four events within a second, and the random search never lined them up. So
+its passing said nothing of those steps, and each got a story that fails without it.
+
+**Things that the model did not have.**
+- An acknowledgment from before the restart can arrive after it. The leader would then tell the
+  replica to commit entries that it no longer has, or has other ones in place of. Hence incarnations
+  in every message, both ways.
+- A removed replica that simply deleted itself would later answer "nothing" to a member whose old disk
+  still lists it. So it keeps the membership that removed it.
+- Installing a snapshot in place would make a lagging follower an empty one for minutes, and a real
+  loss meanwhile the second. Staging costs a second copy of the rows on disk.
+- After a vouch, the absent member may have used later terms. A vouch leaps 65,536 terms, so that its
+  entries can never pass for the group's.
+- A member can be elected with its own removal still in its log. raft-rs lets it lead on and then
+  panics (seed 2487, kept in the test). It now steps down.
+
+**raft-rs without its timers.** Its ticks stop when a process is paused, its jitter comes from the
+operating system, and its check-quorum lease counts from when a reply *arrives*. We never tick it, and
+use `Raft` without `RawNode`, whose `Ready` holds a follower's heartbeat reply behind its unsynced
+writes: a slow disk would have cost the leader its lease.
