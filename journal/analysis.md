@@ -1,0 +1,48 @@
+# Analysis: fewer requests for each path
+
+**Problem.** 2,000 clients offer 200,000 stats and opens a second over a million files at depth 4.
+At the [baseline](baseline.md) that took 3.1 requests an operation: 620,000 a second, each in a
+packet of its own, since one client's 100 operations a second leave nothing to batch. The p99 was
+479 ms against a target of 25.
+
+Each client must learn 33,000 directories by itself, one lookup at a time, and at 100 operations a
+second its cache stays cold for many minutes.
+
+## Options
+
+| option | verdict |
+|---|---|
+| The relay walks the path | Saves the client's packets, but adds as many between servers: 600 requests a second for each pair is too few to batch. Not built. |
+| Keep subtrees on one shard, and resolve several names at once | At best one request even when cold. But a rule that keeps three levels together can put 100,000 directories on one shard, and one that adapts needs to know every shard's load. Not built. |
+| Renew all leases in one burst | We reckoned that lapsed leases cost 0.7 requests an operation. That was wrong: a lapsed lease is renewed by its first use, which caps the cost near 0.25. Not built. |
+| **Send a directory's subdirectories with a lookup** | Built. 33,000 lookups become 1,057. |
+
+A lock for each name sent would be 66 million locks. The lock on the directory's attributes is one,
+but every create recalls it, so a paused reader would stall creates that it has nothing to do with.
+So there is a new one, `Subdirs`, which vouches only that the subdirectories listed are still
+there. Only `rmdir` or the rename of a directory recalls it. A client asks for it only after 16
+lookups of directories within a second, so a checkpoint's clients never hold one.
+
+Two more changes came from reading the same run:
+
+- **Every first read of a file cost a Raft round**, to log its access time. They are now gathered
+  for a second.
+- **Lookups queued behind creates** in a shard's mailbox. They have their own queue, and take turns.
+
+## Measured
+
+Requests an operation, counted at the servers: 8 metadata servers on one machine, 100 clients at
+100 operations a second, starting cold.
+
+| | over the first 5 s | over the first 30 s |
+|---|---|---|
+| `Subdirs` | 2.53 | 1.88 |
+| `Subdirs`, lease of 2 s | 2.64 | 1.59 |
+| `Subdirs`, and the [new trigger for splits](splitting.md) | 1.67 | 1.13 |
+
+The first row was far above the 1.7 and 1.2 that we had worked out. The tree is made by thousands of
+clients at once, and by our reading of it that split many of its 32-name directories, which then
+send no subdirectories; the figures came right once the trigger was changed. An earlier run gave
+0.9 and 0.8, and is no good: its 100 clients had made the tree themselves, and had it cached.
+
+[docs/performance.md](../docs/performance.md) has the latencies.

@@ -1,0 +1,39 @@
+# How the store takes a burst
+
+**Problem.** In the [baseline](baseline.md)'s checkpoint the shards' threads took 30 to 43% of each
+server's four cores, and RocksDB's flushes and compactions up to 25% more, while the servers were
+saturated. A profile showed where:
+
+- Each megabyte of writes went into RocksDB's skip list on the shard's own thread.
+- Every change read its session's stored reply, twice on the leader. Those keys are rewritten at
+  each checkpoint, so the read went to disk blocks and decompressed them.
+- Blocks were full of 4 KiB files, which compaction tried to compress and then copied again.
+
+## Chosen
+
+The log is what makes a change durable. RocksDB only has to have it before the log is cut. So:
+
+1. A shard's writes go to a hash table that holds a whole checkpoint (48 MiB). Another thread gives
+   it to RocksDB as one sorted batch once the burst is over, or after 4 s, or when it is full. Keys
+   are sorted only if somebody scans.
+2. The last sequence number of each slot is kept in memory, so only a true repeat reads the store.
+3. Values from 1,000 bytes go to blob files, uncompressed.
+
+CPU samples of four metadata servers over four rounds of 50,400 files of 4 KiB, read-back included,
+at about 1,000 samples a second. One run each, on a machine with a load average near 100:
+
+| threads | sorted overlay of 1 MiB (as at `cbfab18`) | hash overlay of 48 MiB |
+|---|---|---|
+| shards, which clients wait for | 41,271 | 24,277 |
+| saving | none | 7,793 |
+| flushing | 5,104 | 5,077 |
+| compacting | 11,167 | 4,373 |
+
+The second profile then showed 45% of flushing in a software CRC: the `rocksdb` crate builds without
+SSE 4.2 unless told. `.cargo/config.toml` now tells it.
+
+**Cost.** Up to 48 MiB more memory for each replica, and as much more log to apply after a crash.
+The work is put off, not saved, except for counters that a burst rewrites thousands of times.
+
+**Not done.** Running the saver at a low priority would hide it better, but under lasting load it
+would starve, and a leader with a backlog hands over: load alone would cause elections.
