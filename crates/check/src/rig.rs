@@ -248,7 +248,9 @@ impl Rig {
     pub fn finish(self) -> Result<Verdict, Error> {
         self.cluster.down()?;
         self.servers().try_for_each(|node| Disk(node.place.path()).empty())?;
-        Ok(self.verdict.into_inner())
+        let mut verdict = self.verdict.into_inner();
+        verdict.count_faults(&self.disturbances.lock());
+        Ok(verdict)
     }
 }
 

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::clock::{Nanos, SECOND, nanos, seconds};
-use crate::history::{Excuse, History, Record};
+use crate::history::{Disturbance, Excuse, History, Record};
 use crate::topic::{Subject, Topic};
 
 const LONGEST_STALL: Nanos = 60 * SECOND;
@@ -63,6 +63,13 @@ impl Verdict {
         *self.counts.entry(what.into()).or_default() += more;
     }
 
+    pub fn count_faults(&mut self, disturbances: &[Disturbance]) {
+        self.faults.clear();
+        for disturbance in disturbances {
+            *self.faults.entry(disturbance.what.clone()).or_default() += 1;
+        }
+    }
+
     /// Keeps the longest of the times given under one name.
     pub fn time(&mut self, what: &str, seconds: f64) {
         let longest = self.seconds.entry(what.into()).or_default();
@@ -99,7 +106,6 @@ impl Verdict {
         other.broken.into_iter().for_each(|(promise, breaches)| self.add(promise, breaches));
         other.counts.into_iter().for_each(|(what, count)| self.count(&what, count));
         other.seconds.into_iter().for_each(|(what, seconds)| self.time(&what, seconds));
-        self.faults.extend(other.faults);
         self
     }
 
@@ -115,9 +121,7 @@ impl Verdict {
         };
         let mut verdict =
             history.subjects().into_par_iter().map(judge).reduce(Self::default, Self::merge);
-        for disturbance in &history.disturbances {
-            *verdict.faults.entry(disturbance.what.clone()).or_default() += 1;
-        }
+        verdict.count_faults(&history.disturbances);
         verdict
     }
 

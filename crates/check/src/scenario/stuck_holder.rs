@@ -64,7 +64,6 @@ pub fn stuck_holder(dir: &Path, bystanders: u32) -> Result<Verdict, Error> {
     scene.play(bystanders)?;
     drop(scene);
     rig.fsck()?;
-    rig.count("pauses of a lock holder", 1);
     rig.finish()
 }
 
