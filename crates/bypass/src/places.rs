@@ -30,11 +30,7 @@ impl<'a> Place<'a> {
         }
         mounts.iter().find_map(|mount| {
             let lead = mount.mountpoint.as_os_str().as_bytes();
-            Self::cut(
-                mounts,
-                &path[..lead.len().min(path.len())],
-                path.strip_prefix(lead)?.strip_prefix(b"/")?,
-            )
+            Self::cut(mounts, lead, path.strip_prefix(lead)?.strip_prefix(b"/")?)
         })
     }
 

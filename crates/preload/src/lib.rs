@@ -6,13 +6,14 @@
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ptr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::{
-    AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY, STATX_BASIC_STATS,
-    STATX_BTIME, STATX_MNT_ID, mode_t,
+    AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW, FILE, O_CLOEXEC, O_CREAT, O_EXCL, O_RDWR,
+    O_TRUNC, O_WRONLY, STATX_BASIC_STATS, STATX_BTIME, STATX_MNT_ID, mode_t,
 };
-use shoal_bypass::{Outcome, Status, c_path, finish, is_addressable};
+use shoal_bypass::{Status, c_path, finish, is_addressable};
 
 /// `open` may be called by a signal handler that has interrupted the program's `malloc`.
 #[global_allocator]
@@ -33,74 +34,104 @@ static ON_LOAD: extern "C" fn() = {
 /// `open`'s last argument is variadic, which on the 64-bit machines that Linux runs on is passed
 /// like any other. "C-unwind" lets `pthread_cancel` through.
 macro_rules! replace {
-    ($([$($name:ident),+] $parameters:tt => $bypass:expr;)*) => {
-        $($(replace!(@one $name $parameters => $bypass);)+)*
+    ($([$($name:ident),+] $parameters:tt -> $result:ty = $bypass:expr;)*) => {
+        $($(replace!(@one $name $parameters -> $result = $bypass);)+)*
     };
-    (@one $name:ident ($($parameter:ident: $type:ty),*) => $bypass:expr) => {
+    (@one $name:ident ($($parameter:ident: $type:ty),*) -> $result:ty = $bypass:expr) => {
         #[unsafe(no_mangle)]
-        unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> c_int {
+        unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> $result {
             static HIDDEN: Hidden = Hidden::new(concat!(stringify!($name), "\0"));
             // SAFETY: the caller keeps to the C library's contract for this function, and `HIDDEN`
             // is that function.
             unsafe {
-                if let Some(outcome) = $bypass {
-                    return finish(outcome);
+                if let Some(result) = $bypass {
+                    return result;
                 }
-                type Function = unsafe extern "C-unwind" fn($($type),*) -> c_int;
+                type Function = unsafe extern "C-unwind" fn($($type),*) -> $result;
                 std::mem::transmute::<*mut c_void, Function>(HIDDEN.find())($($parameter),*)
             }
         }
     };
 }
 
-type Path = *const c_char;
+type Text = *const c_char;
 
 replace! {
-    [open, open64](path: Path, flags: c_int, mode: mode_t) => try_open(AT_FDCWD, path, flags, mode);
-    [openat, openat64](at: c_int, path: Path, flags: c_int, mode: mode_t) => try_open(at, path, flags, mode);
-    [creat, creat64](path: Path, mode: mode_t) => try_open(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+    [open, open64](path: Text, flags: c_int, mode: mode_t) -> c_int =
+        try_open(AT_FDCWD, path, flags, mode);
+    [openat, openat64](at: c_int, path: Text, flags: c_int, mode: mode_t) -> c_int =
+        try_open(at, path, flags, mode);
+    [creat, creat64](path: Text, mode: mode_t) -> c_int =
+        try_open(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
     // What `_FORTIFY_SOURCE` makes of an open without a mode.
-    [__open_2, __open64_2](path: Path, flags: c_int) =>
+    [__open_2, __open64_2](path: Text, flags: c_int) -> c_int =
         if flags & O_CREAT == 0 { try_open(AT_FDCWD, path, flags, 0) } else { None };
+    [fopen, fopen64](path: Text, mode: Text) -> *mut FILE = try_fopen(path, mode);
 
-    [stat, stat64](path: Path, to: *mut libc::stat) => try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
-    [lstat, lstat64](path: Path, to: *mut libc::stat) =>
+    [stat, stat64](path: Text, to: *mut libc::stat) -> c_int =
+        try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
+    [lstat, lstat64](path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
     // What programs built before glibc 2.33 call instead.
-    [__xstat, __xstat64](version: c_int, path: Path, to: *mut libc::stat) =>
+    [__xstat, __xstat64](version: c_int, path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
-    [__lxstat, __lxstat64](version: c_int, path: Path, to: *mut libc::stat) =>
+    [__lxstat, __lxstat64](version: c_int, path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
-    [fstatat, fstatat64](at: c_int, path: Path, to: *mut libc::stat, flags: c_int) =>
+    [fstatat, fstatat64](at: c_int, path: Text, to: *mut libc::stat, flags: c_int) -> c_int =
         try_stat(at, path, flags, to, Status::to_stat);
-    [statx](at: c_int, path: Path, flags: c_int, wanted: c_uint, to: *mut libc::statx) =>
+    [statx](at: c_int, path: Text, flags: c_int, wanted: c_uint, to: *mut libc::statx) -> c_int =
         match wanted & !(STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID) {
             0 => try_stat(at, path, flags, to, Status::to_statx),
             _ => None,
         };
 
-    [unlink](path: Path) => try_unlink(AT_FDCWD, path);
-    [unlinkat](at: c_int, path: Path, flags: c_int) => if flags == 0 { try_unlink(at, path) } else { None };
+    [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);
+    [unlinkat](at: c_int, path: Text, flags: c_int) -> c_int =
+        if flags == 0 { try_unlink(at, path) } else { None };
 }
 
 /// A path that means the same without `at`.
-unsafe fn standalone<'a>(at: c_int, path: Path) -> Option<&'a CStr> {
+unsafe fn standalone<'a>(at: c_int, path: Text) -> Option<&'a CStr> {
     // SAFETY: passed on from the caller.
     unsafe { c_path(path) }.filter(|path| at == AT_FDCWD || path.to_bytes().starts_with(b"/"))
 }
 
-unsafe fn try_open(at: c_int, path: Path, flags: c_int, mode: mode_t) -> Option<Outcome<c_int>> {
+unsafe fn try_open(at: c_int, path: Text, flags: c_int, mode: mode_t) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    shoal_bypass::open(unsafe { standalone(at, path) }?, flags, mode)
+    shoal_bypass::open(unsafe { standalone(at, path) }?, flags, mode).map(finish)
+}
+
+/// The C library's own call of `open` cannot be replaced. Only the modes that make a new file are
+/// taken, since for those `fdopen` gives just the stream that `fopen` would.
+unsafe fn try_fopen(path: Text, mode: Text) -> Option<*mut FILE> {
+    // SAFETY: passed on from the caller.
+    let letters = unsafe { c_path(mode) }?.to_bytes().strip_prefix(b"w")?;
+    let flags =
+        letters.iter().try_fold(O_CREAT | O_WRONLY | O_TRUNC, |flags, letter| match letter {
+            b'+' => Some(flags & !O_WRONLY | O_RDWR),
+            b'x' => Some(flags | O_EXCL),
+            b'e' => Some(flags | O_CLOEXEC),
+            b'b' => Some(flags),
+            _ => None,
+        })?;
+    // SAFETY: as above; and a descriptor that no stream has taken is ours alone.
+    unsafe {
+        let descriptor = try_open(AT_FDCWD, path, flags, 0o666)?;
+        let stream = if descriptor < 0 { ptr::null_mut() } else { libc::fdopen(descriptor, mode) };
+        if descriptor >= 0 && stream.is_null() {
+            libc::close(descriptor);
+        }
+        Some(stream)
+    }
 }
 
 unsafe fn try_stat<T>(
     at: c_int,
-    path: Path,
+    path: Text,
     flags: c_int,
     to: *mut T,
     form: fn(&Status) -> T,
-) -> Option<Outcome<c_int>> {
+) -> Option<c_int> {
     if flags & !(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0 || !is_addressable(to) {
         return None;
     }
@@ -108,12 +139,12 @@ unsafe fn try_stat<T>(
     let path = unsafe { standalone(at, path) }?;
     let status = shoal_bypass::stat(path, flags & AT_SYMLINK_NOFOLLOW == 0)?;
     // SAFETY: as is the room at `to`.
-    Some(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0)))
+    Some(finish(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0))))
 }
 
-unsafe fn try_unlink(at: c_int, path: Path) -> Option<Outcome<c_int>> {
+unsafe fn try_unlink(at: c_int, path: Text) -> Option<c_int> {
     // SAFETY: passed on from the caller.
-    Some(shoal_bypass::unlink(unsafe { standalone(at, path) }?)?.and(Ok(0)))
+    Some(finish(shoal_bypass::unlink(unsafe { standalone(at, path) }?)?.and(Ok(0))))
 }
 
 /// The next function of this name: the C library's, or another preloaded library's.
@@ -125,7 +156,7 @@ struct Hidden {
 
 impl Hidden {
     const fn new(name: &'static str) -> Self {
-        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+        Self { name, address: AtomicPtr::new(ptr::null_mut()) }
     }
 
     fn find(&self) -> *mut c_void {

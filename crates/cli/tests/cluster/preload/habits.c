@@ -66,6 +66,11 @@ static void one_offset_through_dup_fork_exec_and_stdio(void)
     join(child);
     FILE *stream = fdopen(file, "w");
     CHECK(fputs("d", stream) >= 0 && !fclose(stream) && holds("shared", "abcd"));
+
+    CHECK(!fopen("shared", "wx") && errno == EEXIST && (stream = fopen("shared", "w+e")));
+    CHECK(fcntl(fileno(stream), F_GETFD) == FD_CLOEXEC && fputs("e", stream) >= 0);
+    rewind(stream);
+    CHECK(getc(stream) == 'e' && getc(stream) == EOF);
 }
 
 static void mappings_and_locks(void)

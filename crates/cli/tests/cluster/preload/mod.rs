@@ -26,9 +26,10 @@ fn preloaded() -> Launcher {
 }
 
 fn compile(cluster: &TestCluster, compiler: &str, source: &str) -> PathBuf {
-    let program = cluster.scratch(&format!("{source}.out"));
+    let program = cluster.scratch(&format!("{compiler} {source}.out"));
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/preload").join(source);
-    run(Command::new(compiler).arg(source).arg("-pthread").arg("-o").arg(&program));
+    let command = format!(r#"{compiler} -pthread "$0" -o "$1""#);
+    run(Command::new("sh").args(["-c", &command]).args([&source, &program]));
     program
 }
 
@@ -82,12 +83,13 @@ async fn cost_of_a_create(cluster: &TestCluster, mut rank: Rank) -> Counts {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
     let cluster = cluster!(mounts: 1);
-    let (c, fortran) =
-        (compile(&cluster, "cc", "rank.c"), compile(&cluster, "gfortran", "rank.f90"));
+    let c = compile(&cluster, "cc", "rank.c");
+    let stdio = compile(&cluster, "cc -DSTDIO", "rank.c");
+    let fortran = compile(&cluster, "gfortran", "rank.f90");
 
     let plain = cost_of_a_create(&cluster, Rank::start(&Launcher::default(), &c)).await;
     assert_eq!(plain, Counts::of([("lookup", 1), ("create", 1)]));
-    for program in [c, fortran] {
+    for program in [c, stdio, fortran] {
         let counts = cost_of_a_create(&cluster, Rank::start(&preloaded(), &program)).await;
         assert_eq!(counts, Counts::of([("create", 1)]), "{program:?}");
     }

@@ -3,8 +3,14 @@
 #include <fcntl.h>
 #include <stdio.h>
 
+#ifdef STDIO
+#define CREATE(path) fopen(path, "wx")
+#else
+#define CREATE(path) open(path, O_WRONLY | O_CREAT | O_EXCL, 0644) >= 0
+#endif
+
 int main(void)
 {
     for (char path[4096]; scanf("%4095s", path) == 1; fflush(stdout))
-        printf("%d\n", open(path, O_WRONLY | O_CREAT | O_EXCL, 0644) < 0 ? errno : 0);
+        printf("%d\n", CREATE(path) ? 0 : errno);
 }
