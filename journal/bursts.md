@@ -32,7 +32,12 @@ at about 1,000 samples a second. One run each, on a machine with a load average 
 The second profile then showed 45% of flushing in a software CRC: the `rocksdb` crate builds without
 SSE 4.2 unless told. `.cargo/config.toml` now tells it.
 
-**Cost.** Up to 48 MiB more memory for each replica, and as much more log to apply after a crash.
+After that the top of the profile was the kernel, zeroing pages. The allocator gave memory back a
+second after each checkpoint, and faulted it in again during the next. A metadata server now keeps
+it: 23,412 samples in the shards' threads became 16,667, and 13,980 in the network's 10,473. Giving
+RocksDB the same allocator too moved page faults into the saver and gained nothing that we could see.
+
+**Cost.** A server's memory stays at its high-water mark. Up to 48 MiB more memory for each replica, and as much more log to apply after a crash.
 The work is put off, not saved, except for counters that a burst rewrites thousands of times.
 
 **Not done.** Running the saver at a low priority would hide it better, but under lasting load it

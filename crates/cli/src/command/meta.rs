@@ -9,5 +9,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    keep_freed_memory();
     Ok(shoal_meta::run(&args.serve.prepare(shoal_proto::map::Role::Meta)?)?)
+}
+
+/// Memory that went back to the kernel after one checkpoint would be faulted in again during the
+/// next, at a quarter of the server's CPU time.
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay`, which the bindings do not name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const NEVER: std::ffi::c_long = -1;
+    // SAFETY: it only must not race with other threads' use of the option, and there are none yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
 }
