@@ -31,6 +31,10 @@ impl Launcher {
     }
 }
 
+fn project() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
 /// A file of this directory.
 fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix").join(name)
@@ -68,4 +72,15 @@ fn remount(cluster: &TestCluster, options: &str) -> Daemon {
 #[track_caller]
 fn errno<T>(result: io::Result<T>) -> i32 {
     result.err().expect("the call succeeded").raw_os_error().unwrap()
+}
+
+#[test]
+fn every_test_that_the_semantics_page_names_exists() {
+    let page = std::fs::read_to_string(project().join("docs/semantics.md")).unwrap();
+    let mut search = Command::new("grep");
+    let functions = run(search.args(["-rhoE", r"fn \w+"]).arg(project().join("crates")));
+    let quoted = page.split('`').skip(1).step_by(2);
+    for test in quoted.filter(|word| word.matches('_').count() >= 4) {
+        assert!(functions.contains(&format!("fn {test}\n")), "there is no test {test}");
+    }
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use shoal_testkit::{TestCluster, cluster, run};
 
-use super::{Launcher, fixture, on_both};
+use super::{Launcher, fixture, on_both, project};
 
 #[test]
 fn an_mpi_job_restarts_from_its_netcdf_files_on_another_mount() {
@@ -70,10 +70,6 @@ pub fn source_tree(launcher: &Launcher) {
     let [here, there] = on_both(&cluster, "");
     let places = [("HERE", here), ("THERE", there), ("PROJECT", project())];
     run(launcher.command("bash").args(["-euxc", script]).envs(places));
-}
-
-fn project() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 fn compile(cluster: &TestCluster, source: &Path, library: &str) -> PathBuf {
