@@ -164,15 +164,17 @@ fn rename_exchanges_or_declines_to_replace() {
 
 #[test]
 fn a_listing_is_a_snapshot_until_it_is_rewound() {
-    const NAMES: usize = 3000;
+    const NAMES: usize = 30_000;
     let cluster = cluster!(mounts: 2);
-    let name = |number: usize| cluster.mount(0).join(format!("{number:0>100}"));
-    (0..NAMES).for_each(|number| drop(File::create(name(number)).unwrap()));
-    let mut dir = Dir::open(&cluster.mount(1), OFlag::O_RDONLY, Mode::empty()).unwrap();
+    let made = cluster.json(&format!("bench checkpoint --clients 20 --ranks {NAMES} --bytes 0"));
+    let [here, there] = on_both(&cluster, made["directory"].as_str().unwrap().trim_matches('/'));
+    let mut dir = Dir::open(&there, OFlag::O_RDONLY, Mode::empty()).unwrap();
 
     let mut names = dir.iter();
     names.next().unwrap().unwrap();
-    (0..100).for_each(|number| fs::remove_file(name(number * 30)).unwrap());
+    let doomed = fs::read_dir(here).unwrap().step_by(NAMES / 100);
+    doomed.for_each(|name| fs::remove_file(name.unwrap().path()).unwrap());
+    cluster.restart("meta0");
     assert_eq!(1 + names.map(Result::unwrap).count(), 2 + NAMES);
     assert_eq!(dir.iter().map(Result::unwrap).count(), 2 + NAMES - 100);
 }
