@@ -95,7 +95,7 @@ impl Cluster {
 
     /// `None` if the node is down. A paused node is not.
     pub fn pid(&self, node: &Node) -> Option<u32> {
-        self.daemon(node).filter(|daemon| daemon.state() == State::Alive).map(|daemon| daemon.pid)
+        self.daemon(node).filter(Daemon::is_alive).map(|daemon| daemon.pid)
     }
 
     /// Starts every node that is down, and returns once all is healthy and the mounts serve.

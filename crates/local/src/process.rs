@@ -6,12 +6,15 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, setsid};
 use procfs::process::{Process, Stat, StatFlags};
 use serde::{Deserialize, Serialize};
+
+const LONGEST_EXEC: Duration = Duration::from_secs(2);
 
 /// Names one process for good. A pid alone does not: the kernel gives it out again, and we would
 /// kill a stranger.
@@ -75,6 +78,16 @@ impl Daemon {
         } else {
             State::Alive
         }
+    }
+
+    /// A server that finds its disk damaged runs its program afresh, and looks as if it were dying
+    /// while it does. So a dying process is given a moment to show which it is.
+    pub fn is_alive(&self) -> bool {
+        let began = Instant::now();
+        while self.state() == State::Dying && began.elapsed() < LONGEST_EXEC {
+            thread::sleep(Duration::from_millis(2));
+        }
+        self.state() == State::Alive
     }
 
     /// Does nothing to a daemon that is gone.
