@@ -24,6 +24,16 @@ const SCATTERED_WEIGHT: u64 = 4 * INLINE_BYTES;
 const THIN_SHARE: u64 = 4;
 const LARGE_OBJECT_BYTES: u32 = 1 << 20;
 
+/// The most extents and holes in a commit. Clients stop well short of it.
+const MOST_RANGES: usize = 1 << 17;
+/// The most that a segment's row can grow by for one range: an extent of the longest encoding, and
+/// another that it cuts in two.
+const RANGE_BYTES: usize = 2 * 62;
+/// A row has to fit in a frame, or no reader and no new replica could be sent it. Compaction may
+/// use the second limit, so that a segment which has reached the first can still shrink.
+const MOST_ROW_BYTES: (usize, usize) = (16 << 20, 17 << 20);
+const _: () = assert!(MOST_RANGES * RANGE_BYTES + INLINE_BYTES as usize <= MOST_ROW_BYTES.0);
+
 /// About how many bytes a segment takes to store or send.
 pub fn weight(segment: &Segment) -> u64 {
     segment.extents.iter().map(|extent| EXTENT_WEIGHT + inline_bytes(extent)).sum()
@@ -47,7 +57,22 @@ pub fn base(attr: &Attr, commit: &Commit) -> u64 {
     if commit.mode == CommitMode::Append { attr.size } else { 0 }
 }
 
-/// Whether `session` may make this commit. It came from a client, so nothing in it is trusted.
+/// Whether a commit is fit to be logged: small enough to replicate, and cheap enough to apply.
+pub fn is_well_formed(commit: &Commit) -> bool {
+    let is_within_its_object = |extent: &Extent| match extent.source {
+        Source::Inline(_) => true,
+        Source::Object { object, skip, len } => {
+            object.is_well_formed() && skip.checked_add(len).is_some_and(|end| end <= object.len)
+        }
+    };
+    commit.extents.len() + commit.holes.len() <= MOST_RANGES
+        && commit.holes.iter().flat_map(|hole| [hole.start, hole.end]).is_sorted()
+        && commit.extents.iter().map(inline_bytes).sum::<u64>() <= INLINE_BYTES
+        && commit.extents.iter().all(is_within_its_object)
+}
+
+/// Whether `session` may make this [well-formed](is_well_formed) commit. It came from a client, so
+/// nothing else in it is trusted.
 pub fn check(
     view: View<'_>,
     attr: &Attr,
@@ -59,24 +84,17 @@ pub fn check(
     if commit.min_size > room || !commit.extents.iter().all(fits) {
         return Err(Errno::TooLarge);
     }
-    if commit.extents.iter().map(inline_bytes).sum::<u64>() > INLINE_BYTES {
-        return Err(Errno::Invalid);
-    }
     if let CommitMode::Compact { segment, version } = commit.mode
         && SEGMENTS.get(view.0, &(attr.file, segment)).is_none_or(|now| now.version != version)
     {
         return Err(Errno::WouldBlock);
     }
-    let mut objects = BTreeSet::new();
-    for extent in &commit.extents {
-        if let Source::Object { object, skip, len } = extent.source {
-            if object.id.file != attr.file
-                || skip.checked_add(len).is_none_or(|end| end > object.len)
-            {
-                return Err(Errno::Invalid);
-            }
-            objects.insert(object.id);
-        }
+    if attr.stored > 0 && !fits_its_segments(view, attr, commit) {
+        return Err(Errno::NoSpace);
+    }
+    let objects: BTreeSet<_> = commit.extents.iter().filter_map(Extent::object_id).collect();
+    if objects.iter().any(|id| id.file != attr.file) {
+        return Err(Errno::Invalid);
     }
     // The collector may already have deleted an object that was given up or overwritten.
     let is_safe = |id: &ObjectId| {
@@ -86,13 +104,28 @@ pub fn check(
     objects.iter().all(is_safe).then_some(()).ok_or(Errno::Stale)
 }
 
+fn fits_its_segments(view: View<'_>, attr: &Attr, commit: &Commit) -> bool {
+    let index = |offset: u64| offset.saturating_add(base(attr, commit)) / SEGMENT_BYTES;
+    let laid = commit.extents.iter().flat_map(|extent| index(extent.offset)..=index(extent.end()));
+    let mut growth = BTreeMap::new();
+    for index in laid.chain(commit.holes.iter().map(|hole| index(hole.start))) {
+        *growth.entry(index).or_insert(INLINE_BYTES as usize) += RANGE_BYTES;
+    }
+    let is_compaction = matches!(commit.mode, CommitMode::Compact { .. });
+    let limit = if is_compaction { MOST_ROW_BYTES.1 } else { MOST_ROW_BYTES.0 };
+    growth.iter().all(|(&index, more)| SEGMENTS.bytes(view.0, &(attr.file, index)) + more <= limit)
+}
+
 /// Changes one file's extents. Nothing is written before [`Self::finish`].
 pub struct Editor<'a> {
     store: &'a mut dyn Store,
     attr: &'a mut Attr,
     /// No segment is in the store. Saves a new file's first commit a read.
     was_empty: bool,
-    segments: BTreeMap<u64, Vec<Extent>>,
+    /// The extents of each segment that has been touched, by offset.
+    segments: BTreeMap<u64, BTreeMap<u64, Extent>>,
+    /// The first stored segment past the last hole. Until a hole reaches it, none needs a scan.
+    next_stored: u64,
     /// How many more or fewer bytes of each object are referred to.
     references: BTreeMap<ObjectId, (Object, i64)>,
 }
@@ -100,20 +133,25 @@ pub struct Editor<'a> {
 impl<'a> Editor<'a> {
     pub fn new(store: &'a mut dyn Store, attr: &'a mut Attr) -> Self {
         let was_empty = attr.stored == 0;
-        Self { store, attr, was_empty, segments: BTreeMap::new(), references: BTreeMap::new() }
+        let next_stored = if was_empty { u64::MAX } else { 0 };
+        let (segments, references) = Default::default();
+        Self { store, attr, was_empty, segments, next_stored, references }
     }
 
+    /// Holes must come in order.
     pub fn punch(&mut self, hole: Range<u64>) {
         if hole.is_empty() {
             return;
         }
         let (first, last) = (hole.start / SEGMENT_BYTES, (hole.end - 1) / SEGMENT_BYTES);
-        if !self.was_empty {
-            SEGMENTS.scan(self.store, &self.attr.file, &first, |_, segment| {
+        if self.next_stored <= last {
+            let from = first.max(std::mem::replace(&mut self.next_stored, u64::MAX));
+            SEGMENTS.scan(self.store, &self.attr.file, &from, |_, segment| {
                 if segment.index > last {
+                    self.next_stored = segment.index;
                     return ControlFlow::Break(());
                 }
-                self.segments.entry(segment.index).or_insert(segment.extents);
+                self.segments.entry(segment.index).or_insert_with(|| by_offset(segment));
                 ControlFlow::Continue(())
             });
         }
@@ -155,6 +193,7 @@ impl<'a> Editor<'a> {
         }
         let mut scattered = Vec::new();
         for (index, extents) in self.segments {
+            let extents = extents.into_values().collect();
             let (key, segment) =
                 ((self.attr.file, index), Segment { index, version: self.attr.version, extents });
             if segment.extents.is_empty() {
@@ -173,15 +212,16 @@ impl<'a> Editor<'a> {
         let extents = self.segments.entry(index).or_insert_with(|| {
             let stored =
                 (!self.was_empty).then(|| SEGMENTS.get(self.store, &(self.attr.file, index)));
-            stored.flatten().unwrap_or_default().extents
+            by_offset(stored.flatten().unwrap_or_default())
         });
-        let first = extents.partition_point(|extent| extent.end() <= range.start);
-        let end = extents.partition_point(|extent| extent.offset < range.end);
-        let overlapped = &extents[first..end];
-        let left = overlapped.first().and_then(|extent| extent.clip(0, range.start));
-        let right = overlapped.last().and_then(|extent| extent.clip(range.end, u64::MAX));
+        let before = extents.range(..range.start).next_back();
+        let first = before.filter(|(_, extent)| extent.end() > range.start);
+        let overlapped = first.map_or(range.start, |(offset, _)| *offset)..range.end;
         let replaced: Vec<Extent> =
-            extents.splice(first..end, [left, new, right].into_iter().flatten()).collect();
+            extents.extract_if(overlapped, |_, _| true).map(|(_, extent)| extent).collect();
+        let left = replaced.first().and_then(|extent| extent.clip(0, range.start));
+        let right = replaced.last().and_then(|extent| extent.clip(range.end, u64::MAX));
+        extents.extend([left, new, right].into_iter().flatten().map(|it| (it.offset, it)));
         for lost in replaced.iter().filter_map(|extent| extent.clip(range.start, range.end)) {
             self.count(&lost, -1);
         }
@@ -194,4 +234,8 @@ impl<'a> Editor<'a> {
             self.references.entry(object.id).or_insert((object, 0)).1 += change;
         }
     }
+}
+
+fn by_offset(segment: Segment) -> BTreeMap<u64, Extent> {
+    segment.extents.into_iter().map(|extent| (extent.offset, extent)).collect()
 }

@@ -12,7 +12,7 @@ use crate::file_locks::MAX_LOCKS;
 use crate::{Fact, Probe, View, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
-const XATTR_BYTES: usize = 128 << 10;
+pub(crate) const XATTR_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inode {

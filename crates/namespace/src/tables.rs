@@ -115,6 +115,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         store.get(&self.encode(key)).map(|value| self.decode(&value))
     }
 
+    /// The length of a row as it is stored, or zero.
+    pub fn bytes(&self, store: &dyn Read, key: &K) -> usize {
+        store.get(&self.encode(key)).map_or(0, |value| value.len())
+    }
+
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
         store.put(&self.encode(key), codec::encode(value).into());
     }

@@ -208,7 +208,7 @@ pub enum SetTime {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub mode: CommitMode,
-    /// Ranges of offsets to make holes of, before the extents are laid down.
+    /// Ranges of offsets to make holes of, before the extents are laid down. In order, and disjoint.
     pub holes: Vec<std::ops::Range<u64>>,
     /// Later ones cover earlier ones. Their objects are synced, and in no other commit.
     pub extents: Vec<Extent>,

@@ -9,6 +9,9 @@ use crate::waits::OpId;
 
 /// The most records in one entry of the log.
 const BATCH_RECORDS: usize = 1024;
+/// An entry must fit in a frame, or it could never be replicated and nothing could follow it. Only
+/// a single record may be longer than this, and plans keep those well under a frame.
+const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
 /// How many bytes of file data may be on their way through the log. Commits beyond that queue
@@ -37,13 +40,7 @@ impl Log {
     pub fn propose(&mut self, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
-            let (records, bulk): (Vec<_>, Vec<_>) = records.by_ref().take(BATCH_RECORDS).unzip();
-            // Growing it would copy the file data again.
-            let mut entry = Vec::with_capacity(
-                RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize,
-            );
-            codec::encode_into(&Batch { wall, records }, &mut entry);
-            proposals.push(entry);
+            encode(wall, records.by_ref().take(BATCH_RECORDS).collect(), proposals);
         }
     }
 
@@ -83,5 +80,24 @@ impl Log {
             bulk_bytes += bytes;
         }
         admitted
+    }
+}
+
+/// Makes one entry of the records. Only if that turns out too long, which is rare, several.
+fn encode(wall: Timestamp, records: Vec<(Record, u64)>, entries: &mut Vec<Vec<u8>>) {
+    let (records, bulk): (Vec<_>, Vec<_>) = records.into_iter().unzip();
+    // Growing it would copy the file data again.
+    let mut entry =
+        Vec::with_capacity(RECORD_BYTES * records.len() + bulk.iter().sum::<u64>() as usize);
+    let batch = Batch { wall, records };
+    codec::encode_into(&batch, &mut entry);
+    if entry.len() <= BATCH_BYTES || bulk.len() == 1 {
+        return entries.push(entry);
+    }
+    let share = bulk.len().div_ceil(entry.len() / BATCH_BYTES + 1);
+    drop(entry);
+    let mut records = batch.records.into_iter().zip(bulk).peekable();
+    while records.peek().is_some() {
+        encode(wall, records.by_ref().take(share).collect(), entries);
     }
 }

@@ -350,7 +350,8 @@ impl Turn<'_, '_> {
 
     fn judge(&self, objects: &[ObjectId]) -> Answering {
         // We do not have another shard's file, which must not be taken to mean that it is gone.
-        if objects.iter().any(|id| id.file.shard() != self.config.id) {
+        if objects.len() > PAGE_ITEMS || objects.iter().any(|id| id.file.shard() != self.config.id)
+        {
             return Err(Errno::Invalid.into());
         }
         let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));

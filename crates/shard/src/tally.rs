@@ -6,6 +6,8 @@ use shoal_proto::meta::{Report, Request};
 
 /// With more jobs than this, their counts start again.
 const MAX_JOBS: usize = 4096;
+/// The most bytes of a job's name that are kept.
+const MAX_JOB_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Tally {
@@ -22,7 +24,9 @@ impl Tally {
         if self.jobs.len() > MAX_JOBS {
             self.jobs.clear();
         }
-        *self.jobs.entry((caller.uid, caller.job.clone())).or_default() += 1;
+        let clipped = caller.job.get(..MAX_JOB_BYTES).map(Bytes::copy_from_slice);
+        let job = clipped.unwrap_or_else(|| caller.job.clone());
+        *self.jobs.entry((caller.uid, job)).or_default() += 1;
     }
 
     pub fn report(&self) -> Report {

@@ -7,8 +7,8 @@ use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
-use crate::step::without_privileges;
-use crate::{Outcome, Step, Summary, Update};
+use crate::step::{XATTR_BYTES, without_privileges};
+use crate::{Outcome, Step, Summary, Update, content};
 
 impl Planner<'_> {
     pub(super) fn set_attr(
@@ -102,7 +102,8 @@ impl Planner<'_> {
             require(is_known, Errno::Unsupported)?;
             require(self.caller.is_root(), Errno::NotPermitted)?;
         }
-        if value.is_some() {
+        if let Some(value) = value {
+            require(value.len() <= XATTR_BYTES, Errno::NoSpace)?;
             self.needs_space()?;
         }
         self.here(Step::SetXattr { file, name: name.clone(), value: value.cloned(), mode })
@@ -115,6 +116,7 @@ impl Planner<'_> {
         commit: &Commit,
     ) -> Planned {
         self.setting.capability_key.check(session, shown, Rights::WRITE)?;
+        require(content::is_well_formed(commit), Errno::Invalid)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
         }

@@ -10,16 +10,16 @@ use shoal_shard::Input;
 
 use crate::world::*;
 
-const SHARD: ShardId = ShardId(0);
+pub const SHARD: ShardId = ShardId(0);
 const MOMENT: Duration = Duration::from_secs(1);
 
-fn world_with_file() -> (World, Capability) {
+pub fn world_with_file() -> (World, Capability) {
     let mut world = World::new(1, 1);
     let opened = world.make(ROOT, "file", Kind::File).opened.unwrap();
     (world, opened.capability)
 }
 
-fn object(capability: Capability, serial: u64) -> Object {
+pub fn object(capability: Capability, serial: u64) -> Object {
     let id = ObjectId { file: capability.file, session: SessionId(1), serial };
     Object {
         id,

@@ -1,6 +1,7 @@
 //! What shards promise, one story each. The simulator tries the same with real clients and Raft.
 
 mod data;
+mod limits;
 mod locks;
 mod names;
 mod world;

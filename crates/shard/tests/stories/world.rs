@@ -12,6 +12,8 @@ use shoal_shard::{Config, Input, Output, Shard};
 
 pub const ROOT: FileId = FileId::ROOT;
 const NAME_KEY: NameKey = NameKey(11);
+/// No message between servers can be longer.
+pub const FRAME_BYTES: usize = 20 << 20;
 const TICK: Duration = Duration::from_millis(5);
 
 struct Server {
@@ -145,6 +147,7 @@ impl World {
         };
         act(&mut server.shard, &mut cx);
         server.shard.flush(&mut cx);
+        assert!(server.log.iter().all(|entry| entry.len() < FRAME_BYTES), "no follower gets that");
         for output in outputs {
             match output {
                 Output::Peer(to, message) => {
