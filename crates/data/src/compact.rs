@@ -1,23 +1,42 @@
 //! Which bytes of a scattered segment to write again, so that it has fewer extents and keeps
 //! fewer overwritten bytes on disk.
 //!
-//! Holes stay holes. A compacted segment has at most two extents for each [`LARGE_BYTES`] of data,
-//! and one for each hole. An append-only file is never rewritten as a whole: each byte moves a few
-//! times, then lies in a large extent for good.
+//! A compacted segment has at most two extents for each [`LARGE_BYTES`] of data, and one for each
+//! hole. Holes stay holes, unless the segment is riddled with tiny ones. An append-only file is
+//! never rewritten as a whole: each byte moves a few times, then lies in a large extent for good.
 
-use shoal_proto::data::{Extent, INLINE_BYTES, ObjectId};
+use bytes::Bytes;
+use shoal_proto::data::{Extent, INLINE_BYTES, ObjectId, Source};
 
 /// An extent of this size is left where it is.
 const LARGE_BYTES: u64 = 256 << 10;
+/// With more extents than this, a segment is on its way to being more than its shard will take.
+const RIDDLED_EXTENTS: usize = 1 << 16;
+/// What such a segment has its holes filled with, where that is long enough.
+static ZEROS: [u8; 4096] = [0; _];
 
 /// The extents to rewrite, in order: small ones, and what is left of the `thin` objects.
 pub fn worth_rewriting(extents: &[Extent], thin: &[ObjectId]) -> Vec<Extent> {
     let is_thin = |extent: &&Extent| extent.object_id().is_some_and(|id| thin.contains(&id));
-    let mut chosen = small_runs(extents);
+    let is_riddled = extents.len() > RIDDLED_EXTENTS;
+    let mut chosen =
+        if is_riddled { small_runs(&without_tiny_holes(extents)) } else { small_runs(extents) };
     chosen.extend(extents.iter().filter(is_thin).cloned());
     chosen.sort_unstable_by_key(|extent| extent.offset);
     chosen.dedup();
     chosen
+}
+
+fn without_tiny_holes(extents: &[Extent]) -> Vec<Extent> {
+    let mut filled: Vec<Extent> = Vec::with_capacity(2 * extents.len());
+    for extent in extents {
+        let offset = filled.last().map_or(extent.offset, Extent::end);
+        let zeros = ZEROS.get(..(extent.offset - offset) as usize).filter(|it| !it.is_empty());
+        let source = zeros.map(|zeros| Source::Inline(Bytes::from_static(zeros)));
+        filled.extend(source.map(|source| Extent { offset, source }));
+        filled.push(extent.clone());
+    }
+    filled
 }
 
 /// The runs of small neighbours among a segment's extents. Empty if rewriting them would gain

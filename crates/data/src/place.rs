@@ -102,7 +102,7 @@ pub fn choose(
 
     // With servers down, a fragment may be left to repair while the rest survives a further loss.
     // Of two servers, one has to do.
-    let may_skip = usize::from(parity > 1 || map.groups.servers.len() == 2);
+    let may_skip = usize::from(parity > 1 || map.groups.servers.len() == 2).min(parity);
     if missing > down && best.owners.len() >= fragments {
         return Err(Unplaceable::NoSpace);
     } else if missing > down.min(may_skip) {

@@ -145,3 +145,23 @@ async fn the_largest_stripes_can_be_written_with_a_server_down() {
     Handle::open(&servers, &shard).save(0, &bytes).await;
     Handle::open(&servers, &shard).assert_holds(&bytes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_server_that_has_no_position_yet_is_no_reason_to_skip_the_only_copy() {
+    let (servers, shard) = (Servers::start(2), Shard::new(1));
+    servers.map.send_modify(|map| {
+        let map = Arc::make_mut(map);
+        map.groups.list.iter_mut().for_each(|group| group.owners.truncate(1));
+        map.nodes.values_mut().for_each(|node| node.up = false);
+    });
+    let handle = Handle::open(&servers, &shard);
+    handle.write(0, &noise(1, MIB)).await.unwrap();
+
+    let (committed, ()) = tokio::join!(handle.commit(), async {
+        sleep(Duration::from_secs(1)).await;
+        servers.map.send_modify(|map| {
+            Arc::make_mut(map).nodes.values_mut().for_each(|node| node.up = true);
+        });
+    });
+    assert!(committed.is_ok());
+}

@@ -167,3 +167,16 @@ async fn a_file_of_small_interleaved_records_is_not_compacted_by_every_writer() 
     assert!(shard.file().extents.len() <= 1024);
     Handle::open(&servers, &shard).assert_holds(&bytes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_riddled_with_tiny_holes_has_them_filled_before_it_outgrows_its_shard() {
+    let (servers, shard) = (Servers::start(6), Shard::new(1));
+    let (handle, mut bytes) = (Handle::open(&servers, &shard), noise(1, 70_000 * 16 - 8));
+    for (index, record) in bytes.chunks_mut(16).enumerate() {
+        record[8..].fill(0);
+        handle.write(index * 16, &record[..8]).await.unwrap();
+    }
+    handle.commit().await.unwrap();
+    assert_eq!(shard.file().extents.len(), 1);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
