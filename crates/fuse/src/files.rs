@@ -1,6 +1,6 @@
 //! Open files.
 
-use fuser::FopenFlags;
+use fuser::{FileHandle, FopenFlags};
 use parking_lot::Mutex;
 use shoal_client::{Create, File, OpenFlags};
 use shoal_proto::lock::LockFamily;
@@ -66,6 +66,22 @@ impl Volume {
         }
     }
 
+    /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
+    pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
+        let open = self.files.get(handle)?;
+        let result = open.file.flush().await.and(open.end_locks_of(process).await);
+        self.leftovers.note(handle, &open);
+        result
+    }
+
+    /// Comes after the last `close` and `munmap`, and nobody waits for it.
+    pub async fn release(&self, handle: FileHandle) -> Result<(), Errno> {
+        let open = self.files.remove(handle)?;
+        let result = open.file.flush().await.and(open.end_own_locks().await);
+        self.leftovers.forget(handle);
+        result
+    }
+
     fn keep(&self, file: File, flags: i32) -> Opened {
         // Only we know where an append lands, so the kernel must not put it in a page.
         let is_direct = self.pages.get() == Some(&Pages::Bypassed) || flags & libc::O_APPEND != 0;
@@ -99,17 +115,5 @@ impl OpenFile {
             PUNCH => self.file.punch(offset, length).await,
             _ => Err(Errno::Unsupported),
         }
-    }
-
-    /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
-    pub async fn flush(&self, process: u64) -> Result<(), Errno> {
-        let flushed = self.file.flush().await;
-        flushed.and(self.end_locks_of(process).await)
-    }
-
-    /// Comes after the last `close` and `munmap`, and nobody waits for it.
-    pub async fn release(&self) -> Result<(), Errno> {
-        let flushed = self.file.flush().await;
-        flushed.and(self.end_own_locks().await)
     }
 }

@@ -89,8 +89,7 @@ impl Kernel {
         reply: ReplyEmpty,
     ) {
         let wait = blocks.then(|| self.0.volume.waits.begin(request.request_id()));
-        self.0
-            .serve(reply, |volume| async move { volume.files.get(handle)?.lock(lock, wait).await });
+        self.0.serve(reply, |volume| async move { volume.lock(handle, lock, wait).await });
     }
 }
 
@@ -345,7 +344,7 @@ impl Filesystem for Kernel {
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {
-        self.0.serve(reply, |volume| async move { volume.files.get(handle)?.flush(by.0).await });
+        self.0.serve(reply, |volume| async move { volume.flush(handle, by.0).await });
     }
 
     fn release(
@@ -358,7 +357,7 @@ impl Filesystem for Kernel {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.serve(reply, |volume| async move { volume.files.remove(handle)?.release().await });
+        self.0.serve(reply, |volume| async move { volume.release(handle).await });
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {

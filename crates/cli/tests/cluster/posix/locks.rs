@@ -163,3 +163,31 @@ fn a_silent_holders_lock_is_freed_by_its_eviction_and_it_cannot_write_afterwards
     assert!(holder.wait().unwrap().success());
     assert_eq!(fs::read(there).unwrap(), b"old");
 }
+
+/// The kernel names a lock's owner after the address of its open file, and gives that address to
+/// the next file that is opened, before the daemon has heard that the last one is closed.
+#[test]
+fn a_lock_does_not_end_with_the_late_close_of_an_earlier_open_file() {
+    let cluster = cluster!(mounts: 2);
+    type Way = fn(&File, i64) -> bool;
+    let by_flock: [Way; 2] = [|file, _| file.lock().is_ok(), |file, _| is_flocked(file)];
+    let by_fcntl: [Way; 2] = [
+        |file, byte| fcntl(file, F_OFD_SETLK(&range(F_RDLCK, byte, 1))).is_ok(),
+        |file, byte| fcntl(file, F_OFD_SETLK(&range(F_WRLCK, byte, 1))) == Err(Errno::EAGAIN),
+    ];
+    for (name, [lock, is_locked]) in [("flock", by_flock), ("fcntl", by_fcntl)] {
+        let [ours, theirs] = on_both(&cluster, name);
+        let (writer, theirs) = (open(ours.clone()), open(theirs));
+        let locked = |byte| Some(File::open(&ours).unwrap()).filter(|it| lock(it, byte)).unwrap();
+        for round in 0..10 {
+            let earlier = locked(0);
+            // An unlock commits first, so this makes it late.
+            writer.write_all_at(&vec![1; 1 << 20], 0).unwrap();
+            drop(earlier);
+            let _held = locked(1);
+            writer.sync_all().unwrap();
+            thread::sleep(Duration::from_millis(50));
+            assert!(is_locked(&theirs, 1), "{name} was lost in round {round}");
+        }
+    }
+}
