@@ -15,6 +15,9 @@ pub trait Cluster: Send + Sync + 'static {
 
     fn map(&self) -> Arc<ClusterMap>;
 
+    /// A session that has ended gets no more maps, and can commit nothing.
+    fn has_ended(&self) -> bool;
+
     /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
 }
@@ -30,6 +33,10 @@ impl Cluster for Session {
 
     fn map(&self) -> Arc<ClusterMap> {
         self.map()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.is_ended()
     }
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {

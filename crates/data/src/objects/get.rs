@@ -77,7 +77,8 @@ impl Objects {
             self.ask_around(&map, capability, row, &mut progress).await?;
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            if pieces.is_some() || hope < row.needed() || began.elapsed() > READ_PATIENCE {
+            let is_too_late = began.elapsed() > READ_PATIENCE || self.cluster.has_ended();
+            if pieces.is_some() || hope < row.needed() || is_too_late {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {
                     tracing::warn!(object = ?row.object, "too few good fragments can be read");

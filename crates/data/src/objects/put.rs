@@ -59,6 +59,9 @@ impl Objects {
                 Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
                 Err(Unplaceable::TooFewServers) => {}
             }
+            if self.cluster.has_ended() {
+                return Err(Errno::Io);
+            }
             if troubled_since.get_or_insert_with(Instant::now).elapsed() > WRITE_PATIENCE {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });

@@ -179,6 +179,10 @@ impl Disk {
 }
 
 impl Cluster for Session {
+    fn has_ended(&self) -> bool {
+        false
+    }
+
     fn session(&self) -> SessionId {
         self.id
     }
