@@ -93,6 +93,9 @@ fn options(disk_bytes: u64) -> Options {
     options.set_enable_write_thread_adaptive_yield(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_manifest_preallocation_size(64 << 10);
+    // A start replays it, and one that takes too long is taken for damage. By default it would grow
+    // to 1 GiB over a long run.
+    options.set_max_manifest_file_size(8 << 20);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
