@@ -1,0 +1,56 @@
+# Reading for what the simulator cannot reach
+
+**Problem.** The simulator and the fault runs pass thousands of times, but they use small messages,
+well-behaved clients, minutes of time and, in the simulator, no kernel. So the protocols were read
+line by line with three questions: what is the largest this can be, what if the sender is hostile,
+and what does the kernel or a library do that the code does not expect?
+
+No flaw was found in two-phase commit, claims, leases, splits, exactly-once, the rejoin rule, fences
+or the grounds for deleting an object. Every finding was at an edge of size, or at the kernel's.
+
+## Fixed
+
+| Finding | Effect | Test |
+|---|---|---|
+| The kernel names the owner of a `flock` or OFD lock after the address of its open file, reuses the address, and sends the release late | After `close`, `open`, `flock`, the old file's unlock ended the **new** lock. Another client could then take it too | `a_lock_does_not_end_with_the_late_close_of_an_earlier_open_file` |
+| A log entry was bounded in records, not in bytes | 400 `setxattr`s of 64 KiB that waited out a failover made one entry longer than a frame. It could never be replicated, and its leader kept the lead: the shard stood still | `large_changes_that_waited_for_a_new_leader_are_logged_in_entries_that_can_be_sent` |
+| Oversized attributes and inline bytes were refused only when applied | The same, from one request | `what_is_too_large_to_be_taken_is_not_logged_either` |
+| Each extent of a commit moved its segment's whole vector, and each hole decoded the segment again | Ranks that interleave small records stalled every replica, again at each restart | `ranks_may_interleave_small_records_and_punch_them_out_again` |
+| Nothing bounded a segment with many tiny holes | Past 20 MiB it could be neither read nor sent to a new replica | `a_segment_that_nobody_compacts_stops_growing_while_it_can_still_be_read`, `a_segment_riddled_with_tiny_holes_has_them_filled_before_it_outgrows_its_shard` |
+| A commit's objects, and the number of its ranges, were not checked | One hostile request could make tens of millions of rows on every replica | `a_commit_that_no_client_would_make_is_refused` |
+| `Judge` lists and job names had no limit | A long turn; memory | `a_long_list_or_job_name_costs_the_shard_no_more_than_a_short_one` |
+| With two object servers and groups still one wide, the only copy could be "left to repair" | The client panicked | `a_second_server_that_has_no_position_yet_is_no_reason_to_skip_the_only_copy` |
+| RocksDB lets its manifest grow to 1 GiB, and a start that takes 10 s of CPU is taken for damage | After a long run, a power cut might have had all replicas set their disks aside | None. This is reasoned, not reproduced |
+
+The two tests of scattered segments had not finished after 100 s on the old code. With an ordered map
+for each segment, all the shard's tests take under 6 s together. Both were on a busy machine.
+
+**A first test that could not fail.** Closing and locking in a loop passed on the broken code: the
+release nearly always wins. An unlock commits first, so a megabyte of unflushed writes makes it late,
+and then both kinds of lock were lost in the first round.
+
+**Why not name the owner after our own handle?** That is exact for `flock`, but FUSE does not say
+whether a range lock is a process's or an open file's. And a program that closes, opens and tries
+its lock again would be refused by its own old one. So a lock waits for the release of a closed handle
+with the same owner. For a range lock it waits only 250 ms for that release to *begin*, since the owner
+may be a process whose child closed the file.
+
+**Why both a limit and filling holes?** The limit alone would fail a lone writer of a fine stride.
+Filling alone leaves it to clients, and gives way when they race.
+
+## Open
+
+- An OFD lock can still be lost as above if the kernel holds back a release for over 250 ms.
+- Through the library, dropping a file's last handle unlocks without waiting. A caller that reuses the
+  owner at once could be overtaken in a failover. Mounts unlock first, and wait.
+- Many clients that commit interleaved records of under about 100 bytes at the same moment may reach
+  the segment's limit before one has compacted it, and get `ENOSPC`.
+- Only creates and links make a directory split. One that is filled by renames stays on its home,
+  and past 32,768 names it does so for good.
+- Unlocking the middle of a range may take a file past its 65,536 locks, which are one row.
+- Moving a directory logs a step for each ancestor of its destination. About a million levels on one
+  shard would exceed a frame.
+- A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
+  bounded in number, not in bytes.
+- Every change uses up a file serial, of which a shard has 2^43: under three years at 100,000 a second.
+  It then panics on a create.
