@@ -80,6 +80,11 @@ for each mount. If it comes to matter, relays could hand out the map.
   been freed anywhere until the link was back. Found by reading. The server cannot just give up its
   leads, since it cannot tell this from all managers being down. Its heartbeats now take a detour
   through another metadata server when the direct way is slow.
+- Following the guide to the letter, a spare was started within 3 s of a server's death. The dead
+  one still counted as up, so the spare brought two new shards, and one had the dead server among
+  its founders and could never be born. Work went on, but the cluster was never healthy again. Now
+  shards are added only when every server has echoed the map that has the newcomer in it, and a new
+  shard does without a founder that is gone.
 
 ## Not done
 

@@ -90,17 +90,22 @@ impl Cluster {
         Ok(())
     }
 
-    /// Decides where the shards should be, and publishes the first `born`.
-    pub fn place_shards(&mut self, per_server: u16, born: usize) {
-        let map = Arc::make_mut(&mut self.map);
-        let is_all_born = born == self.shards.len();
-        let mut planner =
-            Planner { nodes: &map.nodes, shards: &mut self.shards, epoch: map.epoch + 1 };
-        if is_all_born {
-            planner.grow(per_server);
+    /// Adds the shards that the servers have room for, unless some are still waiting to be born.
+    pub fn add_shards(&mut self, per_server: u16) {
+        if self.born() == self.shards.len() {
+            self.planner().grow(per_server);
         }
-        planner.mend(born);
-        map.shards = self.shards[..born].iter().map(|seats| seats.holders().collect()).collect();
+    }
+
+    /// Decides where the shards should be, and publishes the first `born`.
+    pub fn place_shards(&mut self, born: usize) {
+        self.planner().mend(born);
+        let holders = self.shards[..born].iter().map(|seats| seats.holders().collect());
+        Arc::make_mut(&mut self.map).shards = holders.collect();
+    }
+
+    fn planner(&mut self) -> Planner<'_> {
+        Planner { nodes: &self.map.nodes, shards: &mut self.shards, epoch: self.map.epoch + 1 }
     }
 
     pub fn duties(&self) -> Duties {

@@ -34,7 +34,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u6
         })
         .collect();
     if cluster.born() == 0 {
-        problems.push("the file system is forming, which takes every metadata server".to_owned());
+        problems.push("the file system is still forming".to_owned());
     }
 
     let doctor = Doctor { cluster, fresh };

@@ -259,7 +259,7 @@ impl<Ticket> Lead<Ticket> {
     fn form(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config) {
         if self.in_flight.is_none() {
             let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
-            cluster.place_shards(config.shards_per_server, 0);
+            cluster.add_shards(config.shards_per_server);
             cluster.map_mut().epoch += 1;
             self.propose(cx, &Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
         }
@@ -325,12 +325,16 @@ impl<Ticket> Lead<Ticket> {
         review::mark_servers(cluster, &self.watch, now);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.settled_version);
+        let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);
+        if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {
+            cluster.add_shards(config.shards_per_server);
+        }
         if mem::replace(&mut self.planned_epoch, cluster.map.epoch) != cluster.map.epoch
-            || state.cluster.as_ref() != Some(cluster)
+            || !is_as_logged(cluster)
             || born != cluster.born()
             || shoal_placement::has_news(&cluster.map, &survey.objects)
         {
-            cluster.place_shards(config.shards_per_server, born);
+            cluster.place_shards(born);
             if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
                 cluster.map_mut().groups = groups;
             }

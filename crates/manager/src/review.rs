@@ -2,6 +2,7 @@
 
 use shoal_proto::Time;
 use shoal_proto::manager::Heartbeat;
+use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
 use crate::survey::Survey;
@@ -36,7 +37,17 @@ pub fn note_progress(cluster: &mut Cluster, survey: &Survey<'_>) {
         seats.moving.take_if(|_| is_moved);
     }
     // An operator vouches for the disks as they are now, not for every restart to come.
-    cluster.vouched.retain(|&server| survey.is_awaited(server));
+    let stalled = cluster.numbered().filter(|(shard, _)| survey.shard(*shard).leader().is_none());
+    let missed: Vec<_> = stalled.flat_map(|(_, seats)| seats.holders()).collect();
+    cluster.vouched.retain(|server| missed.contains(server) || survey.is_awaited(*server));
+}
+
+/// Whether every metadata server that should stay has been heard since the map last changed. One
+/// that is only *up* may have just died, and the newest server be its spare.
+pub fn is_roll_called(cluster: &Cluster, survey: &Survey<'_>) -> bool {
+    let map = &cluster.map;
+    let mut staying = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta && node.stays());
+    staying.all(|(id, _)| survey.servers.get(id).is_some_and(|beat| beat.seen.epoch == map.epoch))
 }
 
 /// How many shards clients may know of. New ones are born together, once each has a leader and

@@ -293,6 +293,30 @@ fn a_status_is_unhealthy_from_the_moment_of_a_death_until_the_replicas_are_repla
 }
 
 #[test]
+fn a_spare_that_starts_just_after_a_death_takes_over_and_founds_no_shard_with_the_dead() {
+    let mut world = World::formed(4);
+    world.silent.insert(3);
+    world.servers.insert(4, Server::default());
+    world.run(65);
+    assert_eq!(world.duties().members.len(), 8);
+    assert!(!world.duties().members.concat().contains(&NodeId(3)));
+}
+
+#[test]
+fn a_voucher_stands_only_until_the_stalled_shards_have_leaders() {
+    let mut world = World::formed(3);
+    world.silent.insert(2);
+    world.stalled.insert(1);
+    world.run(4);
+    assert_eq!(world.operate("meta2", Verb::Vouch), Ok(Answer::Done));
+    world.run(5);
+    assert_eq!(world.duties().vouched, [NodeId(2)]);
+    world.stalled.clear();
+    world.run(1);
+    assert_eq!(world.duties().vouched, []);
+}
+
+#[test]
 fn a_server_is_forgotten_only_when_drained_and_then_for_good() {
     let mut world = World::formed(4);
     assert_eq!(world.operate("meta3", Verb::Forget), Err(Refusal::StillHolds));

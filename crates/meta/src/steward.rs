@@ -7,7 +7,7 @@ use shoal_config::NodeConfig;
 use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
 use shoal_proto::map::{ClusterMap, Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
-use shoal_replica::{Placement, Priority, Replicas, Wait};
+use shoal_replica::{Placement, Priority, Replicas, Status, Wait};
 use shoal_rpc::Endpoint;
 use shoal_session::Reporter;
 use shoal_shard::{Input, Shard};
@@ -126,13 +126,23 @@ impl<'a, H: Home> Steward<'a, H> {
     }
 
     fn pass_on_vouchers(&self) {
-        for status in self.replicas.statuses() {
-            if let Some(Wait::Answers(awaited)) = status.wait
-                && !awaited.is_empty()
-                && awaited.iter().all(|server| self.vouched.contains(server))
-            {
-                tracing::warn!(shard = status.group.0, "rejoining on an operator's word");
-                self.replicas.vouch(status.group);
+        let Some(Memo { map, .. }) = &self.kept else { return };
+        for Status { group, leader, voters, wait, .. } in self.replicas.statuses() {
+            // A shard that is not born has nothing to lose, so it takes no operator to do without
+            // a founder that is gone.
+            let is_new = usize::from(shard_of(group).0) >= map.shards.len();
+            let is_lost = |server: &NodeId| {
+                self.vouched.contains(server)
+                    || (is_new && map.nodes.get(server).is_some_and(|node| node.gone))
+            };
+            let waits_in_vain = match wait {
+                Some(Wait::Answers(awaited)) => !awaited.is_empty() && awaited.iter().all(is_lost),
+                // It may be waiting for entries that only the lost member had.
+                Some(Wait::CatchingUp) => leader.is_none() && voters.iter().any(is_lost),
+                _ => false,
+            };
+            if waits_in_vain {
+                self.replicas.vouch(group);
             }
         }
     }

@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 /// Make keys, and every machine's configuration, from one cluster file.
@@ -27,15 +28,16 @@ Examples:
 
 pub fn run(Args { file, out, .. }: Args) -> anyhow::Result<()> {
     let Some(file) = file else {
-        print!("{}", include_str!("../../../../packaging/cluster.toml"));
-        return Ok(());
+        return Ok(stdout().write_all(include_bytes!("../../../../packaging/cluster.toml"))?);
     };
     let servers = shoal_site::init(&file, &out)?;
     let hosts: BTreeSet<_> = servers.iter().map(|server| &server.host).collect();
-    let out = out.display();
-    println!("Configured {} servers on {} hosts. Next:", servers.len(), hosts.len());
-    println!("  copy {out}/hosts/HOST/ to /etc/shoal/ on each of them,");
-    println!("  run `systemctl enable --now $(cat /etc/shoal/units)` there,");
-    println!("  and copy {out}/client/ to /etc/shoal/ on each client.");
-    Ok(())
+    let (servers, hosts, out) = (servers.len(), hosts.len(), out.display());
+    Ok(writeln!(
+        stdout(),
+        "Configured {servers} servers on {hosts} hosts. Next:
+  copy {out}/hosts/HOST/ to /etc/shoal/ on each of them,
+  run `systemctl enable --now $(cat /etc/shoal/units)` there,
+  and copy {out}/client/ to /etc/shoal/ on each client."
+    )?)
 }

@@ -58,8 +58,12 @@ impl Inquiry {
     ) -> Result<Verdict, Wait> {
         let known = self.answers.values().chain([own]).map(|standing| &standing.membership);
         let newest = known.max_by_key(|membership| membership.since).expect("there is our own");
-        let membership =
-            if newest.voters.is_empty() { self.founding(own, placement)? } else { newest.clone() };
+        let membership = match placement {
+            _ if !newest.voters.is_empty() => newest.clone(),
+            // Whatever the silent founder holds, nobody has used it.
+            Some(new) if new.is_new && is_vouched => Membership::founded_by(&new.members),
+            _ => self.founding(own, placement)?,
+        };
 
         let mut witnesses = membership.voters.clone();
         if !self.covers(&membership, &witnesses) {

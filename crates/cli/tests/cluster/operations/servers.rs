@@ -43,6 +43,17 @@ fn a_lost_servers_replicas_are_made_again_so_that_another_may_die() {
 }
 
 #[test]
+fn new_shards_do_not_wait_for_ever_for_a_server_that_never_starts() {
+    let cluster = cluster!(meta: 4);
+    let names = [Role::Manager, Role::Meta, Role::Object].map(|it| cluster.names(it)).concat();
+    names.iter().for_each(|name| cluster.wipe(name));
+    names.iter().filter(|name| **name != "meta3").for_each(|name| cluster.restart(name));
+
+    run(&mut cluster.shoal("status --wait 180"));
+    assert!(shares(&cluster).iter().map(|(_, holds)| *holds).eq([8, 8, 8, 0]));
+}
+
+#[test]
 fn metadata_servers_are_added_drained_and_forgotten_in_use() {
     let cluster = cluster!(mounts: 2);
     under_load(&cluster, "run", || {
