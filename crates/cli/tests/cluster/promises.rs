@@ -1,9 +1,10 @@
 //! A short run of each scenario of `shoal check`. `docs/reliability.md` has the long ones.
 
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
-use shoal_testkit::Room;
+use shoal_testkit::{Room, cluster, eventually, run};
 
 /// Runs a scenario, which must keep every promise but those of a few seconds: this machine is busy.
 #[track_caller]
@@ -57,4 +58,27 @@ fn a_stuck_lock_holder_is_evicted_whole_and_never_sees_a_stale_answer() {
 #[test]
 fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
     check("vouch");
+}
+
+#[test]
+fn clients_record_on_a_shared_clock_while_a_fault_is_inflicted_from_outside() {
+    let cluster = cluster!(mounts: 1);
+    let history = format!("--history {}", cluster.scratch("history").display());
+    let address = format!("{}:9999", cluster.node("manager0").address.ip());
+    let mut clock = Command::new(env!("CARGO_BIN_EXE_shoal"));
+    let mut clock = clock.args(["check", "clock", &address]).spawn().unwrap();
+    run(&mut cluster.shoal(&format!("check prepare {history}")));
+
+    let record = format!("check record {history} --clock {address} --of 2 --seconds 5");
+    let on_mount = format!("{record} --number 1 --mount {}", cluster.mount(0).display());
+    let recorders = [format!("{record} --number 0"), on_mount];
+    let recorders = recorders.map(|recorder| cluster.shoal(&recorder).spawn().unwrap());
+    let is_under_way = || cluster.mount(0).join("check-logs").read_dir().unwrap().next().is_some();
+    eventually("the clients work", Duration::from_secs(60), is_under_way);
+    cluster.restart("meta0");
+    let ends = recorders.map(|mut recorder| recorder.wait().unwrap().success());
+    clock.kill().and_then(|()| clock.wait()).unwrap();
+
+    assert_eq!(ends, [true; 2]);
+    assert_at_least(&cluster.json(&format!("check judge {history}")), "calls on names", 30);
 }
