@@ -124,19 +124,11 @@ impl Link {
         })
     }
 
-    pub fn call(&mut self, request: &Request) -> Option<Outcome<Reply>> {
-        self.send(request)?;
-        self.receive()
-    }
-
-    pub fn send(&mut self, request: &Request) -> Option<()> {
-        self.is_broken = true;
-        self.socket.send(&codec::encode(request), self.credentials).ok().map(drop)
-    }
-
     /// `None` if the daemon has done nothing. If it dies with the request, that may have been
     /// applied and must not be repeated, so the call fails as one through the kernel would.
-    pub fn receive(&mut self) -> Option<Outcome<Reply>> {
+    pub fn call(&mut self, request: &Request) -> Option<Outcome<Reply>> {
+        self.is_broken = true;
+        self.socket.send(&codec::encode(request), self.credentials).ok()?;
         let Some(reply) = self.socket.receive() else { return Some(Err(Errno::CONNABORTED)) };
         self.is_broken = false;
         match reply {

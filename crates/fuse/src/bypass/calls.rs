@@ -69,7 +69,7 @@ impl Volume {
         steps.push(Step { dir, name, found: file.id() });
         let handoff = Handoff { steps, file, rights: open.rights };
         self.handoffs.offer(guest, handoff);
-        Ok(Reply::Opened { dir: dir.0 })
+        Ok(Reply::Done)
     }
 
     async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {

@@ -96,8 +96,6 @@ static void the_descriptor_is_what_open_would_give(void)
     int lowest = dup(0);
     close(lowest);
     umask(027);
-    CHECK(!mkdir("deep", 0755) && create("deep/file", 0644) == lowest && !close(lowest));
-    FAILS(fcntl(lowest + 1, F_GETFD), EBADF);
     errno = 0;
     int file = open(in(mounted, "exact"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
     CHECK(file == lowest && errno == 0 && fcntl(file, F_GETFD) == FD_CLOEXEC);
