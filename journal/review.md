@@ -45,12 +45,10 @@ Filling alone leaves it to clients, and gives way when they race.
   owner at once could be overtaken in a failover. Mounts unlock first, and wait.
 - Many clients that commit interleaved records of under about 100 bytes at the same moment may reach
   the segment's limit before one has compacted it, and get `ENOSPC`.
-- Only creates and links make a directory split. One that is filled by renames stays on its home,
-  and past 32,768 names it does so for good.
 - Unlocking the middle of a range may take a file past its 65,536 locks, which are one row.
 - Moving a directory logs a step for each ancestor of its destination. About a million levels on one
   shard would exceed a frame.
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
   bounded in number, not in bytes.
-- Every change uses up a file serial, of which a shard has 2^43: under three years at 100,000 a second.
+- Every create uses up a file serial, of which a shard has 2^43: under three years at 100,000 a second.
   It then panics on a create.

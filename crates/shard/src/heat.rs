@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use shoal_proto::{FileId, HashMap, SessionId, Time};
 
-/// A directory splits when it has this many names...
-pub const SPLIT_NAMES: u64 = 1024;
-/// ...or when several sessions add this many within one window. A checkpoint is then known within
-/// milliseconds, while a small directory stays whole however many sessions fill it.
+/// A directory splits when several sessions add this many names within one window. A checkpoint is
+/// then known within milliseconds, while a small directory stays whole however many fill it.
 const SPLIT_ADDITIONS: u32 = 128;
 const WINDOW: Duration = Duration::from_millis(250);
 
@@ -25,13 +23,13 @@ struct Additions {
 }
 
 impl Heat {
-    /// Notes that `session` adds a name to `dir`, which has `names`. Returns whether to split it.
-    pub fn note(&mut self, dir: FileId, names: u64, session: SessionId) -> bool {
+    /// Notes that `session` adds a name to `dir`. Returns whether to split it.
+    pub fn note(&mut self, dir: FileId, session: SessionId) -> bool {
         let Additions { count, by } =
             self.additions.entry(dir).or_insert(Additions { count: 0, by: Some(session) });
         *count += 1;
         by.take_if(|first| *first != session);
-        by.is_none() && *count >= SPLIT_ADDITIONS || names >= SPLIT_NAMES
+        by.is_none() && *count >= SPLIT_ADDITIONS
     }
 
     /// Whether a lock on `dir` for `session` would likely be recalled at once.

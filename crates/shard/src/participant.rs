@@ -168,6 +168,7 @@ impl Turn<'_, '_> {
             (Stage::Preparing, Applied::Prepared(ticket)) => {
                 for step in &part.steps {
                     match step {
+                        Step::Bind { dir, to: Some(_), .. } => self.split_if_large(*dir),
                         Step::Pin(_) => self.pin(txn.into()),
                         // Should we be deposed, the next leader waits out a whole lease anyway.
                         Step::Inherit(keys) => {

@@ -121,7 +121,8 @@ impl Turn<'_, '_> {
     }
 
     fn new_change(&mut self, task: Task, not_before: Time) -> ChangeOp {
-        self.leader.last_serial += 1;
+        let is_create = matches!(task, Task::Request { change: Change::Create { .. }, .. });
+        self.leader.last_serial += u64::from(is_create);
         ChangeOp {
             // Many wait for a split, so it goes before all.
             since: if let Task::Split(_) = task { Timestamp::default() } else { self.cx.wall },

@@ -12,10 +12,12 @@ use shoal_proto::meta::Change;
 use shoal_proto::{FileId, Kind, ShardId};
 
 use super::{ChangeOp, Task};
-use crate::heat::SPLIT_NAMES;
+use crate::Config;
 use crate::leader::{Blocked, Turn};
 use crate::waits::{Event, OpId};
 
+/// A directory with this many names splits, however slowly they came.
+const SPLIT_NAMES: u64 = 1024;
 /// How long a split waits for its recalls, before it leaves the rest to the new stripes.
 const RECALL_TIME: Duration = Duration::from_millis(50);
 /// New names wait this long for a split. Each one let in would tell its client that the directory
@@ -29,31 +31,49 @@ impl Turn<'_, '_> {
     /// Splits the directory that this change adds a name to, if it is time.
     pub(super) fn watch_growth(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
         let Task::Request { asker, change, .. } = &op.task else { return Ok(()) };
-        let (&Change::Create { dir, .. } | &Change::Link { dir, .. }) = change else {
-            return Ok(());
+        let dir = match *change {
+            Change::Create { dir, .. } | Change::Link { dir, .. } => dir,
+            Change::Rename { to_dir, .. } => {
+                self.split_if_large(to_dir);
+                return Ok(());
+            }
+            _ => return Ok(()),
         };
-        let is_ours = dir.shard() == self.config.id && self.config.id.0 < self.config.shards;
-        let Some(attr) = is_ours.then(|| self.view().attr(dir)).flatten() else { return Ok(()) };
-        let can_split = attr.kind == Kind::Directory && !attr.stripes.is_split();
-        if !can_split || self.config.shards == 1 || attr.size > MAX_NAMES_TO_SPLIT {
-            return Ok(());
+        let Some(names) = self.names_if_splittable(dir) else { return Ok(()) };
+        let is_new = !std::mem::replace(&mut op.is_counted, true);
+        if is_new && self.leader.heat.note(dir, asker.session) || names >= SPLIT_NAMES {
+            self.start_split(dir);
         }
         let now = self.cx.now;
-        if !std::mem::replace(&mut op.is_counted, true)
-            && self.leader.heat.note(dir, attr.size, asker.session)
-            && let Entry::Vacant(splitting) = self.leader.splitting.entry(dir)
-        {
-            splitting.insert(now + HEAD_START);
-            self.start(Task::Split(dir), now);
-        }
         let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
         if now < until {
             self.leader.waits.wake_at(id, until);
-        } else if attr.size < NAMES_BEFORE_SPLIT {
+        } else if names < NAMES_BEFORE_SPLIT {
             return Ok(());
         }
         self.unclaim(&mut op.holdings);
         Err(self.block_on(id, Event::Split(dir)))
+    }
+
+    pub fn split_if_large(&mut self, dir: FileId) {
+        if self.names_if_splittable(dir) >= Some(SPLIT_NAMES) {
+            self.start_split(dir);
+        }
+    }
+
+    fn names_if_splittable(&self, dir: FileId) -> Option<u64> {
+        let Config { id, shards, .. } = *self.config;
+        let is_ours = dir.shard() == id && id.0 < shards && shards > 1;
+        let attr = is_ours.then(|| self.view().attr(dir))??;
+        let is_whole = attr.kind == Kind::Directory && !attr.stripes.is_split();
+        (is_whole && attr.size <= MAX_NAMES_TO_SPLIT).then_some(attr.size)
+    }
+
+    fn start_split(&mut self, dir: FileId) {
+        if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir) {
+            splitting.insert(self.cx.now + HEAD_START);
+            self.start(Task::Split(dir), self.cx.now);
+        }
     }
 
     /// Lets a split go ahead of a slow holder of locks on names. The new stripes hold back the

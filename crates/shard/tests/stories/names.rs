@@ -53,12 +53,26 @@ fn creates_taken_before_a_split(sessions: u64) -> usize {
 #[test]
 fn a_checkpoint_splits_its_directory_after_a_few_names() {
     // The home keeps an eighth of the later ones.
-    assert!((128..300).contains(&creates_taken_before_a_split(1000)));
+    let taken = creates_taken_before_a_split(1000);
+    assert!((128..300).contains(&taken), "{taken}");
 }
 
 #[test]
 fn a_small_directory_stays_whole_however_many_sessions_fill_it() {
     assert_eq!(creates_taken_before_a_split(100), 100);
+}
+
+#[test]
+fn a_directory_that_only_renames_fill_splits_too() {
+    let mut world = World::new(4, 1);
+    let scratch = world.split_dir(ROOT, "scratch");
+    let dir = world.mkdir(ROOT, "results");
+    for number in 0..1100 {
+        world.make(scratch, "draft", Kind::File);
+        world.change(rename(scratch, "draft", dir, &number.to_string())).unwrap();
+    }
+    assert!(world.view(dir.shard()).attr(dir).unwrap().stripes.is_split());
+    assert_eq!(world.list(dir).len(), 1100);
 }
 
 #[test]
