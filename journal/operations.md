@@ -29,5 +29,6 @@ loss of another with a spare under a new name. It found the bug with a spare tha
 tells of. After the fix the cluster was healthy 64 s after that loss, each checkpoint verified its
 20,000 files, and `fsck` was clean.
 
-Those hosts had no systemd and no ssh, so the units have only been through `systemd-analyze verify`.
+It has not been followed on separate machines: none could be started. Those hosts had no systemd and
+no ssh, so the units have only been read by `systemd-analyze verify`, and never started.
 A real Prometheus has run the dashboard's queries, but no Grafana has drawn it.
