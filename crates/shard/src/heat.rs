@@ -6,7 +6,7 @@ use shoal_proto::{FileId, HashMap, SessionId, Time};
 
 /// A directory splits when several sessions add this many names within one window. A checkpoint is
 /// then known within milliseconds, while a small directory stays whole however many fill it.
-const SPLIT_ADDITIONS: u32 = u32::MAX;
+const SPLIT_ADDITIONS: u32 = 128;
 const WINDOW: Duration = Duration::from_millis(250);
 
 /// The names lately added to each directory that has not split.
