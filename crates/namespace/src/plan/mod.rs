@@ -84,7 +84,7 @@ impl Setting<'_> {
 
     /// Spreads a directory over all shards.
     pub fn split(&self, dir: FileId) -> Result<Plan, Halt> {
-        self.plan(&Caller::root(), |planner| planner.split(dir, 4))
+        self.plan(&Caller::root(), |planner| planner.split(dir, 0))
     }
 
     /// Pins all stripes of a directory at one instant.
