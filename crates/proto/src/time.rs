@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 /// How long a client may trust its locks on a shard, from the *sending* of the request whose
 /// reply renewed them.
-pub const LEASE: Duration = Duration::from_secs(2);
+pub const LEASE: Duration = Duration::from_secs(1);
 /// How long a server takes a lease to last: [`LEASE`], with room for clocks that drift by 5%.
-pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(2200);
+pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(1100);
 /// How often a client shows that its session lives.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.
