@@ -35,7 +35,7 @@ was a temporary edit, run for 1,000 seeds.
 
 | left out | seeds that failed | the story that fails |
 |---|---|---|
-| nothing | 0, and after the fix below 0 in 10,000 | |
+| nothing | 0; of 10,000, only seed 2487 (below) | |
 | asking at all | 61: 4 lost entries, 57 stale reads | `without_the_rule_an_old_disk_loses_acknowledged_lines` shows it |
 | the floor | 150: 14 lost entries, 136 stale reads | |
 | forgetting the old incarnation | 86 never recovered | |
