@@ -3,6 +3,8 @@
 use std::sync::{Condvar, Mutex};
 
 const CORES_FOR_A_CLUSTER: usize = 3;
+/// Many tests spend their time waiting for a timeout, so even the smallest machine runs two.
+const FEWEST_CLUSTERS: usize = 2;
 
 static TAKEN: Mutex<usize> = Mutex::new(0);
 static FREED: Condvar = Condvar::new();
@@ -18,7 +20,8 @@ pub struct Room(());
 impl Room {
     pub fn take() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let is_full = |taken: &mut usize| HELD.get() == 0 && *taken * CORES_FOR_A_CLUSTER >= cores;
+        let most = cores.div_ceil(CORES_FOR_A_CLUSTER).max(FEWEST_CLUSTERS);
+        let is_full = |taken: &mut usize| HELD.get() == 0 && *taken >= most;
         *FREED.wait_while(TAKEN.lock().unwrap(), is_full).unwrap() += 1;
         HELD.set(HELD.get() + 1);
         Self(())

@@ -1,0 +1,87 @@
+# The mount
+
+**Problem.** Unmodified programs must see one linearizable tree through FUSE, whose kernel side was
+made for a file system that nobody else changes.
+
+Timings are from an otherwise idle 32-core EPYC virtual machine: 8 mounts, 4 metadata servers and 32
+threads on 16 cores, making the system calls of mdtest's four phases in one directory at depth 3,
+with 3,901-byte files. Each is the median of three runs, which differ by about 10%. The variants
+were switches in a throwaway build of 263f2ff.
+
+## Decisions
+
+**The kernel caches nothing, and so is never called back.** From the customer's notes, not measured
+here: invalidating a name blocks while a lookup in that directory awaits its reply, which has hung
+ceph-fuse; and a timeout starts when the kernel gets the reply, so a paused daemon plants a stale
+entry. We did not build invalidation. With timeouts of zero, each component of a path is a request,
+answered from the client's cache. The price, and the option for those who would rather not pay it:
+
+| | create/s | stat/s | read/s | unlink/s | one thread: repeated `stat`/s | 4 KiB reads/s |
+|---|---|---|---|---|---|---|
+| **as shipped** | 3,100 | 26,700 | 15,300 | 3,300 | 4,900 | 21,000 |
+| every request handed to the runtime | 3,400 | 22,300 | 13,000 | 3,200 | 2,400 | 10,100 |
+| through the page cache | 3,300 | 28,000 | 15,100 | 3,300 | 5,300 | 20,200 |
+| `kernel_cache=1` | 2,500 | 36,000 | 20,100 | 2,200 | 273,000 | 1,003,000 |
+
+Caching makes changes *slower*. Once the kernel walks paths alone it must check permissions too (or
+a cached name is a way past a directory's mode), and for that it fetches the attributes of a
+directory that every create alters.
+
+**A request runs on the thread that read it until it first has to wait.** Its future is polled once
+there, and spawned only if it is pending. That doubles the rate of cache hits (second row), and no
+blocked request holds a thread: 16 waiters for a lock leave a daemon of 4 threads serving.
+
+**Reads and writes pass the page cache by.** We expected that to cost small reads dearly. It costs
+nothing (third row), since a coherent page cache asks for the attributes before each read anyway.
+Writing 256 MiB went at 976 MiB/s against 733, and a node holds its data once. Kernels before 6.6
+cannot map such a file, and get the page cache.
+
+**A lookup of a directory returns made-up attributes,** valid for no time. The real ones cost a
+request for each stripe, and only a `stat` needs them.
+
+**The daemon checks permissions, not the kernel,** for the same reason. Groups come from `/proc`.
+They are cached for a second, but only for a thread that lacks the right to change them. Trying
+without groups first would be wrong: with mode 0705 a group *loses* rights. The job's name is read
+on another thread, since a process's environment is locked while it is in `execve`, which may be
+waiting for us.
+
+## What the kernel does between two requests
+
+One system call is several requests, and another client can act between them. Each of these gave a
+wrong answer or a wrong error. The linearizability check found the first three.
+
+| What happened | Why | Now |
+|---|---|---|
+| Two clients both "moved" one file | If both names lead to one inode, `rename` succeeds without asking the file system | A thread that finds one file under two names in a row is given a second inode number for it (`walks.rs`). The first version kept one lookup, and still failed 3 times in 600,000 calls: the kernel looks the target up twice if it had an old answer |
+| `ESTALE`, 10 times in 47,000 calls | The kernel must move a directory that it finds in a new place, and only *tries* the locks for that. It retries a call once | A directory in a new place gets a new number (`inodes.rs`). We had hoped to keep no table of inodes at all. The price is `getcwd` in a directory that another client has moved |
+| `ESTALE` from `opendir` | The C library calls `fstat` on it, which is never retried | A removed directory reads as empty, with no links |
+| A new lock vanished (found in review) | A closed file's release comes late, and the kernel gives its lock owner's id to the next open | The new lock waits for the release |
+| `flock(LOCK_NB)` could fail after the holder's `close` (foreseen; HDF5 does just this) | Nobody waits for a release | It waits 250 ms before it fails |
+
+Other bugs that tests found: an unflushed `fallocate` or write did not move its own client's times
+(pjdfstest, its only failure); two holders of a shared `flock` that both asked for it alone waited
+for ever, where Linux drops the old lock first; and a listing failed with `ESTALE` at any change of
+leader (4 times in 200 faults), so all but a huge one is now read whole before any of it is shown.
+
+## Why a mount creates only 400 files a second in one directory
+
+The kernel holds the directory's lock over a lookup and a create, so eight mounts have eight
+changes in flight, each taking 2.4 ms. We guessed at the daemon's threads, then at the disk, then at
+the servers' threads. None is the limit by itself:
+
+| Tried | Result |
+|---|---|
+| 1 to 8 reading threads, 1 to 4 workers | create 2,900 to 3,100/s throughout. One of each gives up to 20% more reads, and 30% less write bandwidth (770 against 1,100 MiB/s). Four stay; `-o threads=1` suits a node that only makes small files |
+| Syncing into blocks that were written before | 201 µs against 209 µs for the preallocated ones that the log uses (a busy machine; calls interleaved) |
+| 1, 2 or 4 network threads in a server | 3,200, 3,400 and 3,100/s |
+| A replica's thread writes small messages itself (263f2ff, removed in cb8caeb) | 3,100 against 3,400/s without; unlinks 3,300 against 3,000. Noise |
+
+Counted from the scheduler's statistics, one empty create is 48 context switches and 1.2 ms of CPU
+(on a busy machine): 20 in the daemon, 28 in three servers. A sync takes 0.44 ms and often queues
+behind another. By reading the code, some two dozen of the switches are in series. A create in a
+storm shares all of them with hundreds of others; a lone one pays in full.
+
+The way out is more in flight, which is [the preload library](preload.md). We considered getting
+that from FUSE itself, by giving each path walk its own inode number for a busy directory, so that
+each locks another inode. We did not build it: each new number unhooks the old one, which breaks
+`getcwd` there and detaches anything mounted below.
