@@ -61,6 +61,33 @@ speed varies. Servers' caches were dropped before each read, and every byte was 
 The twelve disks ended within 0.7% of each other. The disks read 8% more than the ranks did. Our
 guess, not checked, is reads around queues that happened to be long, and scrub.
 
+## IOR against other file systems, on one machine
+
+32 ranks on 8 FUSE mounts, all servers on one virtual disk. Writes include `fsync`, and reads come
+from another mount. The systems took turns, six rounds in 45 minutes (a32f144, then f8e90f9); the
+last round was cut short. **Other jobs kept the load average at 50 to 150 on 32 cores, and shared
+the disk**, so the ranges are wide. MiB/s, as median (least to most).
+
+    ior -F -w -r -e -C -t 1m -b 32m
+    ior -w -r -e -C -t 47008 -b 47008 -s 400
+
+| System | Redundancy | Runs | Write, file per process | Write, shared file | Reads |
+|---|---|---|---|---|---|
+| Shoal, 6 object servers | 3+2: survives 2 losses | 5 | **641** (569 to 1,072) | **439** (237 to 777) | 5,233; 1,277 |
+| Shoal, 12 | 8+2: 2 losses | 5 | 910 (319 to 1,380) | 420 (177 to 688) | 4,357; 947 |
+| Shoal, 3 | 2+1: 1 loss | 6 | 550 (370 to 821) | 335 (165 to 451) | 3,737; 1,086 |
+| CephFS 16 | 3 copies: 2 losses | 6 | 386 (355 to 482) | 22 (9 to 38) | 989; 264 |
+| GlusterFS 10 | 3 copies: 2 losses | 6 | 440 (367 to 499) | 68 (41 to 83) | 2,072; 837 |
+| MooseFS 3 | 2 copies: 1 loss | 5 | 321 (279 to 352) | 203 (164 to 209) | 3,180; 476 |
+
+Shoal's medians are ahead in both kinds of write. With six servers it was ahead of all three in every
+round. With three it lost file-per-process in two rounds, and with twelve it lost both kinds in one.
+Reads came from the servers' page caches, and say nothing of disks.
+
+Shoal's figures vary more than the others'. Our guess is that each sync of a growing file waits for
+the ext4 journal that the other jobs were using too. We also guessed that three servers were held
+back by syncing every 4 MiB; with 32 MiB they made 426 to 437, no better, so that stays.
+
 ## Bugs and wrong guesses
 
 - **Unflushed appends were shown to their own client at a guessed offset.** When another client's
@@ -68,6 +95,8 @@ guess, not checked, is reads around queues that happened to be long, and scrub.
   test could not, having one writer. A read now commits appends first.
 - **A write gave up after 55 s**, inside the 60 s that a failover may take, and took the batch with it.
   The simulator found it (seed 836, a 75 s outage). Writes now wait 120 s.
+- **An evicted client went on trying** to store objects that it could never commit, and its `write`
+  stalled for over a minute (simulator, seed 13636). It now fails at once.
 - **A full cluster of 40 servers gave `EIO` after two minutes, not `ENOSPC`.** A refusal was remembered
   for 0.5 s and each attempt learned of one, so the writer never knew of enough at once. The test had
   six servers, where it just works out. Found by reading; now tested with 40.
