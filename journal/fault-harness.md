@@ -1,0 +1,67 @@
+# Checking the promises from outside
+
+**The problem.** The simulator runs the shipped code, but on a fake network and disk, with no kernel,
+and with checks by people who know how the code works. `shoal check` was written from the promises
+alone, by somebody who wrote none of the file system. That paid: every wrong answer that it found lay
+between the kernel and the client, where the simulator cannot look. The runs and the bugs are in
+[docs/reliability.md](../docs/reliability.md).
+
+## One search for names, plain rules for the rest
+
+Porcupine's search is exponential in the calls that overlap, so it gets only what needs it: eight names
+that all clients fight over, in a new directory every 4 s. Old directories are read again later and at
+the end, so durability needs no check of its own. Bytes, appends, listings and locks have workloads
+whose right answer can be computed: one writer for each file, a stamp in every block, a token that only
+its owner moves.
+
+A path is a series of lookups, so a call is cut into one step for each name on it that can move. A model
+with whole calls as steps would call Linux itself wrong: a `chmod` may land on a file that has just been
+renamed away.
+
+**The search ran away once**, to 21 GB. A lookup step could succeed at any instant of a call that had
+stalled for seconds, and was found to be the wrong choice only at the call's end; and each `ESTALE` and
+`ENOSPC` stayed pending for ever. Now a lookup is checked at once against the inode number that the
+client was told. The same history of a million calls then took 65 s and 2.2 GB. A search that gives up
+counts as a broken promise.
+
+## Skew cannot be allowed for
+
+The first design for separate machines widened each call by the clocks' skew. At 2 ms, a history that
+took 22 s to judge gave no verdict within 200 s and 30 GB: a client's own calls, 50 µs apart, had all
+become concurrent. It was replaced (f3e42e1) by asking one machine for the time before and after each
+call. That is exact, and leaves no more calls overlapping than there are threads.
+
+## Random faults were not enough
+
+| planted bug | 60 random faults | then |
+|---|---|---|
+| a restarted replica votes at once | missed | Caught by an *ambush*: one server falls behind, and of the two ahead one pauses and one loses its disk. |
+| uncommitted objects are collected | missed | No writer kept its file open as long as the collector's pause. One now waits 10 s before its close. |
+| a deposed leader answers reads | missed | Still missed. |
+| a new leader does not wait out old leases | missed | Still missed. |
+
+Our guess for the last two is that an election takes longer than a lease, which leaves them a window
+only in a planned handover or just after a pause. The simulator's patches are aimed at those.
+
+The additions come on top of a seed's faults, which stayed as they were.
+
+## Means
+
+- **Namespaces.** A scenario runs in its own network, mount and process namespaces. Its firewall rules
+  touch nothing else, and if it is killed, the kernel ends every node and mount with it.
+- **Disks are tmpfs**, so that one can be made full by a remount. A slow disk is `strace` delaying its
+  system calls. Freezing a loop device would be truer, but a harness that died meanwhile would leave
+  processes that nothing can kill.
+- **Calls are written down before they are made**, so a killed client's last calls are known.
+
+## Where the harness was wrong
+
+Each repair was checked by somebody else, but for the last, which changes no check.
+
+- It forbade `ENOSPC` to the background checkpoints, which a full disk is documented to give. The first
+  replacement matched refusals to missing files by count; the reviewer showed that a lost file could
+  hide there. It now matches them rank by rank.
+- A revived client made a second directory of a name that had moved, and the judge saw it doubled.
+- A server that was restarting in place was taken for dead, and had its disk emptied under it.
+- A paused client was reported as crashed. The shell that had started the run had exited, and the
+  stopped process got `SIGHUP`, as a stopped `sleep` then did too.
