@@ -7,53 +7,25 @@
 //! This runs inside other people's programs. It makes its system calls itself, and so leaves
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
+mod hidden;
 mod link;
 pub mod message;
+mod open;
 mod places;
 mod stat;
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
-use std::os::fd::{IntoRawFd, RawFd};
 
-use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Errno;
 
 use message::{Reply, Request};
+pub use open::open;
 use places::Place;
 pub use stat::Status;
 
 /// What a system call would have come to.
 pub type Outcome<T> = Result<T, Errno>;
-
-/// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
-pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
-    let is_plain = match flags & libc::O_ACCMODE {
-        _ if flags & (libc::O_PATH | libc::O_DIRECTORY) != 0 => false,
-        libc::O_RDONLY => flags & libc::O_TRUNC == 0,
-        access => access != libc::O_ACCMODE,
-    };
-    let _inside = Inside::enter().filter(|_| is_plain)?;
-    let open_at = |place| open_at(&place, path, flags, mode);
-    // A create is worth having the kernel find its directory, wherever the path may lead.
-    let by_parent = || (flags & libc::O_CREAT != 0).then(|| Place::of_parent(path)).flatten();
-    Place::of(path).and_then(open_at).or_else(|| by_parent().and_then(open_at))
-}
-
-fn open_at(place: &Place, path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
-    link::with(place, |link| {
-        let mut mode = mode as u16;
-        if flags & libc::O_CREAT != 0 {
-            // Without a descriptor to spare this fails, and then the kernel creates no file either.
-            mode &= 0o7777 & !umask()?;
-        }
-        Some(done(link.call(&Request::Open { path: place.rest, flags, mode })?).and_then(|()| {
-            let flags = OFlags::from_bits_retain((flags & !(libc::O_CREAT | libc::O_EXCL)) as u32);
-            let opened = rustix::fs::openat(CWD, path, flags, Mode::empty());
-            opened.map(IntoRawFd::into_raw_fd).inspect_err(|_| _ = link.call(&Request::Abandon))
-        }))
-    })
-}
 
 /// As `stat(2)`, or `lstat(2)` unless it `follows` a symlink.
 pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {
@@ -71,7 +43,8 @@ pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {
 pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     let _inside = Inside::enter()?;
     let place = Place::of(path)?;
-    link::with(&place, |link| link.call(&Request::Unlink { path: place.rest })).map(done)
+    let reply = link::with(&place, |link| link.call(&Request::Unlink { path: place.rest }))?;
+    Some(reply.map(drop))
 }
 
 /// Ends a call as the C library does.
@@ -96,21 +69,6 @@ pub unsafe fn c_path<'a>(path: *const libc::c_char) -> Option<&'a CStr> {
 /// False for the first page, and for the kernel's half of the address space.
 pub fn is_addressable<T>(pointer: *const T) -> bool {
     pointer as isize >= 4096
-}
-
-fn done(reply: Outcome<Reply>) -> Outcome<()> {
-    matches!(reply?, Reply::Done).then_some(()).ok_or(Errno::IO)
-}
-
-/// `umask(2)` can only read the mask by setting it, which another thread's create would notice.
-fn umask() -> Option<u16> {
-    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-    let status = rustix::fs::open(c"/proc/thread-self/status", flags, Mode::empty()).ok()?;
-    let mut start = [0; 128];
-    rustix::io::read(status, &mut start).ok()?;
-    let mask =
-        start.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"))?;
-    u16::from_str_radix(str::from_utf8(mask).ok()?, 8).ok()
 }
 
 /// Keeps a signal handler, or a call of our own, from entering a second time.

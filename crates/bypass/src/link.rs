@@ -5,8 +5,7 @@
 
 use std::cell::RefCell;
 use std::io::IoSlice;
-use std::mem::{ManuallyDrop, MaybeUninit};
-use std::os::fd::{AsFd, OwnedFd};
+use std::mem::MaybeUninit;
 
 use rustix::fs::{Statx, XattrFlags};
 use rustix::io::{Errno, retry_on_intr};
@@ -14,32 +13,29 @@ use rustix::net::{
     AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix,
     SocketFlags, SocketType, UCred,
 };
-use rustix::process::{Gid, Pid, Resource, Uid};
+use rustix::process::{Gid, Pid, Uid};
 use serde::de::DeserializeOwned;
 use shoal_proto::codec;
 
 use crate::Outcome;
+use crate::hidden::Hidden;
 use crate::message::{Greeting, Reply, Request, VERSION, XATTR, user_namespace};
+use crate::open::Run;
 use crate::places::{self, Place};
 
 /// How many directories a thread stays connected from.
 const MOST_LINKS: usize = 4;
-/// Sockets are moved up to here, out of the way of programs that count on the lowest free number.
-const HIGH_DESCRIPTOR: u64 = 768;
 
 pub struct Link {
     socket: Socket,
     credentials: UCred,
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
+    pub run: Run,
     is_broken: bool,
 }
 
-/// Closed when dropped, unless the program has done that and the number may be another file's.
-struct Socket {
-    descriptor: ManuallyDrop<OwnedFd>,
-    identity: (u64, u64),
-}
+struct Socket(Hidden);
 
 /// All that a link is good for.
 #[derive(PartialEq)]
@@ -97,7 +93,7 @@ impl Key {
 impl Slot {
     fn is_current(&self) -> bool {
         match self {
-            Self::Linked(link) => !link.is_broken && link.socket.is_ours(),
+            Self::Linked(link) => !link.is_broken && link.socket.0.is_ours(),
             Self::Refused(second) => *second == places::second(),
         }
     }
@@ -109,7 +105,7 @@ impl Link {
         let length = rustix::fs::getxattr(place.lead, XATTR, &mut address).ok()?;
         let socket = Socket::new()?;
         let address = SocketAddrUnix::new(&address[..length]).ok()?;
-        rustix::net::connect(&*socket.descriptor, &address).ok()?;
+        rustix::net::connect(&socket.0, &address).ok()?;
 
         let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
         rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
@@ -120,6 +116,7 @@ impl Link {
             socket,
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
             shares_ids: greeting.user_namespace == user_namespace(),
+            run: Run::default(),
             is_broken: false,
         })
     }
@@ -143,14 +140,7 @@ impl Socket {
     fn new() -> Option<Self> {
         let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
         let low = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None).ok()?;
-        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let high = HIGH_DESCRIPTOR.min(limit / 4 * 3);
-        let descriptor = rustix::io::fcntl_dupfd_cloexec(low, high as i32).ok()?;
-        Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
-    }
-
-    fn is_ours(&self) -> bool {
-        identify(&self.descriptor) == Some(self.identity)
+        Hidden::new(low).map(Self)
     }
 
     /// The kernel lets only true credentials through.
@@ -158,27 +148,14 @@ impl Socket {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmCredentials(credentials));
-        let (socket, message) = (self.descriptor.as_fd(), [IoSlice::new(message)]);
+        let (socket, message) = (&self.0, [IoSlice::new(message)]);
         retry_on_intr(|| rustix::net::sendmsg(socket, &message, &mut control, SendFlags::NOSIGNAL))
     }
 
     fn receive<T: DeserializeOwned>(&self) -> Option<T> {
-        let (socket, mut message) = (self.descriptor.as_fd(), [0; 256]);
+        let (socket, mut message) = (&self.0, [0; 256]);
         let received =
             retry_on_intr(|| rustix::net::recv(socket, &mut message, RecvFlags::empty()));
         codec::decode(&message[..received.ok()?.0]).ok()
     }
-}
-
-impl Drop for Socket {
-    fn drop(&mut self) {
-        if self.is_ours() {
-            // SAFETY: this is its last use.
-            unsafe { ManuallyDrop::drop(&mut self.descriptor) };
-        }
-    }
-}
-
-fn identify(descriptor: &OwnedFd) -> Option<(u64, u64)> {
-    rustix::fs::fstat(descriptor).ok().map(|stat| (stat.st_dev, stat.st_ino))
 }

@@ -31,7 +31,7 @@ pub struct Greeting {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
-    /// kernel. `mode` is after the umask. Answer: `Done`.
+    /// kernel. `mode` is after the umask. Answer: `Opened`.
     Open { path: &'a [u8], flags: i32, mode: u16 },
     /// That `open` has failed. Answer: `Done`.
     Abandon,
@@ -44,6 +44,10 @@ pub enum Request<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
+    /// With the inode number of the directory that it is in.
+    Opened {
+        dir: u64,
+    },
     Stat(Stat),
     Failed(Errno),
     /// Nothing was done: this is a case for the kernel.

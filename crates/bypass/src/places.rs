@@ -36,9 +36,13 @@ impl<'a> Place<'a> {
 
     /// Cuts before the last component.
     pub fn of_parent(path: &'a CStr) -> Option<Self> {
-        let path = path.to_bytes();
-        let (lead, rest) = path.split_at(path.iter().rposition(|&byte| byte == b'/')? + 1);
+        let (lead, rest) = Self::split_last(path)?;
         Self::cut(mounts(), lead, rest)
+    }
+
+    pub fn split_last(path: &CStr) -> Option<(&[u8], &[u8])> {
+        let path = path.to_bytes();
+        Some(path.split_at(path.iter().rposition(|&byte| byte == b'/')? + 1))
     }
 
     /// The table only suggests where to look. What `lead` is now is the kernel's to say, which also

@@ -69,7 +69,7 @@ impl Volume {
         steps.push(Step { dir, name, found: file.id() });
         let handoff = Handoff { steps, file, rights: open.rights };
         self.handoffs.offer(guest, handoff);
-        Ok(Reply::Done)
+        Ok(Reply::Opened { dir: dir.0 })
     }
 
     async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {

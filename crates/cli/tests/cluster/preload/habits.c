@@ -96,6 +96,8 @@ static void the_descriptor_is_what_open_would_give(void)
     int lowest = dup(0);
     close(lowest);
     umask(027);
+    CHECK(!mkdir("deep", 0755) && create("deep/file", 0644) == lowest && !close(lowest));
+    FAILS(fcntl(lowest + 1, F_GETFD), EBADF);
     errno = 0;
     int file = open(in(mounted, "exact"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
     CHECK(file == lowest && errno == 0 && fcntl(file, F_GETFD) == FD_CLOEXEC);
@@ -178,6 +180,21 @@ static void descriptors_closed_behind_the_librarys_back(void)
         CHECK(lseek(number, 0, SEEK_END) == 0);
 }
 
+static void many_files_in_a_directory_that_is_replaced(void)
+{
+    CHECK(!mkdir("step", 0755));
+    for (int number = 0; number < 150; number++) {
+        char path[32];
+        sprintf(path, "step/%d", number);
+        if (number == 40)
+            CHECK(!rename("step", "last step") && !mkdir("step", 0755));
+        if (number == 80)
+            closefrom(3);
+        int file = create(path, 0444);
+        CHECK(write(file, "x", 1) == 1 && !close(file) && !access(path, F_OK));
+    }
+}
+
 static void changing_users(void)
 {
     CHECK(!mkdir("team", 0) && !chown("team", 0, GROUP) && !chmod("team", 0770));
@@ -227,6 +244,7 @@ int main(int argc, char **argv)
         other_mounts_on_top,
         a_refused_open_changes_nothing,
         descriptors_closed_behind_the_librarys_back,
+        many_files_in_a_directory_that_is_replaced,
         changing_users,
         a_connection_keeps_no_privilege,
         a_blocked_open_can_be_cancelled,

@@ -1,0 +1,51 @@
+//! Descriptors that the program knows nothing of, and so may close, and use the numbers of.
+
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::fs::{AtFlags, StatxFlags};
+use rustix::process::Resource;
+
+/// They are moved up to here, out of the way of programs that count on the lowest free number.
+const HIGH_NUMBER: u64 = 768;
+
+/// Closed when dropped, unless the program has done that and the number may be another file's.
+pub struct Hidden {
+    descriptor: ManuallyDrop<OwnedFd>,
+    /// The major and minor of the device, and the inode number.
+    pub identity: (u32, u32, u64),
+}
+
+impl Hidden {
+    pub fn new(low: OwnedFd) -> Option<Self> {
+        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let high = HIGH_NUMBER.min(limit / 4 * 3);
+        let descriptor = rustix::io::fcntl_dupfd_cloexec(low, high as i32).ok()?;
+        Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
+    }
+
+    pub fn is_ours(&self) -> bool {
+        identify(&self.descriptor) == Some(self.identity)
+    }
+}
+
+impl AsFd for Hidden {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
+    }
+}
+
+impl Drop for Hidden {
+    fn drop(&mut self) {
+        if self.is_ours() {
+            // SAFETY: this is its last use.
+            unsafe { ManuallyDrop::drop(&mut self.descriptor) };
+        }
+    }
+}
+
+fn identify(descriptor: &OwnedFd) -> Option<(u32, u32, u64)> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let found = rustix::fs::statx(descriptor, c"", flags, StatxFlags::INO).ok()?;
+    Some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino))
+}

@@ -1,0 +1,93 @@
+//! Has the daemon open a file, and then fetches it through the kernel.
+
+use std::ffi::{CStr, c_int};
+use std::os::fd::{IntoRawFd, RawFd};
+
+use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::io::Errno;
+
+use crate::hidden::Hidden;
+use crate::link::{self, Link};
+use crate::message::{Reply, Request};
+use crate::places::Place;
+use crate::{Inside, Outcome};
+
+/// How many opens make a [`Run`] long.
+const LONG_RUN: u64 = 32;
+
+/// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
+pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
+    let is_plain = match flags & libc::O_ACCMODE {
+        _ if flags & (libc::O_PATH | libc::O_DIRECTORY) != 0 => false,
+        libc::O_RDONLY => flags & libc::O_TRUNC == 0,
+        access => access != libc::O_ACCMODE,
+    };
+    let _inside = Inside::enter().filter(|_| is_plain)?;
+    let open_at = |place| link::with(&place, |link| open_on(link, &place, path, flags, mode));
+    // A create is worth having the kernel find its directory, wherever the path may lead.
+    let by_parent = || (flags & libc::O_CREAT != 0).then(|| Place::of_parent(path)).flatten();
+    Place::of(path).and_then(open_at).or_else(|| by_parent().and_then(open_at))
+}
+
+fn open_on(
+    link: &mut Link,
+    place: &Place,
+    path: &CStr,
+    flags: c_int,
+    mode: libc::mode_t,
+) -> Option<Outcome<RawFd>> {
+    // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
+    let mode = if flags & libc::O_CREAT != 0 { mode as u16 & 0o7777 & !umask()? } else { 0 };
+    let dir = match link.call(&Request::Open { path: place.rest, flags, mode })? {
+        Ok(Reply::Opened { dir }) => dir,
+        other => return Some(other.and(Err(Errno::IO))),
+    };
+
+    let flags = OFlags::from_bits_retain((flags & !(libc::O_CREAT | libc::O_EXCL)) as u32);
+    let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
+    let last = Place::split_last(path).filter(|_| place.rest.contains(&b'/'));
+    let fetched = match last.and_then(|(lead, name)| Some((link.run.extend(lead, dir)?, name))) {
+        Some((dir, name)) => openat(dir, name, flags, Mode::empty()),
+        None => openat(CWD, path, flags, Mode::empty()),
+    };
+    Some(fetched.map(IntoRawFd::into_raw_fd).inspect_err(|_| _ = link.call(&Request::Abandon)))
+}
+
+/// A thread's latest opens, all by one path to one directory.
+///
+/// The kernel's walk costs a message for each component, so a long run keeps the directory open.
+/// That also keeps the mount busy, which is why a short one does not.
+#[derive(Default)]
+pub struct Run {
+    lead: Vec<u8>,
+    dir: (u32, u32, u64),
+    length: u64,
+    held: Option<Hidden>,
+}
+
+impl Run {
+    /// The daemon has found `dir` at `lead`. Returns it, if it is held.
+    fn extend(&mut self, lead: &[u8], dir: (u32, u32, u64)) -> Option<&Hidden> {
+        if (&self.lead[..], self.dir) != (lead, dir) {
+            *self = Self { lead: lead.into(), dir, ..Self::default() };
+        }
+        self.length += 1;
+        if self.length.is_multiple_of(LONG_RUN) && self.held.is_none() {
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            self.held = openat(CWD, lead, flags, Mode::empty()).ok().and_then(Hidden::new);
+        }
+        self.held.take_if(|held| held.identity != dir || !held.is_ours());
+        self.held.as_ref()
+    }
+}
+
+/// `umask(2)` can only read the mask by setting it, which another thread's create would notice.
+fn umask() -> Option<u16> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let status = rustix::fs::open(c"/proc/thread-self/status", flags, Mode::empty()).ok()?;
+    let mut start = [0; 128];
+    rustix::io::read(status, &mut start).ok()?;
+    let mask =
+        start.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"))?;
+    u16::from_str_radix(str::from_utf8(mask).ok()?, 8).ok()
+}
