@@ -1,0 +1,93 @@
+# Past the kernel's directory lock, with a real descriptor
+
+**The problem.** Through FUSE a create is a lookup and then a create, both under the directory's
+lock. Counted at the servers: 2 requests, and with 20 ranks on a mount, 1 in flight. With the
+library it is 1 request (C's `open` and `fopen`, and Fortran's `open`), and 20 in flight.
+`docs/preload.md` says how; this page says why.
+
+## What the program gets back
+
+The usual interception library hands out a make-believe descriptor and replaces every function that
+takes one. It cannot replace what the C library calls inside itself, a raw system call, or what a
+child does after `exec`. We chose the opposite: the daemon creates the file, and the program then
+*fetches* it through the kernel, with an `open` that lacks `O_CREAT` and so takes the lock only
+shared. Just the calls that take a path are replaced.
+
+The fetch is not free. To see its price, a throwaway build returned `/dev/null` in its place, which
+is the most that a make-believe descriptor could gain. Operations a second, medians of 3, on an
+otherwise idle machine (AMD EPYC virtual cores, about 30 µs a context switch): 32 processes on 8
+mounts in one directory three levels down, 4 metadata servers, all on 16 cores. The load is a small
+C program with mdtest's four phases.
+
+| | create | stat | open + close | unlink |
+|---|---|---|---|---|
+| the mount alone | 3,952 | 27,606 | 16,601 | 3,186 |
+| preloaded | 11,292 | 55,783 | 20,787 | 12,032 |
+| preloaded, names relative to the working directory | 12,937 | 53,895 | 27,510 | 12,070 |
+| no real descriptor | 15,002 | 51,351 | 43,016 | 12,217 |
+
+So exactness costs a quarter of the creates and half of the opens, on one machine where no network
+hides it. The third row shows that over a third of that loss is the kernel's walk to the directory.
+
+- **Wrong guess:** that the walk could hide behind the wait for the shard. `475a756` did it
+  meanwhile: 11,596 creates against 11,000, and 21,866 opens against 21,038, with ranges that
+  overlap. The cost is CPU for wake-ups, not waiting. `c50e023` took it out.
+- So the walk has to be skipped. A thread now keeps the directory open after 32 opens in a row
+  there, which makes its fetch that of the third row. It keeps the mount busy, which is why it is
+  not done at once.
+- Not built: fetching by a magic name in the root. It saves as much, but `/proc/self/fd`, `lsof` and
+  `/proc/self/maps` would show the wrong name.
+
+## Who is asking
+
+A socket has two holes that the mount has not. `SO_PEERCRED` names the user, but not whether that
+user can reach the mount at all, or only a subtree bound into a container, or only read-only; and
+a directory named in a message could be any guessed inode number. Having the program *write a nonce
+to an attribute through the mount* closes both, since the kernel makes all its usual checks before
+the daemon hears of it. An abstract socket was ruled out by the first benchmark script that we
+read: it runs the job in a network namespace of its own.
+
+## mdtest against the peers
+
+Unmodified mdtest 4.1 (`-F -P -N 1`), 32 ranks in one directory, rank r on mount r mod 8, so stat,
+read and removal each come from another client than the create. Everything on cores 0-15 of one
+machine with one disk, within eight minutes; Shoal's and MooseFS's runs took turns. **The machine's
+other 16 cores and its disk were busy with other work** (load 40 to 145), which hurts most the one
+system that syncs. Medians of 3, in operations a second, at `c50e023`: before the open directory.
+
+| empty files | create | stat | read | remove | when a create returns, it is |
+|---|---|---|---|---|---|
+| Shoal, mount alone | 4,024 | 28,552 | 12,040 | 3,457 | synced on 2 of 3 servers |
+| Shoal, preloaded | 10,260 | 51,539 | 15,860 | 11,312 | the same |
+| Shoal, preloaded, mounts with `-o threads=1` | 12,273 | 66,223 | 19,470 | 12,317 | the same |
+| MooseFS 3.0 | 13,261 | 23,722 | 21,333 | 14,236 | in one server's memory |
+| GlusterFS 10 | 2,145 | 6,277 | 6,306 | 2,334 | on 3 servers, not synced |
+| CephFS 16 | 1,478 | 3,013 | 3,041 | 1,054 | in one server's memory |
+
+| 3,901 bytes | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 3,111 | 30,379 | 13,009 | 3,170 |
+| Shoal, preloaded | 5,112 | 47,781 | 14,440 | 11,212 |
+| MooseFS | 3,523 | 25,928 | 15,261 | 12,871 |
+| GlusterFS | 1,407 | 7,369 | 7,411 | 2,765 |
+| CephFS | 1,223 | 1,589 | 2,458 | 996 |
+
+(The peers' durability is from the customer's notes, not measured here.)
+
+**Both targets were missed in that run.** Preloaded creates were 2.5 times the mount's, not 3; and
+Shoal was far ahead of CephFS and GlusterFS in every phase, but behind MooseFS in create, read and
+remove of empty files. With 32 ranks that each wait for their answer, a rate is a latency, and ours
+includes a sync on a disk that three replicas and other work share.
+
+On the idle machine, with the C program in mdtest's place and 3 metadata servers, both held, though
+creates only just:
+
+| | create | stat | open + close | unlink |
+|---|---|---|---|---|
+| Shoal, mount alone | 3,716 | 26,281 | 17,103 | 3,266 |
+| Shoal, preloaded | 12,250 | 59,277 | 22,727 | 14,051 |
+| Shoal, preloaded, mounts with `-o threads=1` | 13,564 | 67,718 | 30,117 | 15,237 |
+| MooseFS | 12,116 | 24,604 | 18,346 | 12,764 |
+
+One thread wins because a thread that is already awake takes the next request. It is not the
+default, as it costs a mount about a fifth of its bandwidth.
