@@ -69,6 +69,7 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 |---|---|---|---|---|---|
 | 484eaa1 | 0 to 9,999 | 13.6 million | 132,000 | 116 hours | none |
 | 55064cb | 10,000 to 19,999 | 13.7 million | 132,000 | 117 hours | 13636, above |
+| 9826343 | 20,000 to 29,999 | 13.5 million | 133,000 | 117 hours | none |
 
 A seed takes 0.4 s of one core. Each of the thirteen faults that destroy nothing struck about 8,800 times in each
 10,000, besides 2,300 old disks, 5,000 empty ones, 3,800 flipped bits, 4,000 new servers and 2,700
