@@ -85,3 +85,17 @@ The way out is more in flight, which is [the preload library](preload.md). We co
 that from FUSE itself, by giving each path walk its own inode number for a busy directory, so that
 each locks another inode. We did not build it: each new number unhooks the old one, which breaks
 `getcwd` there and detaches anything mounted below.
+
+## Against the peers
+
+mdtest through 8 plain mounts, from the run whose table and conditions are in
+[preload.md](preload.md). The aim was 3 times CephFS in every phase, and the lead in creating
+3,901-byte files. **Both were missed on creates:**
+
+| | create | stat | read | remove |
+|---|---|---|---|---|
+| times CephFS, empty files | 2.7 | 9.5 | 4.0 | 3.3 |
+| times CephFS, 3,901 bytes | 2.5 | 19 | 5.3 | 3.2 |
+
+At 3,901 bytes Shoal made 3,111 files a second, MooseFS 3,523, GlusterFS 1,407 and CephFS 1,223.
+What limits it is the section above. With the preload library both aims are met.
