@@ -6,7 +6,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use shoal_config::ClientConfig;
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::{Intent, Query};
 use shoal_proto::time::LEASE;
+use shoal_proto::{Caller, Name};
+use shoal_session::Session;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use crate::library::{Counts, ROOT, reports};
@@ -96,26 +102,35 @@ async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
 }
 
 /// The most creates that the shards hold at once, when 20 ranks of one mount each begin one. What
-/// keeps them there to be counted is a paused client, which has cached that their names are absent.
+/// keeps them there to be counted is a deaf client, which has locks on their names.
 async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) -> u64 {
     let (observer, program) = (cluster.client().await, compile(cluster, "cc", "rank.c"));
     let dir = observer.paths(&ROOT).mkdir(name, 0o755).await.unwrap().file;
     observer.split(&ROOT, dir, 0).await.unwrap();
-    let path = |mount, file: String| cluster.mount(mount).join(name).join(file);
+    let path = |file: String| cluster.mount(0).join(name).join(file);
     let mut ranks: Vec<_> = (0..20).map(|_| Rank::start(launcher, &program)).collect();
     for (number, rank) in ranks.iter_mut().enumerate() {
-        assert_eq!(rank.create(&path(0, format!("first{number}"))), 0);
+        assert_eq!(rank.create(&path(format!("first{number}"))), 0);
     }
     let before = Counts::take(&observer).await;
     let applied = async || reports(&observer).await.iter().map(|it| it.creates).sum::<u64>();
     let applied_before = applied().await;
 
-    (0..20).for_each(|number| assert!(!path(1, number.to_string()).exists()));
-    cluster.pause("mount1");
+    let config = ClientConfig::load(&cluster.config()).unwrap();
+    let (deaf, _unread_recalls) = Session::connect(&config).await.unwrap();
+    let stripes = observer.stat(&ROOT, dir).await.unwrap().stripes;
+    let lookups = (0..20).map(|number: u8| {
+        let name = Name::new(number.to_string()).unwrap();
+        let hash = deaf.map().name_key.hash(&name);
+        let lookup = Query::Lookup { dir, name, intent: Intent::Walk, with_siblings: false };
+        let outcome = deaf.query(stripes.locate(dir, hash), Caller::root(), Vec::new(), lookup);
+        async move { outcome.await.grant.unwrap().locks.contains(&LockKey::Name(dir, hash)) }
+    });
+    assert_eq!(join_all(lookups).await, [true; 20]);
     ranks
         .iter_mut()
         .enumerate()
-        .for_each(|(number, rank)| rank.begin(&path(0, number.to_string())));
+        .for_each(|(number, rank)| rank.begin(&path(number.to_string())));
     let mut most = 0;
     loop {
         let received = Counts::take(&observer).await.since(&before).0.remove("create").unwrap_or(0);
@@ -126,14 +141,13 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
             break;
         }
     }
-    cluster.resume("mount1");
     assert!(ranks.iter_mut().all(|rank| rank.errno() == 0));
     most
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
-    let cluster = cluster!(mounts: 2);
+    let cluster = cluster!(mounts: 1);
     assert_eq!(most_in_flight(&cluster, &Launcher::default(), "plain").await, 1);
     assert_eq!(most_in_flight(&cluster, &preloaded(), "preloaded").await, 20);
 }
