@@ -119,9 +119,13 @@ impl TestCluster {
         expect(self.cluster.kill(name));
     }
 
+    /// Returns once it has stopped: on a busy machine its threads run on for a while after the signal.
     #[track_caller]
     pub fn pause(&self, name: &str) {
         expect(self.cluster.pause(name));
+        let Some(pid) = self.cluster.pid(self.node(name)) else { return };
+        let status = || fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        crate::eventually("it has stopped", LIFETIME, || status().contains("(stopped)"));
     }
 
     #[track_caller]

@@ -127,10 +127,7 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
         async move { outcome.await.grant.unwrap().locks.contains(&LockKey::Name(dir, hash)) }
     });
     assert_eq!(join_all(lookups).await, [true; 20]);
-    ranks
-        .iter_mut()
-        .enumerate()
-        .for_each(|(number, rank)| rank.begin(&path(number.to_string())));
+    ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(number.to_string())));
     let mut most = 0;
     loop {
         let received = Counts::take(&observer).await.since(&before).0.remove("create").unwrap_or(0);
