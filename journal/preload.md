@@ -79,7 +79,22 @@ Shoal was far ahead of CephFS and GlusterFS in every phase, but behind MooseFS i
 remove of empty files. With 32 ranks that each wait for their answer, a rate is a latency, and ours
 includes a sync on a disk that three replicas and other work share.
 
-On the idle machine, with the C program in mdtest's place and 3 metadata servers, both held, though
+With the open directory, Shoal and MooseFS were run twice more. The first time a whole test suite
+shared their cores, and every figure of Shoal's fell by half, `stat` too (5,454 creates against the
+mount's 2,971 and MooseFS's 11,679). The second, at load 20 to 37, is the best that we have:
+
+| empty files | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 4,551 | 32,259 | 15,837 | 4,108 |
+| Shoal, preloaded | 14,317 | 61,262 | 20,806 | 15,000 |
+| Shoal, preloaded, mounts with `-o threads=1` | 13,523 | 63,142 | 24,738 | 15,230 |
+| MooseFS | 14,087 | 29,586 | 22,820 | 15,058 |
+
+Creates are now 3.1 times the mount's (3.1 to 3.6 in the three turns). Against MooseFS, `stat` is
+twice as fast, create and remove are level, and **read is 9% behind**. What limits it is the fetch:
+an open and close is five messages to the daemon, and the kernel may cache nothing.
+
+Earlier, on the idle machine, with the C program in mdtest's place and 3 metadata servers, both held, though
 creates only just:
 
 | | create | stat | open + close | unlink |
