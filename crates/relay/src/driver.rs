@@ -152,7 +152,11 @@ impl Driver {
     async fn attend(self: Arc<Self>, mut connection: Connection, lane: Lane) -> Result<(), Closed> {
         let port = match connection.peer() {
             Identity::Session(session) => Port::Client(session),
-            Identity::Server(server) => Port::Server(Wire::Accepted(server, lane)),
+            Identity::Server(server) => {
+                // It carries the replies for all of that relay's clients, small files and all.
+                connection.outbox().set_limit(LINK_BYTES);
+                Port::Server(Wire::Accepted(server, lane))
+            }
             Identity::Guest => unreachable!("none of a relay's lanes admits a guest"),
         };
         self.router.lock().wires.attach(port, connection.outbox().clone());

@@ -101,6 +101,10 @@ impl Outbox {
         Self(Arc::new(Shared { queue, changed: Notify::new() }))
     }
 
+    pub fn set_limit(&self, limit: usize) {
+        self.0.queue.lock().limit = limit;
+    }
+
     pub fn send(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
         self.hold(head, payload)?;
         self.flush();
