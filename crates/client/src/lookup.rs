@@ -225,7 +225,7 @@ impl Client {
         let ask = async {
             match question {
                 Question::Name(dir, name, intent) => {
-                    let with_siblings = self.peek(|cache, now| cache.hints.is_roaming(now));
+                    let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir));
                     let query = || Query::Lookup { dir, name: name.clone(), intent, with_siblings };
                     self.at_stripe(dir, &name, |shard| self.try_query(shard, caller, query())).await
                 }

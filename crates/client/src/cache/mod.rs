@@ -74,6 +74,14 @@ impl Cache {
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 
+    /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
+    /// lease has lapsed: that happens when the shard is overloaded, and they cost it a scan.
+    pub fn wants_subdirs(&self, now: Time, dir: FileId) -> bool {
+        let (shard, key) = (dir.shard(), LockKey::Subdirs(dir));
+        let held = self.leases.get(&shard).zip(self.stamp(shard, key));
+        self.hints.is_roaming(now) && !held.is_some_and(|(lease, stamp)| lease.covers(stamp))
+    }
+
     fn subdir(&mut self, now: Time, shard: ShardId, dir: FileId, name: &Name) -> Option<Entry> {
         let Fact::Subdirs(subdirs) = self.fact(now, shard, LockKey::Subdirs(dir))? else {
             return None;
