@@ -30,3 +30,9 @@ was, in order:
 1. [The store](bursts.md) takes a burst in memory.
 2. [Commits yield to creates](relays.md), since 4 KiB doubled the time to the slowest create.
 3. [Analysis](analysis.md) needed fewer requests, and [splits](splitting.md) a better trigger.
+
+## On one machine
+
+`benchmarks/one-machine.sh` on an idle machine of 32 cores, nine rounds: the slowest of 400,000 creates
+took 0.93 to 2.16 s, at 47 to 91 µs of server CPU each. [docs/performance.md](../docs/performance.md)
+sets these beside the present figures.
