@@ -45,4 +45,22 @@ clients at once, and by our reading of it that split many of its 32-name directo
 send no subdirectories; the figures came right once the trigger was changed. An earlier run gave
 0.9 and 0.8, and is no good: its 100 clients had made the tree themselves, and had it cached.
 
-[docs/performance.md](../docs/performance.md) has the latencies.
+## The cure made a storm feed itself
+
+At full scale the requests fell from 3.1 to 1.36 an operation, and the median from 180 ms to 5. But
+after a checkpoint the cluster did not recover: reading it back took 29 s instead of 3, and one
+`stat` took 39 s.
+
+| guess | tried | read back |
+|---|---|---|
+| Direct connections are being dropped and made again | `route = "relay"` | 15 s |
+| Files in blob files have no cache, so shards wait for the disk | a blob cache, and a higher threshold | 36 s |
+| **Lapsed leases ask for the subdirectories again** | ask only if we do not hold them | **1.2 s** |
+
+Once replies take about a second, leases lapse, and each path is looked up again from the root. That
+had been cheap. Now each such lookup also scanned a directory, on the few shards that hold the top of
+the tree, which kept their replies slow. The client had the subdirectories all along, and needed only
+its lease renewed. The p99 during a checkpoint fell from 3.8 s to 0.9 s. Each row is one run.
+
+[docs/performance.md](../docs/performance.md) has the latencies, which still miss their targets. Next
+we would let relays answer for the top of the tree, and measure with warm caches.
