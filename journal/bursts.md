@@ -42,3 +42,6 @@ The work is put off, not saved, except for counters that a burst rewrites thousa
 
 **Not done.** Running the saver at a low priority would hide it better, but under lasting load it
 would starve, and a leader with a backlog hands over: load alone would cause elections.
+
+**Blob files have no cache of their own.** We once blamed that for [slow analysis](analysis.md), and
+were wrong.

@@ -29,6 +29,12 @@ loss of another with a spare under a new name. It found the bug with a spare tha
 tells of. After the fix the cluster was healthy 64 s after that loss, each checkpoint verified its
 20,000 files, and `fsck` was clean.
 
-It has not been followed on separate machines: none could be started. Those hosts had no systemd and
-no ssh, so the units have only been read by `systemd-analyze verify`, and never started.
+It was then followed on nine separate virtual machines, with the package of 7e1b2b4: seven servers
+and two clients, `mount -t shoal`, and a checkpoint from both clients. A machine with a manager and a
+metadata server was destroyed. The checkpoint ran again without an error, and `status` named both. A
+new machine under the same name made the cluster healthy, the files had the same sums, and `fsck` was
+clean. The machines had run benchmarks before, but had never had the package.
+
+No host had systemd or ssh. Files were copied another way and servers started by the guide's other
+method, so the units have only been read by `systemd-analyze verify`, and never started.
 A real Prometheus has run the dashboard's queries, but no Grafana has drawn it.
