@@ -31,6 +31,11 @@ const TIDY_PERIOD: Duration = Duration::from_millis(250);
 /// log's size, and the part of it that a restart has to apply again.
 const FLUSH_PERIOD: Duration = Duration::from_secs(20);
 const FLUSH_LOG_BYTES: u64 = 128 << 20;
+/// The whole table is read after a start, and again after this long. Damage that waits for a reader
+/// costs a copy that is still counted on, and may show just as another is lost.
+const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// How long the scrub reads for in each [`TIDY_PERIOD`].
+const SCRUB_SLICE: Duration = Duration::from_millis(50);
 
 /// Hundreds of times what RocksDB needs, having no log of its own to replay.
 const OPENING_CPU_TIME: Duration = Duration::from_secs(10);
@@ -158,9 +163,11 @@ impl Disk for NativeDisk {
     }
 }
 
-/// Watches the free space, flushes the table and frees the log behind it, until the disk is closed.
+/// Watches the free space, flushes the table, frees the log behind it and scrubs, until the disk is
+/// closed.
 fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
+    let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
     while let Some(disk) = disk.upgrade() {
         disk.folder.check_space();
         let (now, bytes) = (clock.now(), disk.log.bytes_written());
@@ -169,6 +176,13 @@ fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
             (flushed_at, flushed_bytes) = (now, bytes);
         }
         disk.log.purge();
+        if now >= scrub_due {
+            let until = clock.now() + SCRUB_SLICE;
+            match disk.table.scrub(&scrub_from, || clock.now() >= until) {
+                Some(next) => scrub_from = next,
+                None => (scrub_due, scrub_from) = (now + SCRUB_PERIOD, Vec::new()),
+            }
+        }
         drop(disk);
         thread::sleep(TIDY_PERIOD);
     }

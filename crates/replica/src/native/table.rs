@@ -152,6 +152,23 @@ impl SharedTable {
         self.succeeded(self.db.flush_opt(&options));
     }
 
+    /// Reads rows from `from` on, only so that their checksums are tested, until `is_enough`.
+    /// Returns the key to go on from, or `None` at the end.
+    pub fn scrub(&self, from: &[u8], is_enough: impl Fn() -> bool) -> Option<Vec<u8>> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut rows = self.db.raw_iterator_opt(options);
+        rows.seek(from);
+        while rows.valid() {
+            rows.next();
+            if is_enough() {
+                break;
+            }
+        }
+        self.trust(rows.status());
+        rows.key().map(Vec::from)
+    }
+
     fn record(&self, group: GroupId, tier: ReadTier) -> Record {
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);

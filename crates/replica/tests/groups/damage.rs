@@ -103,3 +103,29 @@ fn a_damaged_folder_opens_and_tells_no_lie() {
         assert!(output.status.success(), "seed {seed}, {file:?}: {output:?}");
     }
 }
+
+#[test]
+fn damage_is_found_in_a_value_that_nobody_reads() {
+    if let Some(folder) = std::env::var_os(FOLDER) {
+        let disk = open(folder.as_ref(), "ours", 1).unwrap().disk();
+        eventually(|| disk.has_replaced_damage().then_some(()));
+        drop(disk);
+        return wait_until_closed(folder.as_ref());
+    }
+    let (original, folder) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut table = open(original.path(), "ours", 1).unwrap().disk().table(GROUP);
+    table.stage(&[("a".into(), "short".into()), ("b".into(), vec![7; 4096].into())]);
+    table.install(&Applied::default());
+    drop(table);
+    wait_until_closed(original.path());
+
+    let files = copy(original.path(), folder.path());
+    let blob = files.iter().find(|file| file.extension() == Some("blob".as_ref())).unwrap();
+    let mut bytes = fs::read(blob).unwrap();
+    bytes[2048] ^= 1;
+    fs::write(blob, bytes).unwrap();
+
+    let mut server = Command::new(std::env::current_exe().unwrap());
+    let output = server.arg("damage_is_found").env(FOLDER, folder.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
