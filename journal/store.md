@@ -67,6 +67,15 @@ slow; the limit is 10 s of the opening thread's *CPU* time instead.
 At first any failed read condemned the disk. That is wrong for errors that can strike all three
 replicas together, such as running out of descriptors. Now only a failed checksum does.
 
+Damage was at first left for a reader to find. The fault harness showed the price: a blob with a
+flipped byte lay for 61 s, was met while a second member was being rolled back and the third was cut
+off, and a file was lost ([the run](../docs/reliability.md#repeated-after-the-last-fixes)). One shard
+elected two leaders in term 14, which only two forgetful voters can do. Reading everything before
+serving would make a restart as slow as the table is large, so the tidying thread scrubs in slices.
+`damage_is_found_in_a_value_that_nobody_reads` holds it. The scrub's cost on a large table is not
+measured. Still open: one bad value makes a server give up its log too, which was sound and held the
+lost entries.
+
 **A full disk.** At first a leader that was short of space refused creates, though the other two had
 room. The fault harness showed that as `ENOSPC` from one full disk of three. Now it hands over, and
 space is short only when a majority lacks it.
