@@ -28,6 +28,9 @@ of writers each make an object server hold a fragment at once.
   standing, and one that has not yet proved itself has the least. A test with more clients than files
   found it. Strangers now have a small share of their own.
 - **Idle links were pinged every 600 ms**, which seemed cheap until it was multiplied by 31 peers and
-  five lanes. Now it is every 10 s. With 32 metadata servers and 19,200 idle clients on one machine
+  five lanes. We tried every 10 s. With 32 metadata servers and 19,200 idle clients on one machine
   (load average about 110), a server's share fell from 1,370 to 710 TCP segments a second, and its CPU
-  from 52 to 41 ms a second. The price: an *idle* link's death is noticed after 12 s, or on first use.
+  from 52 to 41 ms a second. But an *idle* link's death was then noticed after 12 s, and a fault
+  test's limit of 3.6 s had been loosened to allow that. The test is back as it was, and the period
+  is 1.5 s. In simulated time an idle server now sends each other 4.7 packets a second, so that
+  test's budget went from 2.5 to 5. The cost on real machines has not been measured.

@@ -79,3 +79,6 @@ drains.
 between threads, and a pause in the middle of a turn; full disks and full socket buffers; load. Its
 directories have a handful of names and its files a megabyte or so at most, so listings are one page, splits are
 asked for and not provoked, and no file reaches a second segment.
+
+The check that excuses an error after a long outage for a time let a *read* give up after 50 s. It is
+back at 60 s for every call, and a read now waits 65 s instead of 55.

@@ -19,7 +19,7 @@ use crate::cluster::Cluster;
 use crate::health::Health;
 
 /// How long a read waits for enough servers to come back. Giving up loses nothing.
-const READ_PATIENCE: Duration = Duration::from_secs(55);
+const READ_PATIENCE: Duration = Duration::from_secs(65);
 /// A write that gives up loses all since the last commit, so it outlasts any failover.
 const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 /// How often an operation that waits looks for servers to go around.

@@ -14,9 +14,9 @@ use crate::{
     Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, PATIENCE, Target, Unsent,
 };
 
-/// How often an idle link is tried, so that it is mended before it is needed. Seldom, since a
-/// server has hundreds; one in use is known to be down within [`PATIENCE`].
-const PROBE_PERIOD: Duration = Duration::from_secs(10);
+/// How often an idle link is tried, so that it is mended before it is needed. A server has hundreds,
+/// so it is as seldom as still finds a dead one within twice [`PATIENCE`].
+const PROBE_PERIOD: Duration = Duration::from_millis(1500);
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 
 /// Messages arrive in order, but any may be lost. Dropping the link ends it.

@@ -16,9 +16,6 @@ use crate::history::{History, Making, Op, Place};
 use crate::perform::{InHand, Performer};
 use crate::world::{Host, Millis};
 
-/// How soon a read may give up on an outage, since it can be tried again. Nothing else may within
-/// the stall limit.
-const READ_PATIENCE: Millis = 50_000;
 pub const SMALL_BLOCK_BYTES: usize = 1000;
 /// Two of these are erasure-coded. They cost time, so few runs have them.
 const LARGE_BLOCK_BYTES: usize = 140_000;
@@ -178,9 +175,8 @@ impl Workload {
         // These leave the outcome open. That is allowed only to a client that has been evicted, or
         // that has sat through an outage longer than any failover.
         let began = self.history.borrow().calls[id].began;
-        let patience = if matches!(op, Op::Read(_)) { READ_PATIENCE } else { crate::STALL_LIMIT };
         let has_sat_it_out = self.long_outage.get().is_some_and(|(from, until)| {
-            until.min((self.stopwatch)()) >= from.max(began) + patience
+            until.min((self.stopwatch)()) >= from.max(began) + crate::STALL_LIMIT
         });
         let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
             && (session.is_ended() || has_sat_it_out);

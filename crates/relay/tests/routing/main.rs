@@ -328,7 +328,7 @@ async fn idle_servers_send_each_other_little() {
     sleep(Duration::from_secs(100)).await;
     let pairs = u64::from(SERVERS * (SERVERS - 1));
     let each_second = (world.packets_from_servers() - before) as f64 / (100 * pairs) as f64;
-    assert!(each_second < 2.5, "{each_second} packets a second from each server to each other");
+    assert!(each_second < 5.0, "{each_second} packets a second from each server to each other");
 }
 
 #[tokio::test(start_paused = true)]

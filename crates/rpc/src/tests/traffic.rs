@@ -92,7 +92,6 @@ async fn a_link_knows_when_it_is_down_and_mends_itself() {
     assert_eq!(arrivals.recv().await, Some(1));
 
     world.net.cut(ip(SERVER), None);
-    link.send(&2_u32, Bytes::new()).unwrap();
     sleep(2 * PATIENCE).await;
     assert!(!link.is_up());
     assert!((0..1000).any(|_| link.send(&2_u32, Bytes::new()) == Err(Unsent::Full)));
@@ -101,12 +100,7 @@ async fn a_link_knows_when_it_is_down_and_mends_itself() {
     world.net.heal();
     sleep(PATIENCE).await;
     link.send(&3_u32, Bytes::new()).unwrap();
-    // The first 2 was already in the socket.
-    assert_eq!((arrivals.recv().await, arrivals.recv().await), (Some(2), Some(3)));
-
-    world.net.cut(ip(SERVER), None);
-    sleep(Duration::from_secs(12)).await;
-    assert!(!link.is_up(), "even an idle link is probed");
+    assert_eq!(arrivals.recv().await, Some(3));
 }
 
 #[tokio::test(start_paused = true)]
