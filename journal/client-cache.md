@@ -65,9 +65,24 @@ file as last committed, which is all that the promises say.
 
 ## Listings
 
-A round is the next page of every stripe. That bounds memory, keeps every stripe's snapshot alive,
-and lets the inodes that live elsewhere be fetched in full requests. `ls -l` of 400,000 names on 8
-shards, 10,000 of them renamed into place: **414 requests** (396 pages, 17 for inodes, 1 lookup).
+A round is the next page of every stripe, which lets the inodes that live elsewhere be fetched in full
+requests.
+
+At first a listing was streamed from its snapshot, two rounds at a time, and `ls -l` of 400,000 names
+on 8 shards took 414 requests. But a snapshot is its leader's alone, and a program that has seen part
+of a listing cannot be made to start over. So a failover during `ls` of a checkpoint gave `ESTALE`.
+
+| way | verdict |
+|---|---|
+| Followers pin too, as the cut is logged | Not built. Each listing would hold memory on three servers for a minute, and a follower that has restarted or been sent the table has no pin. The error gets rarer, and stays. |
+| Go on from a new snapshot if it has all the names shown so far | Not built. It fails for `rm -r`, which deletes what it has been shown, and must remember the names anyway. |
+| Read all names before showing any | Built. Nothing that happens to the servers afterwards matters. |
+
+The names are kept encoded, at a dozen bytes each beside the name. Attributes and their locks would
+overflow the cache if they came with them, and were never part of the snapshot. They now follow the
+reader, from the directory as it is then. That doubles the pages of a large `ls -l`, and changes nothing
+for a directory of one page to a stripe. The price is time to the first name, and memory, in proportion
+to the directory.
 
 ## Bugs found
 

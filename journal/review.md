@@ -20,6 +20,10 @@ or the grounds for deleting an object. Every finding was at an edge of size, or 
 | A commit's objects, and the number of its ranges, were not checked | One hostile request could make tens of millions of rows on every replica | `a_commit_that_no_client_would_make_is_refused` |
 | `Judge` lists and job names had no limit | A long turn; memory | `a_long_list_or_job_name_costs_the_shard_no_more_than_a_short_one` |
 | With two object servers and groups still one wide, the only copy could be "left to repair" | The client panicked | `a_second_server_that_has_no_position_yet_is_no_reason_to_skip_the_only_copy` |
+| Many clients that commit tiny interleaved records at once reach the segment's limit before one has compacted it | `ENOSPC` with the disks empty. The refused writer now compacts and commits again | `clients_that_crowd_a_segment_with_interleaved_records_all_get_their_turn` |
+| Unlocking the middle of a range was not held to the limit of 65,536 locks | A row without bound. Now `ENOLCK`, as POSIX allows | `a_file_with_all_the_locks_it_may_have_can_lose_one_but_not_have_one_cut_in_two` |
+| Moving a directory logs a step for each ancestor of its destination | A million levels would exceed a frame. Now refused beyond 4,096 | `a_directory_cannot_move_so_deep_that_its_ancestors_would_not_fit_in_the_log` |
+| A shard has 2^43 file serials: under three years at 100,000 creates a second | It then panicked on a create. Now `ENOSPC` | `a_shard_that_has_used_its_last_id_is_full` |
 | RocksDB lets its manifest grow to 1 GiB, and a start that takes 10 s of CPU is taken for damage | After a long run, a power cut might have had all replicas set their disks aside | None. This is reasoned, not reproduced |
 
 The two tests of scattered segments had not finished after 100 s on the old code. With an ordered map
@@ -36,19 +40,14 @@ with the same owner. For a range lock it waits only 250 ms for that release to *
 may be a process whose child closed the file.
 
 **Why both a limit and filling holes?** The limit alone would fail a lone writer of a fine stride.
-Filling alone leaves it to clients, and gives way when they race.
+Filling alone leaves it to clients, and gives way when they race. The trap in making room is that
+a commit also gives up its session's earlier objects: an ordinary compaction would have given up those
+of the very commit that it made room for.
 
 ## Open
 
 - An OFD lock can still be lost as above if the kernel holds back a release for over 250 ms.
 - Through the library, dropping a file's last handle unlocks without waiting. A caller that reuses the
   owner at once could be overtaken in a failover. Mounts unlock first, and wait.
-- Many clients that commit interleaved records of under about 100 bytes at the same moment may reach
-  the segment's limit before one has compacted it, and get `ENOSPC`.
-- Unlocking the middle of a range may take a file past its 65,536 locks, which are one row.
-- Moving a directory logs a step for each ancestor of its destination. About a million levels on one
-  shard would exceed a frame.
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
   bounded in number, not in bytes.
-- Every create uses up a file serial, of which a shard has 2^43: under three years at 100,000 a second.
-  It then panics on a create.

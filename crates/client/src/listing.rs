@@ -1,47 +1,55 @@
-//! A directory's names, streamed from one snapshot of all its stripes.
+//! A directory's names, from one snapshot of all its stripes.
+//!
+//! Only a shard's leader has its part of a snapshot, and going on from another could show a renamed
+//! file twice, or not at all. So all names are read before any is shown, while a lost snapshot only
+//! means starting over. Attributes are bulky and belong to no snapshot: they follow the reader.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page, Query};
-use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, Name, ShardId};
+use futures_util::future::{join_all, try_join_all};
+use shoal_proto::meta::{Listed, PAGE_ITEMS, Page, Query};
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId, codec};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use crate::Client;
 use crate::request::unpack;
 
-/// A stripe drops a snapshot that has not been read for a minute.
-const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(20);
-/// How many lost snapshots a listing starts over from.
-const RESTARTS: usize = 10;
+/// How many lost snapshots a listing starts over from: more than a restart of all servers, one by
+/// one, costs it.
+const RESTARTS: usize = 256;
 
 /// The names that a directory had at one moment, without `.` and `..`, in no order.
 ///
-/// It holds two pages from each stripe at most, and no lock that anybody could wait for.
+/// It needs nothing of the servers to go on, and holds no lock that anybody could wait for.
 pub struct Listing {
     parent: FileId,
     names: std::vec::IntoIter<Listed>,
-    /// Absent once `names` has the last of them.
-    ahead: Option<mpsc::Receiver<Result<Round, Errno>>>,
+    rounds_left: usize,
+    ahead: Option<mpsc::Receiver<Result<Vec<Listed>, Errno>>>,
 }
 
-/// The next page of every stripe that has one.
+/// The stripes that have more, and the last name that each gave.
+type Unfinished = BTreeMap<ShardId, Option<Name>>;
+
+/// The next page of every stripe that had one.
 struct Round {
-    names: Vec<Listed>,
-    is_last: bool,
+    from: Unfinished,
+    /// Encoded, as they then take a dozen bytes each beside the name itself.
+    names: Vec<u8>,
 }
 
-/// How far a snapshot has been read.
-struct Cursor {
+struct Snapshot {
+    parent: FileId,
+    /// Most directories end here, so this round brings its attributes along.
+    first: Vec<Listed>,
+    later: Vec<Round>,
+}
+
+struct Lister {
     client: Client,
     caller: Caller,
     dir: FileId,
-    cut: CutId,
     with_attrs: bool,
-    /// The stripes that have more, and the last name that each gave.
-    unfinished: BTreeMap<ShardId, Option<Name>>,
 }
 
 impl Client {
@@ -54,47 +62,29 @@ impl Client {
         dir: FileId,
         with_attrs: bool,
     ) -> Result<Listing, Errno> {
-        for _ in 0..RESTARTS {
-            let answer = self.query(dir.shard(), caller, Query::List { dir, with_attrs }).await?;
-            let page = unpack!(answer, Page(page) => page)?;
-            let parent = page.parent.ok_or(Errno::Io)?;
-            let unfinished = page.dir.stripes.shards(dir).map(|shard| (shard, None)).collect();
-            let (client, caller) = (self.clone(), caller.clone());
-            let mut cursor = Cursor { client, caller, dir, cut: page.cut, with_attrs, unfinished };
-            let names = cursor.advance(dir.shard(), page);
-            let first = match cursor.next_round(names).await {
-                Err(Errno::Stale) => continue,
-                round => round?,
-            };
-            let ahead = (!first.is_last).then(|| {
-                let (rounds, ahead) = mpsc::channel(1);
-                self.0.runtime.spawn(cursor.read_ahead(rounds));
-                ahead
-            });
-            return Ok(Listing { parent, names: first.names.into_iter(), ahead });
-        }
-        Err(Errno::Stale)
+        let lister = Lister { client: self.clone(), caller: caller.clone(), dir, with_attrs };
+        let Snapshot { parent, first, later } = lister.snapshot().await?;
+        let (names, rounds_left) = (lister.complete(first).await?.into_iter(), later.len());
+        let ahead = (rounds_left > 0).then(|| {
+            let (reader, ahead) = mpsc::channel(1);
+            self.0.runtime.spawn(lister.read_ahead(later, reader));
+            ahead
+        });
+        Ok(Listing { parent, names, rounds_left, ahead })
     }
 
-    /// A whole listing at once, which can therefore start over if a failover loses its snapshot.
+    /// A whole listing at once.
     pub async fn list_all(
         &self,
         caller: &Caller,
         dir: FileId,
         with_attrs: bool,
     ) -> Result<Vec<Listed>, Errno> {
-        for _ in 0..RESTARTS {
-            let (mut listing, mut names) = (self.list(caller, dir, with_attrs).await?, Vec::new());
-            loop {
-                match listing.next().await {
-                    Ok(Some(listed)) => names.push(listed),
-                    Ok(None) => return Ok(names),
-                    Err(Errno::Stale) => break,
-                    Err(errno) => return Err(errno),
-                }
-            }
+        let (mut listing, mut names) = (self.list(caller, dir, with_attrs).await?, Vec::new());
+        while let Some(listed) = listing.next().await? {
+            names.push(listed);
         }
-        Err(Errno::Stale)
+        Ok(names)
     }
 }
 
@@ -104,72 +94,92 @@ impl Listing {
         self.parent
     }
 
-    /// Fails with `ESTALE` if the snapshot is lost: going on from another could show a renamed
-    /// file twice, or not at all. After any error it only fails.
+    /// Fails only if attributes were asked for and cannot be had. After that it only fails.
     pub async fn next(&mut self) -> Result<Option<Listed>, Errno> {
         loop {
             if let Some(listed) = self.names.next() {
                 return Ok(Some(listed));
             }
-            let Some(ahead) = &mut self.ahead else { return Ok(None) };
-            let round = ahead.recv().await.ok_or(Errno::Stale)??;
-            self.names = round.names.into_iter();
-            if round.is_last {
-                self.ahead = None;
-            }
+            let Some(ahead) = self.ahead.as_mut().filter(|_| self.rounds_left > 0) else {
+                return Ok(None);
+            };
+            self.names = ahead.recv().await.ok_or(Errno::Io)??.into_iter();
+            self.rounds_left -= 1;
         }
     }
 }
 
-impl Cursor {
+impl Lister {
+    async fn snapshot(&self) -> Result<Snapshot, Errno> {
+        let list = Query::List { dir: self.dir, with_attrs: self.with_attrs };
+        for _ in 0..RESTARTS {
+            match self.read_on(self.page(self.dir.shard(), list.clone()).await?).await {
+                Err(Errno::Stale) => {}
+                result => return result,
+            }
+        }
+        Err(Errno::Stale)
+    }
+
+    /// Reads all of the snapshot that the home's first page is from.
+    async fn read_on(&self, home: Page) -> Result<Snapshot, Errno> {
+        let (dir, cut, parent) = (self.dir, home.cut, home.parent.ok_or(Errno::Io)?);
+        let mut unfinished = home.dir.stripes.shards(dir).map(|shard| (shard, None)).collect();
+        let mut first = advance(&mut unfinished, dir.shard(), home);
+        let next_round = async |unfinished: &mut Unfinished, with_attrs| {
+            let pages = unfinished.iter().map(|(&shard, after)| {
+                self.page(shard, Query::Page { dir, cut, after: after.clone(), with_attrs })
+            });
+            let pages = try_join_all(pages).await?;
+            let pages = std::mem::take(unfinished).into_keys().zip(pages);
+            Ok(Vec::from_iter(pages.flat_map(|(shard, page)| advance(unfinished, shard, page))))
+        };
+        first.append(&mut next_round(&mut unfinished, self.with_attrs).await?);
+
+        let mut later = Vec::new();
+        while !unfinished.is_empty() {
+            let (from, names) = (unfinished.clone(), next_round(&mut unfinished, false).await?);
+            let names = Vec::from_iter(names.iter().map(|listed| (&listed.name, listed.entry)));
+            later.push(Round { from, names: codec::encode(&names) });
+        }
+        Ok(Snapshot { parent, first, later })
+    }
+
+    async fn page(&self, shard: ShardId, query: Query) -> Result<Page, Errno> {
+        unpack!(self.client.query(shard, &self.caller, query).await?, Page(page) => page)
+    }
+
     /// Stays one round ahead of the reader, for as long as there is one.
-    async fn read_ahead(mut self, rounds: mpsc::Sender<Result<Round, Errno>>) {
-        while !self.unfinished.is_empty() {
-            match timeout(KEEP_ALIVE_PERIOD, rounds.reserve()).await {
-                Ok(Ok(room)) => match self.next_round(Vec::new()).await {
-                    Ok(round) => room.send(Ok(round)),
-                    Err(errno) => return room.send(Err(errno)),
-                },
-                Ok(Err(_reader_gone)) => return,
-                // If this fails so will the next round, which is when the reader is told.
-                Err(_slow_reader) => drop(self.pages(false).await),
+    async fn read_ahead(self, later: Vec<Round>, reader: mpsc::Sender<Result<Vec<Listed>, Errno>>) {
+        for Round { from, names } in later {
+            let Ok(room) = reader.reserve().await else { return };
+            let attrs = if self.with_attrs { self.glance(from).await } else { HashMap::default() };
+            let names: Vec<(Name, Entry)> = codec::decode(&names).expect("we encoded them");
+            let names = names.into_iter().map(|(name, entry)| {
+                let attr = attrs.get(&entry.file).cloned();
+                Listed { name, entry, attr }
+            });
+            match self.complete(names.collect()).await {
+                Ok(names) => room.send(Ok(names)),
+                Err(errno) => return room.send(Err(errno)),
             }
         }
     }
 
-    async fn next_round(&mut self, mut names: Vec<Listed>) -> Result<Round, Errno> {
-        for (shard, page) in self.pages(self.with_attrs).await? {
-            names.append(&mut self.advance(shard, page));
-        }
-        if self.with_attrs {
-            self.add_remote_attrs(&mut names).await?;
-        }
-        Ok(Round { names, is_last: self.unfinished.is_empty() })
-    }
-
-    async fn pages(&self, with_attrs: bool) -> Result<Vec<(ShardId, Page)>, Errno> {
-        let Self { dir, cut, .. } = *self;
-        try_join_all(self.unfinished.iter().map(|(&shard, after)| async move {
-            let query = Query::Page { dir, cut, after: after.clone(), with_attrs };
-            let answer = self.client.query(shard, &self.caller, query).await?;
-            unpack!(answer, Page(page) => (shard, page))
-        }))
-        .await
-    }
-
-    fn advance(&mut self, shard: ShardId, page: Page) -> Vec<Listed> {
-        if page.is_last {
-            self.unfinished.remove(&shard);
-        } else if let Some(last) = page.names.last() {
-            self.unfinished.insert(shard, Some(last.name.clone()));
-        }
-        page.names
+    /// Looks at a round's pages as they are now, which brings them into the cache. What that
+    /// misses, as the directory has changed or gone, is left to [`Self::complete`].
+    async fn glance(&self, from: Unfinished) -> HashMap<FileId, Attr> {
+        let pages = from
+            .into_iter()
+            .map(|(shard, after)| self.page(shard, Query::Glance { dir: self.dir, after }));
+        let names = join_all(pages).await.into_iter().flatten().flat_map(|page| page.names);
+        names.filter_map(|listed| Some((listed.entry.file, listed.attr?))).collect()
     }
 
     /// Fetches the inodes that are not where their names are. Doing it for a whole round at once
     /// keeps the requests full even if every file was renamed into place.
-    async fn add_remote_attrs(&self, names: &mut [Listed]) -> Result<(), Errno> {
-        let bare = names.iter().filter(|listed| listed.attr.is_none());
+    async fn complete(&self, mut names: Vec<Listed>) -> Result<Vec<Listed>, Errno> {
+        let bare = names.iter().filter(|listed| self.with_attrs && listed.attr.is_none());
         let mut files: Vec<FileId> = bare.map(|listed| listed.entry.file).collect();
         files.sort_unstable_by_key(|file| file.shard());
         let by_shard = files.chunk_by(|a, b| a.shard() == b.shard());
@@ -181,10 +191,18 @@ impl Cursor {
         for answer in try_join_all(requests).await? {
             attrs.extend(unpack!(answer, Attrs(it) => it)?.into_iter().map(|it| (it.file, it)));
         }
-        for listed in names {
+        for listed in &mut names {
             let attr = listed.attr.take().or_else(|| attrs.get(&listed.entry.file).cloned());
             listed.attr = attr.filter(|attr| !attr.stripes.is_split());
         }
-        Ok(())
+        Ok(names)
     }
+}
+
+fn advance(unfinished: &mut Unfinished, shard: ShardId, page: Page) -> Vec<Listed> {
+    match page.names.last().filter(|_| !page.is_last) {
+        Some(last) => unfinished.insert(shard, Some(last.name.clone())),
+        None => unfinished.remove(&shard),
+    };
+    page.names
 }

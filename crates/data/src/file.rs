@@ -1,5 +1,6 @@
 //! One client's view of one file's bytes: what is committed, under what it has written since.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -247,7 +248,7 @@ impl FileData {
     /// Commits a batch, or else gives up its objects so that their space comes back.
     async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
-            Ok(commit) => (commit.abandon_below > 0, link.commit(commit).await),
+            Ok(commit) => (commit.abandon_below > 0, self.insist(link, commit).await),
             Err(errno) => (true, Err(errno)),
         };
         match &result {
@@ -269,25 +270,69 @@ impl FileData {
         }
     }
 
+    /// Commits, making room for as long as other writers crowd the same segments.
+    async fn insist(&self, link: &impl Link, commit: Commit) -> Result<Committed, Errno> {
+        let mut crowded_version = None;
+        loop {
+            match link.commit(commit.clone()).await {
+                Err(Errno::Busy) => {}
+                result => return result,
+            }
+            // Compacted segments have room for any commit. So each round is lost to another writer,
+            // or there is nothing that we can do.
+            let version = Box::pin(self.make_room(link, &commit)).await?;
+            if crowded_version.replace(version) == Some(version) {
+                return Err(Errno::NoSpace);
+            }
+        }
+    }
+
+    /// Compacts the segments that `commit` alters. Returns the file's version before that.
+    async fn make_room(&self, link: &impl Link, commit: &Commit) -> Result<u64, Errno> {
+        let Attr { size, version, .. } = link.segments(0, 0).await?.attr;
+        let base = if commit.mode == CommitMode::Append { size } else { 0 };
+        let laid =
+            commit.extents.iter().map(|extent| base + extent.offset..base + extent.end() + 1);
+        let punched = commit.holes.iter().map(|hole| hole.start..hole.start + 1);
+        let altered = laid.chain(punched).flat_map(|range| segments::indexes(&range));
+        for segment in BTreeSet::from_iter(altered) {
+            let due = Scattered { segment, thin: Vec::new() };
+            let Some(batch) = self.rewrite(link, &due).await? else { continue };
+            // Giving up earlier objects would give up those of `commit`, which will see to ours.
+            match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
+                Ok(_) | Err(Errno::WouldBlock) => {}
+                Err(errno) => return Err(errno),
+            }
+        }
+        Ok(version)
+    }
+
     async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
+        if let Some(batch) = self.rewrite(link, due).await? {
+            self.send(link, &batch).await?;
+            self.state.lock().committed.forget();
+        }
+        Ok(())
+    }
+
+    /// The writes that would compact a segment, if that is worth it.
+    async fn rewrite(&self, link: &impl Link, due: &Scattered) -> Result<Option<Batch>, Errno> {
         let index = due.segment;
         let page = link.segments(index, 1).await?;
         let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
-            return Ok(());
+            return Ok(None);
         };
         let chosen = compact::worth_rewriting(&segment.extents, &due.thin);
         if chosen.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let mode = CommitMode::Compact { segment: index, version: segment.version };
         let batch = Batch::new(&self.data, link.capability(), page.attr.layout, mode);
         for (offset, bytes) in self.data.0.reader.fetch(link.capability(), &chosen).await? {
-            // The batch keeps a failure, and `send` reports it.
+            // The batch keeps a failure, and `finish` reports it.
             let _ = batch.write(offset, &bytes).await;
         }
-        self.send(link, &batch).await?;
-        self.state.lock().committed.forget();
-        Ok(())
+        Ok(Some(batch))
     }
 
     /// The part of `wanted` that is within the file, and the extents there.

@@ -11,9 +11,6 @@ use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Rights};
 
 use crate::convert;
 
-const READ_AHEAD_NAMES: usize = 65_536;
-const MOST_RESTARTS: usize = 10;
-
 pub struct OpenDirectory {
     dir: FileId,
     opener: Caller,
@@ -54,20 +51,7 @@ impl OpenDirectory {
 }
 
 impl Snapshot {
-    /// A change of leader loses a snapshot, and once a program has seen some of it, that is an
-    /// error. So all but a huge directory are read whole first, while we can still start over.
     async fn take(client: &Client, caller: &Caller, dir: FileId) -> Result<Self, Errno> {
-        let mut restarts = 0;
-        loop {
-            let mut snapshot = Self::begin(client, caller, dir).await?;
-            match snapshot.reach(READ_AHEAD_NAMES).await {
-                Err(Errno::Stale) if restarts < MOST_RESTARTS => restarts += 1,
-                result => return result.and(Ok(snapshot)),
-            }
-        }
-    }
-
-    async fn begin(client: &Client, caller: &Caller, dir: FileId) -> Result<Self, Errno> {
         // The attributes go into the client's cache, where they answer the `stat`s of `ls -l`.
         let rest = match client.list(caller, dir, true).await {
             // The C library takes ENOENT for the end of a directory that was removed while open.

@@ -31,7 +31,7 @@ const MOST_RANGES: usize = 1 << 17;
 const RANGE_BYTES: usize = 2 * 62;
 /// A row has to fit in a frame, or no reader and no new replica could be sent it. Compaction may
 /// use the second limit, so that a segment which has reached the first can still shrink.
-const MOST_ROW_BYTES: (usize, usize) = (16 << 20, 17 << 20);
+const MOST_ROW_BYTES: (usize, usize) = (16 << 20, 18 << 20);
 const _: () = assert!(MOST_RANGES * RANGE_BYTES + INLINE_BYTES as usize <= MOST_ROW_BYTES.0);
 
 /// About how many bytes a segment takes to store or send.
@@ -90,7 +90,7 @@ pub fn check(
         return Err(Errno::WouldBlock);
     }
     if attr.stored > 0 && !fits_its_segments(view, attr, commit) {
-        return Err(Errno::NoSpace);
+        return Err(Errno::Busy);
     }
     let objects: BTreeSet<_> = commit.extents.iter().filter_map(Extent::object_id).collect();
     if objects.iter().any(|id| id.file != attr.file) {

@@ -8,7 +8,7 @@ use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
 
-use crate::file_locks::MAX_LOCKS;
+use crate::file_locks::{self, MAX_LOCKS};
 use crate::{Fact, Probe, View, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
@@ -152,16 +152,16 @@ impl Step {
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
             }
-            Self::Lock(_, wanted) if wanted.lock.mode == LockMode::Unlocked => Ok(()),
             Self::Lock(file, wanted) => {
-                existing(file)?;
-                if view.lock_conflict(fences, *file, wanted.session, wanted.lock).is_some() {
-                    Err(Errno::WouldBlock.into())
-                } else if view.file_locks(fences, *file).len() >= MAX_LOCKS {
-                    Err(Errno::NoLocks.into())
-                } else {
-                    Ok(())
+                if wanted.lock.mode != LockMode::Unlocked {
+                    existing(file)?;
                 }
+                if view.lock_conflict(fences, *file, wanted.session, wanted.lock).is_some() {
+                    return Err(Errno::WouldBlock.into());
+                }
+                // Unlocking the middle of a range adds a lock too.
+                let after = file_locks::set(view.file_locks(fences, *file), *wanted);
+                (after.len() <= MAX_LOCKS).then_some(()).ok_or(Errno::NoLocks.into())
             }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
@@ -193,5 +193,31 @@ fn check_xattr(
         (Some(_), XattrMode::Create) if exists => Err(Errno::Exists),
         (Some(value), _) if held + name.len() + value.len() > XATTR_BYTES => Err(Errno::NoSpace),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_machine::MemoryStore;
+    use shoal_proto::lock::{FileLock, LockFamily};
+
+    use super::*;
+    use crate::tables::FILE_LOCKS;
+
+    #[test]
+    fn a_file_with_all_the_locks_it_may_have_can_lose_one_but_not_have_one_cut_in_two() {
+        let lock = |mode, first, last| HeldLock {
+            session: SessionId(1),
+            lock: FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first, last },
+        };
+        let held = (0..MAX_LOCKS as u64).map(|nth| lock(LockMode::Shared, 4 * nth, 4 * nth + 2));
+        let mut store = MemoryStore::default();
+        FILE_LOCKS.put(&mut store, &FileId::ROOT, &held.collect());
+        let unlock = |first, last| {
+            Step::Lock(FileId::ROOT, lock(LockMode::Unlocked, first, last))
+                .check(View(&store), &Fences::default())
+        };
+        assert_eq!(unlock(1, 1), Err(Errno::NoLocks.into()));
+        assert_eq!(unlock(0, 2), Ok(()));
     }
 }

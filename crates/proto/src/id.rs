@@ -59,6 +59,8 @@ impl ShardId {
 
 impl FileId {
     pub const ROOT: Self = Self(1);
+    /// How many inodes one shard can ever name.
+    pub const SERIALS: u64 = 1 << (63 - 2 * Self::SHARD_BITS);
     const SHARD_BITS: u32 = 10;
 
     /// The id of an inode on the shard that names it.
@@ -70,7 +72,7 @@ impl FileId {
     /// directory that is to live elsewhere, without asking first.
     pub fn minted(home: ShardId, minter: ShardId, serial: u64) -> Self {
         assert!(home.0 < ShardId::LIMIT && minter.0 < ShardId::LIMIT, "too many shards");
-        assert!(serial.leading_zeros() > 2 * Self::SHARD_BITS, "shard {minter} has no ids left");
+        assert!(serial < Self::SERIALS, "shard {minter} has no ids left");
         let upper = serial << Self::SHARD_BITS | u64::from(minter.0);
         Self((upper << Self::SHARD_BITS | u64::from(home.0)) + Self::ROOT.0)
     }

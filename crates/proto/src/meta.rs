@@ -107,6 +107,8 @@ pub enum Query {
     List { dir: FileId, with_attrs: bool },
     /// To a stripe: its names after `after`. Answer: `Page`, or `ESTALE` if the snapshot is lost.
     Page { dir: FileId, cut: CutId, after: Option<Name>, with_attrs: bool },
+    /// To a stripe: a page with attributes, of no snapshot but as things are. Answer: `Page`.
+    Glance { dir: FileId, after: Option<Name> },
     /// The first lock that stands in this one's way. With `wait`, the answer is held back for up
     /// to a second while there is one. Answer: `Conflict`.
     TestLock { file: FileId, lock: FileLock, wait: bool },
@@ -147,7 +149,7 @@ pub enum Change {
     SetAttr { file: FileId, set: SetAttr, capability: Option<Capability> },
     /// `None` removes the attribute. Answer: `Done`.
     SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
-    /// Answer: `Committed`.
+    /// Answer: `Committed`, or `EBUSY` if a segment has to be compacted first.
     Commit { capability: Capability, commit: Commit },
     /// Answer: `Done`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
@@ -396,7 +398,7 @@ impl Body {
                 Query::Segments { .. } => "segments",
                 Query::Write(_) => "write",
                 Query::Xattrs(_) => "getxattr",
-                Query::List { .. } | Query::Page { .. } => "list",
+                Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",
                 Query::Renew { .. } => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",

@@ -1,8 +1,8 @@
 //! Listings: each is one snapshot, across stripes and pages.
 //!
 //! A *cut* is a transaction that claims every stripe of a directory, and has each keep a snapshot
-//! of its store: a *pin*. Changes wait only for that transaction. Clients then read the pins at
-//! their own pace, and hold nobody up.
+//! of its store: a *pin*. Changes wait only for that transaction. Clients then read the pins, and
+//! hold nobody up. Pins end with their leader, and a client that misses one starts over.
 
 use std::time::Duration;
 
@@ -97,6 +97,18 @@ impl Turn<'_, '_> {
         self.leader.listings.pins.get_mut(&cut).ok_or(Errno::Stale)?.used = self.cx.now;
         let pinned = View(&*self.leader.listings.pins[&cut].snapshot);
         self.read_page(reader, pinned, dir, cut, after, with_attrs)
+    }
+
+    pub fn glance(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        after: Option<&Name>,
+    ) -> Answering<Page> {
+        self.stripe(id, reader, dir, Rights::READ)?;
+        let unpinned = self.new_txn().into();
+        self.read_page(reader, self.view(), dir, unpinned, after, true)
     }
 
     fn read_page(

@@ -150,6 +150,9 @@ impl Turn<'_, '_> {
             Query::Page { dir, cut, ref after, with_attrs } => {
                 Answer::Page(self.page(reader, dir, cut, after.as_ref(), with_attrs)?)
             }
+            Query::Glance { dir, ref after } => {
+                Answer::Page(self.glance(id, reader, dir, after.as_ref())?)
+            }
             Query::TestLock { file, lock, wait } => {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }

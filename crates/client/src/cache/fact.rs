@@ -90,7 +90,9 @@ impl Topic {
     pub fn of_query(query: &Query) -> Self {
         match query {
             Query::Lookup { dir, name, .. } => Self::Name(*dir, name.clone()),
-            Query::List { dir, .. } | Query::Page { dir, .. } => Self::Listing(*dir),
+            Query::List { dir, .. } | Query::Page { dir, .. } | Query::Glance { dir, .. } => {
+                Self::Listing(*dir)
+            }
             _ => Self::Other,
         }
     }

@@ -9,6 +9,8 @@ use crate::{Fact, Inode, Outcome, Probe, Step, Summary};
 
 /// `PATH_MAX`, less its NUL.
 const MAX_TARGET_BYTES: usize = 4095;
+/// How deep a directory can be moved: twice what a path can name. Each level is a step to log.
+const MAX_ANCESTORS: usize = 4096;
 
 impl Planner<'_> {
     pub(super) fn create(&mut self, dir: FileId, name: &Name, node: &NewNode) -> Planned {
@@ -21,6 +23,7 @@ impl Planner<'_> {
             _ => {}
         }
         require(node.target.len() <= MAX_TARGET_BYTES, Errno::NameTooLong)?;
+        require(self.setting.serial < FileId::SERIALS, Errno::NoSpace)?;
 
         let home =
             if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
@@ -122,6 +125,7 @@ impl Planner<'_> {
             require(dir != moving, Errno::Invalid)?;
             // Facts of different ages can show a cycle. They cannot all hold, so nobody is told.
             require(seen.insert(dir), Errno::Loop)?;
+            require(seen.len() <= MAX_ANCESTORS, Errno::NameTooLong)?;
             dir = ask!(self, dir.shard(), Parent(dir)).ok_or(Errno::NotFound)?;
         }
         Ok(())
@@ -157,5 +161,40 @@ impl Planner<'_> {
             }
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_machine::MemoryStore;
+    use shoal_proto::meta::Change;
+    use shoal_proto::{Caller, CapabilityKey, SessionId, Timestamp};
+
+    use super::*;
+    use crate::plan::{Heard, Setting};
+    use crate::{Namespace, Record, View};
+
+    #[test]
+    fn a_shard_that_has_used_its_last_id_is_full() {
+        let (mut store, shard, now) = (MemoryStore::default(), ShardId(0), Timestamp::default());
+        Namespace::load(shard, NameKey(0), &store).apply(&mut store, now, vec![Record::Format]);
+        let (name, node) = (Name::new("last").unwrap(), NewNode::new(Kind::File, 0o644));
+        let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
+        let outcome = |serial| {
+            let setting = Setting {
+                shard,
+                shards: 1,
+                name_key: NameKey(0),
+                capability_key: &CapabilityKey([0; 32]),
+                view: View(&store),
+                heard: &Heard::default(),
+                now,
+                serial,
+                is_short_of_space: false,
+            };
+            setting.change(SessionId(1), &Caller::root(), &create).unwrap().outcome
+        };
+        assert!(matches!(outcome(FileId::SERIALS - 1), Outcome::Created { .. }));
+        assert_eq!(outcome(FileId::SERIALS), Outcome::Refused(Errno::NoSpace));
     }
 }

@@ -86,7 +86,7 @@ fn a_segment_that_nobody_compacts_stops_growing_while_it_can_still_be_read() {
     let refusal = (0..16).find_map(|rank| world.change(write_records(file, rank)).err());
     let read = Query::Segments { capability: file, first: 0, count: 1 };
     assert!(codec::encode(&world.query(SHARD, read).unwrap()).len() < FRAME_BYTES);
-    assert_eq!(refusal, Some(Errno::NoSpace.into()));
+    assert_eq!(refusal, Some(Errno::Busy.into()));
 }
 
 #[test]
@@ -96,4 +96,15 @@ fn a_long_list_or_job_name_costs_the_shard_no_more_than_a_short_one() {
     let judge = Query::Judge(vec![object(file, 0).id; PAGE_ITEMS + 1]);
     assert_eq!(world.query(SHARD, judge), Err(Errno::Invalid.into()));
     assert!(codec::encode(&world.query(SHARD, Query::Report).unwrap()).len() < 1000);
+}
+
+#[test]
+fn a_directory_cannot_move_so_deep_that_its_ancestors_would_not_fit_in_the_log() {
+    let mut world = World::new(1, 0);
+    world.mkdir(ROOT, "moving");
+    let deepest = (0..4096).fold(ROOT, |dir, _| world.mkdir(dir, "deeper"));
+    let too_deep = world.mkdir(deepest, "deeper");
+    let mut move_to = |dir| world.change(rename(ROOT, "moving", dir, "moved"));
+    assert_eq!(move_to(too_deep), Err(Errno::NameTooLong.into()));
+    assert_eq!(move_to(deepest), Ok(Answer::Done));
 }

@@ -113,3 +113,24 @@ async fn an_evicted_client_loses_its_unflushed_writes_and_its_locks_and_goes_on(
     }
     assert_ne!(victim.session().id(), session.id());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_crowd_a_segment_with_interleaved_records_all_get_their_turn() {
+    const WRITERS: usize = 12;
+    const RECORDS: usize = 80_000;
+    let cluster = cluster!();
+    let writers: [_; WRITERS] = clients(&cluster).await;
+    write_new(&writers[0], "/shared", b"").await;
+    let mut files = Vec::new();
+    for (rank, writer) in writers.iter().enumerate() {
+        let file = root(writer).open("/shared", OpenFlags::READ_WRITE).await.unwrap();
+        for record in (rank..WRITERS * RECORDS).step_by(WRITERS) {
+            file.write(8 * record as u64, &(record as u64).to_le_bytes()).await.unwrap();
+        }
+        files.push(file);
+    }
+
+    assert_eq!(join_all(files.into_iter().map(File::close)).await, [Ok(()); WRITERS]);
+    let numbers = (0..(WRITERS * RECORDS) as u64).flat_map(u64::to_le_bytes);
+    assert!(read(&cluster.client().await, "/shared").await.into_iter().eq(numbers));
+}

@@ -1,6 +1,8 @@
 //! A listing is one snapshot, and a cheap way to `stat` everything.
 
 use std::cell::Cell;
+use std::collections::HashSet;
+use std::thread;
 
 use shoal_proto::meta::NewNode;
 use shoal_proto::meta::RenameMode::NoReplace;
@@ -61,7 +63,7 @@ async fn a_file_that_is_being_renamed_shows_once_also_while_the_directory_splits
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_paused_lister_holds_nobody_up_and_a_lost_snapshot_is_an_error() {
+async fn a_paused_lister_holds_nobody_up_and_keeps_its_snapshot_through_a_restart_of_all_servers() {
     let cluster = cluster!();
     let [lister, changer] = clients(&cluster).await;
     let dir = root(&changer).mkdir("/dir", 0o755).await.unwrap().file;
@@ -72,12 +74,12 @@ async fn a_paused_lister_holds_nobody_up_and_a_lost_snapshot_is_an_error() {
             assert!(listed.name.as_bytes().starts_with(b"old"));
             count += 1;
         }
-        Ok(count)
+        Ok::<_, Errno>(count)
     };
 
     let paused = lister.list(&ROOT, dir, true).await.unwrap();
+    let outliving = lister.list(&ROOT, dir, true).await.unwrap();
     fill(&changer, dir, "other", 100).await;
-    let doomed = lister.list(&ROOT, dir, false).await.unwrap();
     for_each(100, async |number| {
         root(&changer).unlink(format!("/dir/old{number}")).await.unwrap();
         assert_eq!(root(&lister).stat(format!("/dir/old{number}")).await, Err(Errno::NotFound));
@@ -86,7 +88,7 @@ async fn a_paused_lister_holds_nobody_up_and_a_lost_snapshot_is_an_error() {
     assert_eq!(count_old(paused).await, Ok(40_000));
 
     cluster.names(Role::Meta).iter().for_each(|server| cluster.restart(server));
-    assert_eq!(count_old(doomed).await, Err(Errno::Stale));
+    assert_eq!(count_old(outliving).await, Ok(40_000));
     assert_eq!(names(&lister, "/dir").await.len(), 40_000);
 }
 
@@ -115,4 +117,30 @@ async fn ls_l_of_400_000_names_takes_at_most_2_000_requests() {
     println!("{counts:?}");
     assert_eq!(count, 400_000);
     assert!(counts.total() <= 2000);
+}
+
+#[test]
+fn ls_of_a_large_directory_shows_one_snapshot_while_leaders_die() {
+    const NAMES: usize = 200_000;
+    let cluster = cluster!(mounts: 1);
+    let made = cluster.json(&format!("bench checkpoint --clients 100 --ranks {NAMES} --bytes 0"));
+    let dir = cluster.mount(0).join(made["directory"].as_str().unwrap().trim_matches('/'));
+    let list = || std::fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().file_name());
+    let mut slow = list();
+    let mut seen = HashSet::from([slow.next().unwrap()]);
+
+    thread::scope(|scope| {
+        let deaths = scope.spawn(|| {
+            for server in cluster.names(Role::Meta) {
+                cluster.restart(server);
+                cluster.wait_until_healthy();
+            }
+        });
+        while !deaths.is_finished() {
+            assert_eq!(list().count(), NAMES);
+        }
+    });
+    std::fs::write(dir.join("late"), "").unwrap();
+    slow.for_each(|name| assert!(seen.insert(name)));
+    assert_eq!(seen.len(), NAMES);
 }
