@@ -73,8 +73,7 @@ off, and a file was lost ([the run](../docs/reliability.md#repeated-after-the-la
 elected two leaders in term 14, which only two forgetful voters can do. Reading everything before
 serving would make a restart as slow as the table is large, so the tidying thread scrubs in slices.
 `damage_is_found_in_a_value_that_nobody_reads` holds it. The scrub's cost on a large table is not
-measured. Still open: one bad value makes a server give up its log too, which was sound and held the
-lost entries.
+measured. The real cure was to [keep the log](damage.md).
 
 **A full disk.** At first a leader that was short of space refused creates, though the other two had
 room. The fault harness showed that as `ENOSPC` from one full disk of three. Now it hands over, and

@@ -94,6 +94,9 @@ impl Doctor<'_> {
                 Some(ReplicaState::Lost) => {
                     "is empty, and so are the others; restore a disk".into()
                 }
+                Some(ReplicaState::Borrowing) => {
+                    "has lost its table to damage, and is borrowing another member's".into()
+                }
                 Some(ReplicaState::DiskFull) => "cannot write to its disk".into(),
                 _ if leader.is_none() => continue,
                 _ => "is catching up".into(),

@@ -139,6 +139,7 @@ impl<'a, H: Home> Steward<'a, H> {
                 Some(Wait::Answers(awaited)) => !awaited.is_empty() && awaited.iter().all(is_lost),
                 // It may be waiting for entries that only the lost member had.
                 Some(Wait::CatchingUp) => leader.is_none() && voters.iter().any(is_lost),
+                Some(Wait::Table(lenders)) => lenders.iter().any(is_lost),
                 _ => false,
             };
             if waits_in_vain {

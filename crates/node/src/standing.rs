@@ -8,6 +8,7 @@ pub fn standing(status: Status) -> ReplicaState {
     match wait {
         Some(Wait::Answers(awaited)) if !awaited.is_empty() => ReplicaState::Rejoining { awaited },
         Some(Wait::Answers(_) | Wait::CatchingUp) => ReplicaState::Behind,
+        Some(Wait::Table(_)) => ReplicaState::Borrowing,
         Some(Wait::Lost) => ReplicaState::Lost,
         Some(Wait::Disk) => ReplicaState::DiskFull,
         None if is_leading => {

@@ -170,6 +170,8 @@ pub enum ReplicaState {
     Rejoining {
         awaited: Vec<NodeId>,
     },
+    /// Its table was damaged, and it needs another member's to go with its log.
+    Borrowing,
     /// Every member's disk has been emptied.
     Lost,
     /// Its disk takes no writes.

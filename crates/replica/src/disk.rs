@@ -3,7 +3,8 @@
 //! The log is the truth, and is synced before anything is acknowledged. The table is a cache of
 //! the log's effects: after a crash it is somewhat behind, and the log brings it up to date.
 //!
-//! No call here can fail. A disk that finds itself damaged must restart the node without it.
+//! No call here can fail. A disk that finds its log or its table damaged must restart the node
+//! without that part.
 
 use std::ops::Range;
 use std::task::Waker;
@@ -30,7 +31,7 @@ pub trait Disk: Send + Sync {
 
     fn is_short_of_space(&self) -> bool;
 
-    /// It has been emptied because it was damaged.
+    /// Its log or its table has been emptied because it was damaged.
     fn has_replaced_damage(&self) -> bool {
         false
     }
@@ -116,5 +117,13 @@ pub struct Applied {
 impl Applied {
     pub(crate) fn is_empty(&self) -> bool {
         self.position == Position::default()
+    }
+
+    /// Whether a member whose term is `term` can have applied this.
+    pub(crate) fn is_well_formed(&self, term: u64) -> bool {
+        let Membership { voters, learners, .. } = &self.membership;
+        (1..=term).contains(&self.position.term)
+            && !voters.is_empty()
+            && voters.is_disjoint(learners)
     }
 }

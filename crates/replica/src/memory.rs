@@ -87,6 +87,13 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(Contents { groups, ..Contents::default() })))
     }
 
+    /// Empties every table and keeps the logs, as a server does when its table is damaged.
+    pub fn lose_tables(&self) {
+        for group in self.0.lock().groups.values_mut() {
+            (group.durable, group.saving) = Default::default();
+        }
+    }
+
     pub fn set_short_of_space(&self, is_short: bool) {
         self.0.lock().is_short_of_space = is_short;
     }

@@ -25,14 +25,19 @@ pub struct Message {
 impl Message {
     /// Whether it belongs in the queue for large messages, which heartbeats should not wait in.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Raft(Raft { kind: Kind::Append, .. }) | Body::Piece(_))
+        matches!(
+            self.body,
+            Body::Raft(Raft { kind: Kind::Append, .. }) | Body::Piece(_) | Body::Loan(_)
+        )
     }
 
     /// About how much memory it holds.
     pub(crate) fn weight(&self) -> usize {
         let load = match &self.body {
             Body::Raft(raft) => raft.entries.iter().map(|entry| entry.data.len()).sum(),
-            Body::Piece(piece) => piece.rows.iter().map(|row| row.0.len() + row.1.len()).sum(),
+            Body::Piece(piece) | Body::Loan(piece) => {
+                piece.rows.iter().map(|row| row.0.len() + row.1.len()).sum()
+            }
             _ => 0,
         };
         size_of::<Self>() + load
@@ -58,6 +63,18 @@ pub(crate) enum Body {
         snapshot: Position,
         from: Bytes,
     },
+    Borrow(Borrow),
+    Loan(Piece),
+}
+
+/// Asks any member for a piece of its table, for a log that has lost its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Borrow {
+    /// The table must reach this far.
+    pub base: Position,
+    /// The one that the borrower has begun, and the key that it has got to.
+    pub snapshot: Position,
+    pub from: Bytes,
 }
 
 /// What a replica knows of its group.

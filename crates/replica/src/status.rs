@@ -31,6 +31,8 @@ pub enum Wait {
     Answers(Vec<NodeId>),
     /// The group has been used, and yet all its members are empty.
     Lost,
+    /// It has lost its table and kept its log, and needs a table from one of these.
+    Table(Vec<NodeId>),
     /// Another member has reported entries that it lacks.
     CatchingUp,
     /// Its disk has stopped taking writes.
@@ -47,6 +49,7 @@ impl fmt::Display for Wait {
                 write!(f, "has restarted, and waits to hear from node {nodes}, or for a vouch")
             }
             Self::Lost => write!(f, "is empty, as are all the other members"),
+            Self::Table(_) => write!(f, "has lost its table, and is borrowing one"),
             Self::CatchingUp => write!(f, "is catching up"),
             Self::Disk => write!(f, "waits for its disk"),
         }

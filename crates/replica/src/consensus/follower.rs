@@ -26,7 +26,7 @@ impl Consensus {
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {
         if self.hear_leader(now, from, append.term, 0)
-            && self.agrees_with(append.positions())
+            && self.agrees_with(now, append.positions())
             && !self.raft.store().is_backlogged()
         {
             self.step(now, from, append.unpack());
@@ -35,15 +35,12 @@ impl Consensus {
 
     pub(super) fn handle_piece(&mut self, now: Time, from: NodeId, piece: Piece) {
         let (term, position) = (piece.term, piece.snapshot.position);
-        let membership = &piece.snapshot.membership;
-        let is_well_formed = (1..=term).contains(&position.term)
-            && membership.contains(self.me)
-            && !membership.voters.is_empty()
-            && membership.voters.is_disjoint(&membership.learners);
+        let is_well_formed =
+            piece.snapshot.is_well_formed(term) && piece.snapshot.membership.contains(self.me);
         let is_installing = self.raft.snap().is_some();
         if !is_well_formed
             || !self.hear_leader(now, from, term, 0)
-            || !self.agrees_with([position].into_iter())
+            || !self.agrees_with(now, [position].into_iter())
             || is_installing
         {
             return;
@@ -52,15 +49,9 @@ impl Consensus {
         let log = &self.raft.raft_log;
         if position.index > log.committed && !log.match_term(position.index, position.term) {
             let table = self.table.as_mut();
-            let incoming = match self.incoming.take() {
-                Some(incoming) if incoming.snapshot == piece.snapshot => incoming,
-                _ if piece.from.is_empty() => Incoming::begin(piece.snapshot.clone(), table),
-                other => {
-                    self.incoming = other;
-                    return self.ask_for_piece(from, position, Bytes::new());
-                }
+            let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else {
+                return self.ask_for_piece(from, position, Bytes::new());
             };
-            let incoming = self.incoming.insert(incoming);
             incoming.accept(piece, table);
             if let Some(wanted) = incoming.wanted.clone() {
                 return self.ask_for_piece(from, position, wanted);
@@ -98,7 +89,7 @@ impl Consensus {
     /// Whether a leader's log can hold what this replica has committed. It always can, unless an
     /// operator vouched for disks that lacked it. The group has then gone on without those entries,
     /// and this copy must go.
-    fn agrees_with(&mut self, mut positions: impl Iterator<Item = Position>) -> bool {
+    fn agrees_with(&mut self, now: Time, mut positions: impl Iterator<Item = Position>) -> bool {
         let (index, term) = self.raft.raft_log.commit_info();
         let agrees = positions.all(|theirs| {
             (theirs.index > index || theirs.term <= term)
@@ -106,7 +97,7 @@ impl Consensus {
         });
         if !agrees {
             tracing::error!(group = %self.group, "the group has gone on without entries of ours");
-            self.retire(Default::default());
+            self.retire(now, Default::default());
         }
         agrees
     }

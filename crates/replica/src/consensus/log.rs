@@ -42,10 +42,18 @@ pub struct Unsynced {
     pub last_entry: Option<Position>,
 }
 
+/// The bounds of a log that starts after its table ends.
+#[derive(Clone, Copy)]
+pub struct Orphan {
+    pub base: Position,
+    pub last: Position,
+}
+
 impl CachedLog {
-    /// A log that does not lead on from the table is dropped. Either a snapshot has just replaced
-    /// the table, or the disk is damaged, which is then no worse than its being old.
-    pub fn open(disk: Box<dyn Log>, applied: &Applied) -> Self {
+    /// A log that does not lead on from the table counts as empty, and goes with the first write.
+    /// That is right if a snapshot has just replaced the table, or the log is damaged. If instead it
+    /// is the table that falls short, the log's bounds are returned too, and nothing may be written.
+    pub fn open(disk: Box<dyn Log>, applied: &Applied) -> (Self, Option<Orphan>) {
         let (head, stored) = disk.recover();
         let mut log = Self {
             disk,
@@ -64,6 +72,8 @@ impl CachedLog {
             log.cached_bytes = weight(&log.cache[0]);
             log.last = position(&log.cache[0]);
         }
+        let orphan = (!has_gap && applied.position.index < head.base.index)
+            .then_some(Orphan { base: head.base, last: log.last });
         let mut committed = head.committed.min(log.last.index).max(applied.position.index);
         if has_gap || log.term_at(applied.position.index) != Some(applied.position.term) {
             log.restart_at(applied.position);
@@ -75,7 +85,7 @@ impl CachedLog {
         if !applied.is_empty() {
             log.initial.conf_state = conf_state(&applied.membership);
         }
-        log
+        (log, orphan)
     }
 
     pub fn base(&self) -> Position {

@@ -1,7 +1,7 @@
 //! One member of one Raft group: raft-rs, and the rules that we keep around it.
 //!
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
-//! `election`, `leader`, `follower` and `standing`.
+//! `election`, `leader`, `follower`, `standing` and `salvage`.
 
 mod election;
 mod follower;
@@ -10,6 +10,7 @@ mod log;
 mod outbox;
 mod rejoin;
 mod reshape;
+mod salvage;
 mod snapshot;
 mod standing;
 pub mod timing;
@@ -27,6 +28,7 @@ use self::log::{CachedLog, Horizon};
 use self::outbox::Outbox;
 use self::rejoin::Inquiry;
 use self::reshape::Change;
+use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
 use crate::disk::{Applied, Disk, Entry, Membership, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
@@ -76,6 +78,10 @@ pub struct Consensus {
     /// Who has asked, and what must be applied before they are answered.
     questions: BTreeMap<NodeId, u64>,
     has_lost_a_disk: bool,
+    /// Present if the log has lost its table. The replica is then in doubt until it is retired.
+    salvage: Option<Salvage>,
+    loans: BTreeMap<NodeId, Loan>,
+    /// Its table has been emptied or borrowed, and it must be opened afresh.
     is_retired: bool,
 
     /// Until then it elects nobody, itself included: a leader's lease rests on that.
@@ -96,7 +102,8 @@ impl Consensus {
     pub fn open(now: Time, setup: &Setup, seed: u64) -> Self {
         let table = setup.disk.table(setup.group);
         let applied = table.recover();
-        let log = CachedLog::open(setup.disk.log(setup.group, setup.waker.clone()), &applied);
+        let (log, orphan) =
+            CachedLog::open(setup.disk.log(setup.group, setup.waker.clone()), &applied);
         let config = raft::Config {
             id: raft_id(setup.node),
             applied: applied.position.index,
@@ -126,6 +133,8 @@ impl Consensus {
             next_question: now,
             questions: BTreeMap::new(),
             has_lost_a_disk: setup.disk.has_replaced_damage(),
+            salvage: orphan.map(|log| Salvage::new(now, log)),
+            loans: BTreeMap::new(),
             is_retired: false,
             promised_until: now + timing::PROMISE,
             next_campaign: now,
@@ -166,6 +175,8 @@ impl Consensus {
             _ if is_misaddressed => {}
             Body::Question => self.handle_question(from),
             Body::Answer(answer) => self.handle_answer(now, from, answer),
+            Body::Borrow(borrow) => self.handle_borrow(now, from, borrow),
+            Body::Loan(piece) => self.handle_loan(now, from, piece),
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
@@ -206,6 +217,9 @@ impl Consensus {
         if self.is_retired {
             return;
         }
+        if self.salvage.is_some() {
+            return self.tick_salvage(now);
+        }
         self.report_applied();
         self.backlogged_since =
             self.backlogged_since.or(Some(now)).filter(|_| self.table.is_backlogged());
@@ -214,6 +228,7 @@ impl Consensus {
         self.tick_leader(now);
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + timing::HOUSEKEEPING;
+            self.loans.retain(|_, loan| now < loan.until);
             self.compact(now);
         }
     }
@@ -249,6 +264,9 @@ impl Consensus {
     pub fn write(&mut self, now: Time) {
         if self.is_retired {
             return;
+        }
+        if self.salvage.is_some() {
+            return self.answer_questions();
         }
         let entries = self.raft.raft_log.unstable_entries().to_vec();
         if let Some(last) = entries.last() {
@@ -355,6 +373,7 @@ impl Consensus {
     /// When it next has something to do, if nothing arrives and nothing is synced.
     pub fn deadline(&self, now: Time) -> Time {
         match &self.leadership {
+            _ if self.is_finished() => now,
             _ if self.is_retired => now + timing::HOUSEKEEPING,
             _ if !self.applicable().is_empty() => now,
             Some(leadership) => leadership.next_heartbeat.min(now + timing::LEADER_TURN),
@@ -368,7 +387,7 @@ impl Consensus {
         self.leadership.as_ref().is_none_or(|it| it.unapplied_bytes < UNAPPLIED_BYTES)
     }
 
-    /// It has given up its copy and finished writing, so an empty one can take its place.
+    /// It is retired and has finished writing, so a new one can take its place.
     pub fn is_finished(&self) -> bool {
         self.is_retired && self.raft.store().synced() == self.raft.store().written()
     }
@@ -402,7 +421,7 @@ impl Consensus {
             caught_up: self.caught_up(),
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
-            wait,
+            wait: self.salvage_wait().or(wait),
         })
     }
 

@@ -46,8 +46,12 @@ impl Outgoing {
             return None;
         }
         self.due = now + timing::PIECE_RETRY;
+        Some(self.piece(self.wanted.clone(), term, piece_bytes))
+    }
+
+    pub fn piece(&self, from: Bytes, term: u64, piece_bytes: usize) -> Piece {
         let (mut rows, mut bytes, mut until) = (Vec::new(), 0, None);
-        self.rows.scan(&self.wanted, END_OF_KEYS, &mut |key, value| {
+        self.rows.scan(&from, END_OF_KEYS, &mut |key, value| {
             if bytes >= piece_bytes {
                 until = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
@@ -56,12 +60,11 @@ impl Outgoing {
             rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
             ControlFlow::Continue(())
         });
-        let (snapshot, from) = (self.snapshot.clone(), self.wanted.clone());
-        Some(Piece { term, snapshot, from, until, rows })
+        Piece { term, snapshot: self.snapshot.clone(), from, until, rows }
     }
 }
 
-/// Invariant: the table's staged rows are those of `snapshot` below `wanted`. Every leader's
+/// Invariant: the table's staged rows are those of `snapshot` below `wanted`. Every member's
 /// snapshot at one position has the same rows, so it does not matter who sent them.
 pub struct Incoming {
     pub snapshot: Applied,
@@ -75,10 +78,26 @@ impl Incoming {
         Self { snapshot, wanted: Some(Bytes::new()) }
     }
 
-    pub fn accept(&mut self, piece: Piece, table: &mut dyn Table) {
-        if self.wanted.as_ref() == Some(&piece.from) {
+    /// The snapshot that `piece` is part of: the one under way, or a new one if it is the first.
+    pub fn resume<'a>(
+        slot: &'a mut Option<Self>,
+        piece: &Piece,
+        table: &mut dyn Table,
+    ) -> Option<&'a mut Self> {
+        let is_under_way = slot.as_ref().is_some_and(|it| it.snapshot == piece.snapshot);
+        if !is_under_way && piece.from.is_empty() {
+            *slot = Some(Self::begin(piece.snapshot.clone(), table));
+        }
+        slot.as_mut().filter(|it| it.snapshot == piece.snapshot)
+    }
+
+    /// Says whether it was the piece wanted.
+    pub fn accept(&mut self, piece: Piece, table: &mut dyn Table) -> bool {
+        let is_wanted = self.wanted.as_ref() == Some(&piece.from);
+        if is_wanted {
             table.stage(&piece.rows);
             self.wanted = piece.until;
         }
+        is_wanted
     }
 }

@@ -18,6 +18,9 @@ const VOUCH_LEAP: u64 = 1 << 16;
 impl Consensus {
     /// Stops waiting for members that have not answered, or for entries that no member has.
     pub fn vouch(&mut self, now: Time) {
+        if self.salvage.is_some() {
+            return self.abandon_salvage(now);
+        }
         let Some(inquiry) = &self.inquiry else { return };
         let Ok(mut verdict) = inquiry.verdict(&self.standing(), self.placement.as_ref(), true)
         else {
@@ -37,7 +40,7 @@ impl Consensus {
     pub(super) fn standing(&self) -> Standing {
         Standing {
             term: self.raft.term,
-            last: self.last(),
+            last: self.last_held(),
             membership: self.applied.membership.clone(),
             is_leader: self.leadership.is_some(),
             has_lost_a_disk: self.has_lost_a_disk,
@@ -100,13 +103,20 @@ impl Consensus {
         }
         self.next_question = now + timing::QUESTION;
         if self.inquiry.is_some() || self.may_be_removed(now) {
-            let mut nodes: BTreeSet<_> = self.applied.membership.members().collect();
-            nodes.extend(self.placement.iter().flat_map(|placement| &placement.members));
-            nodes.extend(self.inquiry.iter().flat_map(|inquiry| inquiry.leads()));
-            nodes.extend(self.outbox.peers());
-            nodes.remove(&self.me);
-            nodes.into_iter().for_each(|node| self.outbox.send(node, Body::Question));
+            for node in self.acquaintances() {
+                self.outbox.send(node, Body::Question);
+            }
         }
+    }
+
+    /// Every other node that may hold, or have held, a replica of the group.
+    pub(super) fn acquaintances(&self) -> BTreeSet<NodeId> {
+        let mut nodes: BTreeSet<_> = self.applied.membership.members().collect();
+        nodes.extend(self.placement.iter().flat_map(|placement| &placement.members));
+        nodes.extend(self.inquiry.iter().flat_map(|inquiry| inquiry.leads()));
+        nodes.extend(self.outbox.peers());
+        nodes.remove(&self.me);
+        nodes
     }
 
     fn rejoin(&mut self, now: Time, verdict: Verdict) {
@@ -161,14 +171,17 @@ impl Consensus {
         let is_news = membership.since >= self.applied.membership.since;
         if self.may_be_removed(now) && is_news && !membership.contains(self.me) {
             tracing::info!(group = %self.group, "removed from the group; freeing its space");
-            self.retire(membership.clone());
+            self.retire(now, membership.clone());
         }
     }
 
-    /// Empties the table. The log goes when the replica is next opened, as it does not lead on.
-    pub(super) fn retire(&mut self, membership: Membership) {
+    /// Empties the table, and then the log.
+    pub(super) fn retire(&mut self, now: Time, membership: Membership) {
         self.table.unstage();
         self.table.install(&Applied { position: Position::default(), membership });
+        let ballot = self.raft.hard_state();
+        self.raft.mut_store().restart_at(Position::default());
+        self.raft.mut_store().write(now, &ballot, Vec::new());
         self.is_retired = true;
     }
 }

@@ -34,6 +34,8 @@ pub const HOUSEKEEPING: Duration = millis(1000);
 pub const STALL: Duration = millis(3000);
 /// How long a piece of a snapshot may go unanswered before it is sent again.
 pub const PIECE_RETRY: Duration = millis(1000);
+/// How long the borrower of a table and its lender wait for each other.
+pub const LENDER_SILENCE: Duration = millis(10_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
 /// A leading machine is promised a turn this often.

@@ -19,16 +19,31 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Rises with any change to what is stored, a machine's rows and entries included.
 const FORMAT: u32 = 1;
 
-const IDENTITY: &str = "identity";
-const LOG: &str = "log";
-const TABLE: &str = "table";
+/// There are two, so that damage to one does not cost everything else.
+const IDENTITIES: [&str; 2] = ["identity", "identity.copy"];
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";
 const MOST_RESERVED_BYTES: u64 = 128 << 20;
-/// Its presence tells the next start not to trust the log and the table.
-const CONDEMNED: &str = "condemned";
 /// Holds the last damaged log and table, for whoever wants to know what happened.
 const DAMAGED: &str = "damaged";
+
+/// What can be damaged, and is then given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Log,
+    Table,
+}
+
+impl Part {
+    const ALL: [Self; 2] = [Self::Log, Self::Table];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Table => "table",
+        }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -47,7 +62,7 @@ pub enum OpenError {
 }
 
 /// Its encoding must never change, or no other version could say why it refuses the folder.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Identity {
     format: u32,
     cluster: String,
@@ -71,7 +86,9 @@ impl Folder {
         })?;
         let folder = Self { path: path.into(), handle, is_short_of_space: false.into() };
         folder.check_space();
-        match folder.read_identity()? {
+        let [first, second] = IDENTITIES.map(|name| folder.read_identity(name));
+        let identities = [first?, second?];
+        match identities.iter().flatten().next().cloned() {
             Some(Identity { format: found, .. }) if found != FORMAT => {
                 return Err(OpenError::Format { path: folder.path, found });
             }
@@ -83,55 +100,66 @@ impl Folder {
             }
             Some(_) => {}
             None => {
-                if folder.log().exists() || folder.table().exists() {
-                    folder.set_aside("it does not say whose it is")?;
+                if Part::ALL.into_iter().any(|part| folder.path(part).exists()) {
+                    folder.set_aside(Part::Log, "it does not say whose it is")?;
                 }
-                folder.write_identity(&Identity {
-                    format: FORMAT,
-                    cluster: cluster.into(),
-                    node,
-                })?;
             }
         }
-        if let Ok(reason) = fs::read(path.join(CONDEMNED)) {
-            folder.set_aside(&String::from_utf8_lossy(&reason))?;
+        let identity = Identity { format: FORMAT, cluster: cluster.into(), node };
+        for (name, _) in IDENTITIES.iter().zip(identities).filter(|(_, found)| found.is_none()) {
+            folder.write_identity(name, &identity)?;
+        }
+        for part in Part::ALL {
+            if let Ok(reason) = fs::read(folder.sentence(part)) {
+                folder.set_aside(part, &String::from_utf8_lossy(&reason))?;
+            }
         }
         Ok(folder)
     }
 
-    pub fn log(&self) -> PathBuf {
-        self.path.join(LOG)
+    pub fn path(&self, part: Part) -> PathBuf {
+        self.path.join(part.name())
     }
 
-    pub fn table(&self) -> PathBuf {
-        self.path.join(TABLE)
+    /// A file whose presence tells the next start not to trust the part.
+    fn sentence(&self, part: Part) -> PathBuf {
+        self.path(part).with_extension("condemned")
     }
 
-    fn read_identity(&self) -> io::Result<Option<Identity>> {
-        let bytes = unless_missing(fs::read(self.path.join(IDENTITY)))?;
+    fn aside(&self, part: Part) -> PathBuf {
+        self.path.join(DAMAGED).join(part.name())
+    }
+
+    fn read_identity(&self, name: &str) -> io::Result<Option<Identity>> {
+        let bytes = unless_missing(fs::read(self.path.join(name)))?;
         let checked =
             bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
         Ok(checked.and_then(|(body, _)| codec::decode(body).ok()))
     }
 
-    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+    fn write_identity(&self, name: &str, identity: &Identity) -> io::Result<()> {
         let mut bytes = codec::encode(identity);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let path = self.path.join(IDENTITY);
+        let path = self.path.join(name);
         fs::write(&path, bytes)?;
         File::open(path)?.sync_all()?;
         self.handle.sync_all()
     }
 
-    /// Leaves the folder empty, which every replica knows how to come back from.
-    pub fn set_aside(&self, reason: &str) -> io::Result<()> {
-        let aside = self.path.join(DAMAGED);
-        tracing::error!(reason, aside = %aside.display(), "damaged data; starting empty");
-        unless_missing(fs::remove_dir_all(&aside))?;
-        fs::create_dir(&aside)?;
-        for name in [LOG, TABLE, CONDEMNED] {
-            unless_missing(fs::rename(self.path.join(name), aside.join(name)))?;
+    /// Leaves the part empty, which every replica knows how to come back from.
+    pub fn set_aside(&self, part: Part, reason: &str) -> io::Result<()> {
+        // A table without its log is an earlier state, which a lone replica would take for current.
+        if part == Part::Log {
+            self.set_aside(Part::Table, "its log is damaged")?;
         }
+        let aside = self.aside(part);
+        tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
+        fs::create_dir_all(self.path.join(DAMAGED))?;
+        if self.path(part).exists() {
+            unless_missing(fs::remove_dir_all(&aside))?;
+            fs::rename(self.path(part), aside)?;
+        }
+        unless_missing(fs::remove_file(self.sentence(part)))?;
         self.handle.sync_all()
     }
 
@@ -139,9 +167,9 @@ impl Folder {
         self.path.join(DAMAGED).exists()
     }
 
-    /// Restarts, to come back empty.
-    pub fn condemn(&self, reason: impl Display) -> ! {
-        let _ = fs::write(self.path.join(CONDEMNED), reason.to_string());
+    /// Restarts, to come back without the part.
+    pub fn condemn(&self, part: Part, reason: impl Display) -> ! {
+        let _ = fs::write(self.sentence(part), reason.to_string());
         self.restart(reason)
     }
 
@@ -187,8 +215,8 @@ impl Folder {
         let is_short = free < if has_reserve { size } else { size * 5 / 2 };
         if is_short {
             let _ = fs::remove_file(&path);
-            for name in [LOG, TABLE] {
-                let _ = fs::remove_dir_all(self.path.join(DAMAGED).join(name));
+            for part in Part::ALL {
+                let _ = fs::remove_dir_all(self.aside(part));
             }
         } else if !has_reserve && let Ok(file) = File::create(&path) {
             // Where this is not supported, the warning still comes that much before the end.

@@ -10,7 +10,7 @@ use std::task::Waker;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use shoal_proto::codec;
 
-use super::folder::{Folder, OpenError};
+use super::folder::{Folder, OpenError, Part};
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
 
@@ -51,7 +51,7 @@ impl SharedLog {
     pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
         let log_bytes = (folder.space().0 / 8).clamp(1 << 20, MOST_LOG_BYTES);
         let config = Config {
-            dir: folder.log().to_string_lossy().into_owned(),
+            dir: folder.path(Part::Log).to_string_lossy().into_owned(),
             target_file_size: ReadableSize(log_bytes / 8),
             purge_threshold: ReadableSize(log_bytes),
             // Entries are soon dropped, so compressing them would only delay the sync.
@@ -129,7 +129,7 @@ impl Files {
     fn recover_from(&self, error: &Error) {
         match error {
             Error::Io(_) | Error::TryAgain(_) => self.folder.wait_for_space(error),
-            _ => self.folder.condemn(error),
+            _ => self.folder.condemn(Part::Log, error),
         }
     }
 }
@@ -143,7 +143,7 @@ impl Log for GroupLog {
     fn recover(&self) -> (LogHead, Range<u64>) {
         let (Files { engine, folder, .. }, group) = (&*self.shared.files, self.writer.group);
         let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode(&bytes));
-        let head = head.transpose().unwrap_or_else(|error| folder.condemn(error));
+        let head = head.transpose().unwrap_or_else(|error| folder.condemn(Part::Log, error));
         let entries = engine.first_index(group).zip(engine.last_index(group));
         (head.unwrap_or_default(), entries.map_or(0..0, |(first, last)| first..last + 1))
     }
@@ -157,7 +157,9 @@ impl Log for GroupLog {
         {
             Ok(1..) => entries,
             Err(Error::Io(error)) if error.raw_os_error().is_some() => folder.restart(error),
-            outcome => folder.condemn(format_args!("entries {range:?} of {group}: {outcome:?}")),
+            outcome => {
+                folder.condemn(Part::Log, format_args!("entries {range:?} of {group}: {outcome:?}"))
+            }
         }
     }
 

@@ -19,8 +19,8 @@ use nix::time::ClockId;
 use shoal_proto::{NodeId, Time, Timestamp};
 use shoal_rpc::Env;
 
-use self::folder::Folder;
 pub use self::folder::OpenError;
+use self::folder::{Folder, Part};
 use self::log::SharedLog;
 use self::table::SharedTable;
 use crate::disk::{Disk, Log, Table};
@@ -54,16 +54,10 @@ struct NativeDisk {
 
 impl Native {
     /// Opens the folder, or sets it up. A damaged log or table is set aside, and the node starts
-    /// empty. If damage shows later, the process starts itself again to the same end.
+    /// without it. If damage shows later, the process starts itself again to the same end.
     pub fn open(path: &Path, cluster: &str, node: NodeId) -> Result<Self, OpenError> {
         let folder = Arc::new(Folder::open(path, cluster, node)?);
-        let disk = Arc::new(match NativeDisk::open(&folder) {
-            Err(OpenError::Damaged(reason)) => {
-                folder.set_aside(&reason)?;
-                NativeDisk::open(&folder)?
-            }
-            other => other?,
-        });
+        let disk = Arc::new(NativeDisk::open(folder)?);
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
         spawn("tidy".into(), move || tidy(&clock, &weak));
@@ -114,11 +108,28 @@ fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
 }
 
 impl NativeDisk {
-    fn open(folder: &Arc<Folder>) -> Result<Self, OpenError> {
-        let watchdog = condemn_if_spinning(folder.clone());
-        let table = Arc::new(SharedTable::open(folder.clone())?);
-        drop(watchdog);
-        Ok(Self { log: Arc::new(SharedLog::open(folder.clone())?), table, folder: folder.clone() })
+    fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+        // The log is first, since it takes the table with it.
+        let log = open_or_replace(&folder, Part::Log, SharedLog::open)?;
+        let table = open_or_replace(&folder, Part::Table, |folder| {
+            let _watchdog = condemn_if_spinning(folder.clone());
+            SharedTable::open(folder)
+        })?;
+        Ok(Self { log, table, folder })
+    }
+}
+
+fn open_or_replace<T>(
+    folder: &Arc<Folder>,
+    part: Part,
+    open: impl Fn(Arc<Folder>) -> Result<T, OpenError>,
+) -> Result<Arc<T>, OpenError> {
+    match open(folder.clone()) {
+        Err(OpenError::Damaged(reason)) => {
+            folder.set_aside(part, &reason)?;
+            open(folder.clone()).map(Arc::new)
+        }
+        opened => opened.map(Arc::new),
     }
 }
 
@@ -133,7 +144,7 @@ fn condemn_if_spinning(folder: Arc<Folder>) -> impl Sized {
     spawn("watchdog".into(), move || {
         while dropped.recv_timeout(TIDY_PERIOD) == Err(RecvTimeoutError::Timeout) {
             if used() > limit {
-                folder.condemn("RocksDB does not finish opening it");
+                folder.condemn(Part::Table, "RocksDB does not finish opening it");
             }
         }
     });

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use shoal_machine::{Read, Store, Visitor};
 use shoal_proto::codec;
 
-use super::folder::{Folder, OpenError};
+use super::folder::{Folder, OpenError, Part};
 use super::overlay::{Key, Overlay};
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
@@ -104,7 +104,7 @@ fn options(disk_bytes: u64) -> Options {
 
 impl SharedTable {
     pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        match DB::open(&options(folder.space().0), folder.table()) {
+        match DB::open(&options(folder.space().0), folder.path(Part::Table)) {
             Ok(db) => Ok(Self { db, folder }),
             // A file that the others name and that is not there is damage too.
             Err(error)
@@ -174,7 +174,7 @@ impl SharedTable {
         options.set_read_tier(tier);
         let bytes = self.trust(self.db.get_opt(key(group, RECORD, &[]), &options));
         let record = bytes.map_or(Ok(Record::default()), |bytes| codec::decode(&bytes));
-        record.unwrap_or_else(|error| self.folder.condemn(error))
+        record.unwrap_or_else(|error| self.folder.condemn(Part::Table, error))
     }
 
     fn write(&self, batch: &WriteBatch) {
@@ -187,7 +187,9 @@ impl SharedTable {
 
     fn succeeded(&self, result: Result<(), rocksdb::Error>) -> bool {
         match result {
-            Err(error) if error.kind() == ErrorKind::Corruption => self.folder.condemn(error),
+            Err(error) if error.kind() == ErrorKind::Corruption => {
+                self.folder.condemn(Part::Table, error)
+            }
             result => result.inspect_err(|error| tracing::debug!(%error, "table refused")).is_ok(),
         }
     }
@@ -196,7 +198,7 @@ impl SharedTable {
     /// descriptors, can strike every replica at once.
     fn trust<T>(&self, read: Result<T, rocksdb::Error>) -> T {
         read.unwrap_or_else(|error| match error.kind() {
-            ErrorKind::Corruption => self.folder.condemn(error),
+            ErrorKind::Corruption => self.folder.condemn(Part::Table, error),
             _ => self.folder.restart(error),
         })
     }

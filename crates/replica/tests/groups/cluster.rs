@@ -124,6 +124,13 @@ impl Cluster {
         self.start(node);
     }
 
+    /// Restarts a node as after damage to its table.
+    pub fn lose_table(&mut self, node: usize) {
+        self.crash(node);
+        self.nodes[node].disk.lose_tables();
+        self.start(node);
+    }
+
     pub fn copy_disk(&mut self, node: usize) -> MemoryDisk {
         self.nodes[node].disk.after_power_loss(&mut self.rng)
     }

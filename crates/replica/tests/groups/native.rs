@@ -155,7 +155,7 @@ fn acknowledged_lines_survive_a_restart_of_every_node() {
 }
 
 #[test]
-fn a_node_whose_table_is_damaged_comes_back_by_a_snapshot() {
+fn a_node_whose_table_is_damaged_keeps_its_log_and_borrows_a_table() {
     let rig = Rig::found();
     assert_eq!(rig.append(0), 3000);
     (0..3).for_each(|node| rig.stop(node));
@@ -167,6 +167,7 @@ fn a_node_whose_table_is_damaged_comes_back_by_a_snapshot() {
     (0..3).for_each(|node| rig.start(node));
     assert_eq!(rig.length_at(2), 3000);
     assert!(rig.folders[2].path().join("damaged/table").exists());
+    assert!(!rig.folders[2].path().join("damaged/log").exists());
 }
 
 #[test]

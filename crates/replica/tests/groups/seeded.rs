@@ -87,6 +87,35 @@ fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
     }
 }
 
+/// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. The
+/// table is lost once the third member has what the log no longer does, as none could be borrowed
+/// otherwise.
+#[test]
+fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        cluster.mischief = cluster.rng.f64() / 20.0;
+        for _ in 0..5 {
+            let mut nodes = [0, 1, 2];
+            cluster.rng.shuffle(&mut nodes);
+            let [tableless, forgetful, absent] = nodes;
+            let disk = cluster.copy_disk(forgetful);
+            let [before, apart, after] = [3000, 2000, 3000].map(|most| cluster.rng.u64(..most));
+            cluster.run(before);
+            cluster.isolate(absent);
+            cluster.run(apart);
+            cluster.lose_table(tableless);
+            cluster.restart_on(forgetful, disk);
+            cluster.run(after);
+            let node = cluster.rng.usize(..3);
+            cluster.crash(node);
+            heal(&mut cluster);
+            cluster.settle();
+        }
+    }
+}
+
 /// Only a server can send them, and it could do worse, so answers may be wrong here. But one that
 /// is faulty must not bring the others down.
 #[test]

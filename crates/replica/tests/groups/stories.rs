@@ -215,3 +215,35 @@ fn a_group_that_has_lost_every_disk_is_not_founded_again() {
     assert_eq!(cluster.run(10_000), 0);
     assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Lost));
 }
+
+#[test]
+fn a_member_that_loses_its_table_keeps_the_lines_that_only_its_log_has() {
+    let mut cluster = three();
+    cluster.run(5000);
+    let old_disk = cluster.copy_disk(1);
+    cluster.isolate(2);
+    assert!(cluster.run(1000) > 0);
+    cluster.lose_table(0);
+    cluster.restart_on(1, old_disk);
+    cluster.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn a_log_for_which_nobody_has_a_table_waits_for_an_operator() {
+    let mut cluster = three();
+    let old_disk = cluster.copy_disk(1);
+    cluster.run(10_000);
+    cluster.crash(2);
+    cluster.lose_table(0);
+    cluster.restart_on(1, old_disk);
+    assert_eq!(cluster.run(15_000), 0);
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Table(ids(&[1, 2]))));
+
+    cluster.write_off();
+    for _ in 0..3 {
+        (0..2).for_each(|node| cluster.vouch(node));
+        cluster.run(5000);
+    }
+    assert!(cluster.run(500) > 0);
+}

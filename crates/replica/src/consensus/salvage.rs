@@ -1,0 +1,120 @@
+//! Coming back with a sound log and no table for it to lead on from.
+//!
+//! The log may be the last copy of entries that were acknowledged, so it is not given up. A table
+//! holds only committed entries, so *any* member's will do that reaches the log's base, and no
+//! leader is needed. Until it has one, the replica writes nothing, and only answers questions.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use shoal_proto::{NodeId, Time};
+
+use super::log::Orphan;
+use super::snapshot::{Incoming, Outgoing};
+use super::{Consensus, timing};
+use crate::Wait;
+use crate::disk::Position;
+use crate::message::{Body, Borrow, Piece};
+
+pub struct Salvage {
+    pub log: Orphan,
+    lender: Option<NodeId>,
+    /// Unless a piece has come by then, everybody is asked.
+    patient_until: Time,
+}
+
+/// A table that another member is borrowing, and until when it is kept for it.
+pub struct Loan {
+    table: Outgoing,
+    pub until: Time,
+}
+
+impl Salvage {
+    pub fn new(now: Time, log: Orphan) -> Self {
+        Self { log, lender: None, patient_until: now + timing::LENDER_SILENCE }
+    }
+}
+
+impl Consensus {
+    pub(super) fn tick_salvage(&mut self, now: Time) {
+        let Some(salvage) = self.salvage.as_mut().filter(|_| now >= self.next_question) else {
+            return;
+        };
+        salvage.lender.take_if(|_| now >= salvage.patient_until);
+        let (nodes, period) = match salvage.lender {
+            Some(lender) => (BTreeSet::from([lender]), timing::PIECE_RETRY),
+            None => (self.acquaintances(), timing::QUESTION),
+        };
+        self.next_question = now + period;
+        nodes.into_iter().for_each(|node| self.ask_for_loan(node));
+    }
+
+    fn ask_for_loan(&mut self, lender: NodeId) {
+        let Some(Salvage { log, .. }) = &self.salvage else { return };
+        let (snapshot, from) = self.incoming.as_ref().map_or_else(Default::default, |incoming| {
+            (incoming.snapshot.position, incoming.wanted.clone().unwrap_or_default())
+        });
+        self.outbox.send(lender, Body::Borrow(Borrow { base: log.base, snapshot, from }));
+    }
+
+    pub(super) fn handle_borrow(&mut self, now: Time, borrower: NodeId, borrow: Borrow) {
+        let Borrow { base, snapshot, from } = borrow;
+        // A log is cut only behind what is committed. With no leader, this may be how we learn it.
+        if base.term != 0 && self.leadership.is_none() {
+            self.raft.raft_log.maybe_commit(base.index, base.term);
+        }
+        if self.applied.position.index < base.index {
+            return;
+        }
+        self.loans.retain(|node, loan| *node != borrower || loan.table.position() == snapshot);
+        let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
+            table: Outgoing::new(self.applied.clone(), self.table.snapshot()),
+            until: now,
+        });
+        loan.until = now + timing::LENDER_SILENCE;
+        let from = if loan.table.position() == snapshot { from } else { Bytes::new() };
+        let piece = loan.table.piece(from, self.raft.term, self.limits.piece_bytes);
+        self.outbox.send(borrower, Body::Loan(piece));
+    }
+
+    pub(super) fn handle_loan(&mut self, now: Time, lender: NodeId, piece: Piece) {
+        let Some(salvage) = &mut self.salvage else { return };
+        if salvage.lender.is_some_and(|chosen| chosen != lender)
+            || piece.snapshot.position.index < salvage.log.base.index
+            || !piece.snapshot.is_well_formed(piece.term)
+        {
+            return;
+        }
+        let table = self.table.as_mut();
+        let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else { return };
+        if !incoming.accept(piece, table) {
+            return;
+        }
+        if incoming.wanted.is_some() {
+            (salvage.lender, salvage.patient_until) = (Some(lender), now + timing::LENDER_SILENCE);
+            self.next_question = now + timing::PIECE_RETRY;
+            return self.ask_for_loan(lender);
+        }
+        tracing::info!(group = %self.group, %lender, "has borrowed a table for its log");
+        table.install(&incoming.snapshot);
+        self.is_retired = true;
+    }
+
+    /// Who might yet lend a table.
+    pub(super) fn salvage_wait(&self) -> Option<Wait> {
+        self.salvage.as_ref().map(|_| Wait::Table(self.acquaintances().into_iter().collect()))
+    }
+
+    /// Gives the log up, unless somebody has lent a piece lately.
+    pub(super) fn abandon_salvage(&mut self, now: Time) {
+        if self.salvage.as_ref().is_some_and(|salvage| now >= salvage.patient_until) {
+            tracing::warn!(group = %self.group, "giving up the log on an operator's word");
+            self.retire(now, Default::default());
+        }
+    }
+
+    /// Where the log ends, whether or not raft-rs has been given it.
+    pub(super) fn last_held(&self) -> Position {
+        self.salvage.as_ref().map_or_else(|| self.last(), |salvage| salvage.log.last)
+    }
+}

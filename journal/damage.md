@@ -1,0 +1,33 @@
+# A damaged table is not a lost disk
+
+**The problem.** One run of the fault harness lost an acknowledged file
+([the run](../docs/reliability.md)). A flipped byte lay in one server's table for a minute. The server
+met it and threw away its whole folder, 0.6 s before a second member was put back on an old disk,
+while the third was cut off. The lost entries had been in the first server's log, which was sound.
+We had turned one bad value into a second bad disk.
+
+| option | verdict |
+|---|---|
+| Scrub at each start and daily (1b36b32) | Kept, but it only narrows the window: a byte can flip just after the scrub has passed. |
+| Report no health until the first scrub is done | Not built. It has the same hole, and makes a restart as slow as the table is large. |
+| Keep the log, and wait for a leader's snapshot | There may be no leader. The only log with the last entries is the one that cannot be applied, and the floor rightly stops the others. |
+| Keep the log, and hand its tail to another member | A second way for entries to travel, outside Raft's rules. Not built. |
+| **Keep the log, and borrow a table from anyone** | Built. A table holds only committed entries, so it needs no leader to vouch for it, and it travels in a snapshot's pieces. |
+
+Two things were not in the first sketch:
+
+- **The borrower must answer questions meanwhile.** If it were silent, another member that restarted
+  would wait for the whole transfer (47 s for 30 million names), with no majority left.
+- **A lender may hold the entries and not know that they are committed**, with no leader to tell it.
+  The borrower's base is proof, since a log is cut only behind what is committed.
+
+The mirror image looked free: keep the table when the *log* is damaged, as that is just an old disk.
+But a lone replica has nobody to correct it, and would serve the old state without a word. A damaged
+log still takes the table with it. The folder's identity is now stored twice, since damage to those
+forty bytes cost both.
+
+**Checked** by `nothing_is_lost_with_a_table_while_another_disk_is_old`, which plays the lost run at
+random: 1,000 seeds of five episodes each pass. With the log thrown away as before, seed 0 reads stale.
+
+**Cost.** A borrowed table may be outrun by the leader's log, and the member is then sent a second
+one. Two bad *logs* in one group can still lose entries, as two copies of two are then gone.
