@@ -55,7 +55,7 @@ wrong answer or a wrong error. The linearizability check found the first three.
 | Two clients both "moved" one file | If both names lead to one inode, `rename` succeeds without asking the file system | A thread that finds one file under two names in a row is given a second inode number for it (`walks.rs`). The first version kept one lookup, and still failed 3 times in 600,000 calls: the kernel looks the target up twice if it had an old answer |
 | `ESTALE`, 10 times in 47,000 calls | The kernel must move a directory that it finds in a new place, and only *tries* the locks for that. It retries a call once | A directory in a new place gets a new number (`inodes.rs`). We had hoped to keep no table of inodes at all. The price is `getcwd` in a directory that another client has moved |
 | `ESTALE` from `opendir` | The C library calls `fstat` on it, which is never retried | A removed directory reads as empty, with no links |
-| A new lock vanished (found in review) | A closed file's release comes late, and the kernel gives its lock owner's id to the next open | The new lock waits for the release |
+| A new lock vanished (found in review) | A closed file's release comes late, and the kernel gives its lock owner's id to the next open | A release ends only the bytes that were last locked through its handle ([review.md](review.md)) |
 | `flock(LOCK_NB)` could fail after the holder's `close` (foreseen; HDF5 does just this) | Nobody waits for a release | It waits 250 ms before it fails |
 
 Other bugs that tests found: an unflushed `fallocate` or write did not move its own client's times

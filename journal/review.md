@@ -35,9 +35,19 @@ and then both kinds of lock were lost in the first round.
 
 **Why not name the owner after our own handle?** That is exact for `flock`, but FUSE does not say
 whether a range lock is a process's or an open file's. And a program that closes, opens and tries
-its lock again would be refused by its own old one. So a lock waits for the release of a closed handle
-with the same owner. For a range lock it waits only 250 ms for that release to *begin*, since the owner
-may be a process whose child closed the file.
+its lock again would be refused by its own old one.
+
+**The first fix had a timer in it.** A lock waited for the release of a closed handle with the same
+owner, but only for 250 ms, since the owner might be a process whose child had closed the file. With
+the kernel's `max_background` set to 0 a release waits for ever, and the lock was lost at once. The
+mistake was to ask *who* the owner is. Now the client notes, for each locked byte, the handle that
+last locked it, and a close ends just those bytes (`client/src/file/held.rs`). A process has none left
+by then, since each of its closes ends them all; a new open file with an old name takes over the
+bytes that it locks. Release and lock commute, so neither waits for the other, except that one
+owner's changes go to the shard one at a time. That also ended the library's own form of the bug:
+a dropped handle's unlock, stuck at a paused relay, overtaken by its owner's next lock. Both tests
+fail on the old code: `a_release_ends_only_its_own_files_locks_however_long_the_kernel_holds_it_back`
+and `the_unlock_of_a_dropped_handle_does_not_end_its_owners_next_lock_in_a_failover`.
 
 **Why both a limit and filling holes?** The limit alone would fail a lone writer of a fine stride.
 Filling alone leaves it to clients, and gives way when they race. The trap in making room is that
@@ -46,8 +56,7 @@ of the very commit that it made room for.
 
 ## Open
 
-- An OFD lock can still be lost as above if the kernel holds back a release for over 250 ms.
-- Through the library, dropping a file's last handle unlocks without waiting. A caller that reuses the
-  owner at once could be overtaken in a failover. Mounts unlock first, and wait.
+- A change that was given up after 120 s may still be held by a relay for 20 s, and be applied after
+  a later one. For an unlock, that would end its owner's next lock. This is reasoned, not reproduced.
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
   bounded in number, not in bytes.

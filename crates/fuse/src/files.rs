@@ -1,11 +1,9 @@
 //! Open files.
 
 use fuser::{FileHandle, FopenFlags};
-use parking_lot::Mutex;
 use shoal_client::{Create, File, OpenFlags};
-use shoal_proto::lock::LockFamily;
 use shoal_proto::meta::SetAttr;
-use shoal_proto::{Caller, Errno, FileId, HashSet, Name};
+use shoal_proto::{Caller, Errno, FileId, Name};
 
 use crate::convert;
 use crate::dispatch::{Inode, Opened};
@@ -23,8 +21,6 @@ pub enum Pages {
 
 pub struct OpenFile {
     pub file: File,
-    /// Who has asked for a lock through this handle, and not closed it since.
-    pub lock_owners: Mutex<HashSet<(LockFamily, u64)>>,
 }
 
 impl Volume {
@@ -69,17 +65,12 @@ impl Volume {
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
-        let result = open.file.flush().await.and(open.end_locks_of(process).await);
-        self.leftovers.note(handle, &open);
-        result
+        open.file.flush().await.and(open.end_locks_of(process).await)
     }
 
     /// Comes after the last `close` and `munmap`, and nobody waits for it.
     pub async fn release(&self, handle: FileHandle) -> Result<(), Errno> {
-        let open = self.files.remove(handle)?;
-        let result = open.file.flush().await.and(open.end_own_locks().await);
-        self.leftovers.forget(handle);
-        result
+        self.files.remove(handle)?.file.flush().await
     }
 
     fn keep(&self, file: File, flags: i32) -> Opened {
@@ -87,10 +78,7 @@ impl Volume {
         let is_direct = self.pages.get() == Some(&Pages::Bypassed) || flags & libc::O_APPEND != 0;
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let flags = if is_direct { direct } else { FopenFlags::empty() };
-        Opened {
-            handle: self.files.insert(OpenFile { file, lock_owners: Mutex::default() }),
-            flags,
-        }
+        Opened { handle: self.files.insert(OpenFile { file }), flags }
     }
 }
 

@@ -89,7 +89,8 @@ impl Kernel {
         reply: ReplyEmpty,
     ) {
         let wait = blocks.then(|| self.0.volume.waits.begin(request.request_id()));
-        self.0.serve(reply, |volume| async move { volume.lock(handle, lock, wait).await });
+        self.0
+            .serve(reply, |volume| async move { volume.files.get(handle)?.lock(lock, wait).await });
     }
 }
 

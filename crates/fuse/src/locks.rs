@@ -4,22 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{FileHandle, RequestId};
+use fuser::RequestId;
 use parking_lot::Mutex;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
-use shoal_proto::{Errno, FileId, HashMap};
+use shoal_proto::{Errno, HashMap};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::files::OpenFile;
-use crate::volume::Volume;
 
 /// How long a `flock` that is not to block waits all the same. The kernel tells a daemon of a
 /// file's last `close` only after that call has returned, so the holder may already believe the
 /// lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
 const CLOSING_GRACE: Duration = Duration::from_millis(250);
-/// How often a lock looks whether the open file that it waits for has been released.
-const GLANCE: Duration = Duration::from_millis(1);
 /// The last byte of a lock that has no end.
 pub const END: u64 = i64::MAX as u64;
 
@@ -52,51 +49,8 @@ impl Drop for Wait {
     }
 }
 
-/// The owners that a `close` has left with locks, and the handle whose release will end those.
-///
-/// The kernel names such an owner after the address of its open file, which the next open may be
-/// given before we are told of the release. A lock taken then would end with the earlier file's.
-#[derive(Default)]
-pub struct Leftovers(Mutex<HashMap<(FileId, LockFamily, u64), FileHandle>>);
-
-impl Leftovers {
-    pub fn note(&self, handle: FileHandle, open: &OpenFile) {
-        for &(family, owner) in open.lock_owners.lock().iter() {
-            self.0.lock().insert((open.file.id(), family, owner), handle);
-        }
-    }
-
-    pub fn forget(&self, handle: FileHandle) {
-        self.0.lock().retain(|_, closed| *closed != handle);
-    }
-}
-
-impl Volume {
-    pub async fn lock(
-        &self,
-        handle: FileHandle,
-        lock: FileLock,
-        wait: Option<Wait>,
-    ) -> Result<(), Errno> {
-        let (open, began) = (self.files.get(handle)?, Instant::now());
-        let owner = (open.file.id(), lock.family, lock.owner);
-        let earlier = || self.leftovers.0.lock().get(&owner).copied().filter(|it| *it != handle);
-        while let Some(earlier) = earlier() {
-            // If no release comes, the owner is a process, and it was its child that closed.
-            let may_stay_open = lock.family == LockFamily::Fcntl && self.files.get(earlier).is_ok();
-            if may_stay_open && began.elapsed() > CLOSING_GRACE {
-                self.leftovers.0.lock().remove(&owner);
-                break;
-            }
-            sleep(GLANCE).await;
-        }
-        open.lock(lock, wait).await
-    }
-}
-
 impl OpenFile {
-    async fn lock(&self, lock: FileLock, wait: Option<Wait>) -> Result<(), Errno> {
-        self.lock_owners.lock().insert((lock.family, lock.owner));
+    pub async fn lock(&self, lock: FileLock, wait: Option<Wait>) -> Result<(), Errno> {
         match wait {
             Some(mut wait) => {
                 self.file.lock(lock, async { (&mut wait.interrupted).await.unwrap_or(()) }).await
@@ -111,25 +65,12 @@ impl OpenFile {
         }
     }
 
-    /// A process that closes any descriptor of a file loses all its `fcntl` locks on it.
+    /// A process that closes any descriptor of a file loses all its `fcntl` locks on it. What is
+    /// left at the release is the open file's own, `flock` and `F_OFD_SETLK`, and ends with the handle.
     pub async fn end_locks_of(&self, process: u64) -> Result<(), Errno> {
-        self.lock_owners.lock().remove(&(LockFamily::Fcntl, process));
-        self.unlock(LockFamily::Fcntl, process).await
-    }
-
-    /// What is left at the last close belongs to the open file: `flock` and `F_OFD_SETLK` locks.
-    pub async fn end_own_locks(&self) -> Result<(), Errno> {
-        let owners = std::mem::take(&mut *self.lock_owners.lock());
-        let mut result = Ok(());
-        for (family, owner) in owners {
-            result = result.and(self.unlock(family, owner).await);
-        }
-        result
-    }
-
-    /// Asks no shard unless the owner has a lock.
-    async fn unlock(&self, family: LockFamily, owner: u64) -> Result<(), Errno> {
-        let mode = LockMode::Unlocked;
-        self.file.try_lock(FileLock { family, mode, owner, pid: 0, first: 0, last: END }).await
+        let (family, mode) = (LockFamily::Fcntl, LockMode::Unlocked);
+        self.file
+            .try_lock(FileLock { family, mode, owner: process, pid: 0, first: 0, last: END })
+            .await
     }
 }

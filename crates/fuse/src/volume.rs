@@ -14,7 +14,7 @@ use crate::caller::Callers;
 use crate::files::{OpenFile, Pages};
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
-use crate::locks::{Leftovers, Waits};
+use crate::locks::Waits;
 use crate::walks::Walks;
 
 pub struct Volume {
@@ -28,7 +28,6 @@ pub struct Volume {
     pub files: Handles<OpenFile>,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
-    pub leftovers: Leftovers,
     pub door: Door,
     pub handoffs: Handoffs,
 }
@@ -45,7 +44,6 @@ impl Volume {
             files: Handles::default(),
             directories: Handles::default(),
             waits: Waits::default(),
-            leftovers: Leftovers::default(),
             door: Door::default(),
             handoffs: Handoffs::default(),
         }

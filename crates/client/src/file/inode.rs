@@ -10,8 +10,8 @@ use shoal_proto::meta::{Answer, Change, Commit, Committed, Query};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
+use super::held::HeldLocks;
 use super::keeper::TICK;
-use super::lock::HeldLocks;
 use crate::request::{errno, unpack};
 use crate::tenure::Tenure;
 
@@ -58,7 +58,7 @@ impl Link for Permit {
 pub struct OpenInode {
     pub file: FileId,
     pub data: FileData,
-    pub locks: Mutex<HeldLocks>,
+    pub locks: HeldLocks,
     /// A write shares this from its look at the `Write` lock until its bytes are in `data`, and a
     /// recall holds it alone. Or a write could slip in between the commit and the release, and
     /// stay hidden from the next reader.
@@ -97,7 +97,7 @@ impl OpenInode {
         Self {
             file: attr.file,
             data: FileData::new(data, attr, None),
-            locks: Mutex::default(),
+            locks: HeldLocks::default(),
             gate: RwLock::new(()),
             writing: Mutex::default(),
         }

@@ -1,5 +1,6 @@
 //! Open files.
 
+mod held;
 mod inode;
 mod keeper;
 mod lock;
@@ -158,8 +159,9 @@ impl File {
         if self.is_writable() { self.sync().await } else { Ok(()) }
     }
 
+    /// As [`Self::flush`], and ends the locks that were taken through this handle.
     pub async fn close(self) -> Result<(), Errno> {
-        self.flush().await
+        self.flush().await.and(self.bound().end_locks().await)
     }
 
     fn is_writable(&self) -> bool {
@@ -198,7 +200,7 @@ impl File {
         let binding = state.binding.clone();
         if binding.has_ended() {
             let writes = self.is_writable() && binding.inode.data.is_dirty();
-            let locks = !binding.inode.locks.lock().is_empty();
+            let locks = !binding.inode.locks.is_empty();
             let loss = writes.then_some(Loss::Writes).or(locks.then_some(Loss::Locks));
             state.loss = state.loss.max(loss);
         }
@@ -229,9 +231,14 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         let binding = &self.state.get_mut().binding;
-        if binding.permit.may_write() && binding.inode.data.is_dirty() {
+        let is_dirty = binding.permit.may_write() && binding.inode.data.is_dirty();
+        if is_dirty || !binding.inode.locks.owners(binding.handle).is_empty() {
+            // The binding keeps the file in the table, where its next handle finds these locks.
             let binding = binding.clone();
-            self.client.0.runtime.spawn(async move { binding.inode.commit().await });
+            self.client.0.runtime.spawn(async move {
+                let _told_to_writers = binding.inode.commit().await;
+                binding.end_locks().await
+            });
         }
     }
 }

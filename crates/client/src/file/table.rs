@@ -7,6 +7,7 @@ use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Opened;
 use shoal_proto::{Attr, Caller, FileId, HashMap};
 
+use super::held::HandleId;
 use super::inode::{OpenInode, Permit};
 use super::keeper;
 use crate::tenure::Tenure;
@@ -19,6 +20,7 @@ struct Table {
     rows: HashMap<FileId, Row>,
     /// Invariant: true while there are rows.
     has_keeper: bool,
+    last_handle: HandleId,
 }
 
 struct Row {
@@ -31,6 +33,7 @@ struct Row {
 pub struct Binding {
     pub inode: Arc<OpenInode>,
     pub permit: Permit,
+    pub handle: HandleId,
 }
 
 impl OpenFiles {
@@ -78,8 +81,10 @@ impl Binding {
         if !std::mem::replace(&mut table.has_keeper, true) {
             tenure.runtime.spawn(keeper::keep(tenure.clone()));
         }
+        table.last_handle.0 += 1;
+        let handle = table.last_handle;
         drop(table);
-        Self { inode, permit }
+        Self { inode, permit, handle }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -102,7 +107,6 @@ impl Drop for Binding {
         }
         if row.handles == 0 {
             table.rows.remove(&file);
-            self.unlock_all();
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::time::LEASE;
 use shoal_proto::{Errno, manager};
-use shoal_testkit::cluster;
+use shoal_testkit::{Role, cluster};
 use tokio::time::sleep;
 
 use super::*;
@@ -133,4 +133,35 @@ async fn clients_that_crowd_a_segment_with_interleaved_records_all_get_their_tur
     assert_eq!(join_all(files.into_iter().map(File::close)).await, [Ok(()); WRITERS]);
     let numbers = (0..(WRITERS * RECORDS) as u64).flat_map(u64::to_le_bytes);
     assert!(read(&cluster.client().await, "/shared").await.into_iter().eq(numbers));
+}
+
+/// A burst of unlocks goes through the relay, and lone locks go straight to the leader.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_unlock_of_a_dropped_handle_does_not_end_its_owners_next_lock_in_a_failover() {
+    let cluster = cluster!();
+    // They have different relays, so at least one relay does not lead the files' shard.
+    let [first, second, rival] = &clients(&cluster).await;
+    let paths = |prefix| (0..32).map(move |number| format!("/{prefix}{number}"));
+    let lock_all = async |holder, prefix| {
+        let mut files = Vec::new();
+        for path in paths(prefix) {
+            let file = open(holder, &path).await;
+            file.try_lock(lock(LockMode::Exclusive)).await.unwrap();
+            files.push(file);
+        }
+        files
+    };
+    for server in cluster.names(Role::Meta) {
+        cluster.wait_until_healthy();
+        let earlier = tokio::join!(lock_all(first, "a"), lock_all(second, "b"));
+        cluster.pause(server);
+        drop(earlier);
+        let _held = tokio::join!(lock_all(first, "a"), lock_all(second, "b"));
+        cluster.resume(server);
+        cluster.wait_until_healthy();
+        for path in paths("a").chain(paths("b")) {
+            let taken = open(rival, &path).await.try_lock(lock(LockMode::Shared)).await;
+            assert_eq!(taken, Err(Errno::WouldBlock), "{path}, after a pause of {server}");
+        }
+    }
 }

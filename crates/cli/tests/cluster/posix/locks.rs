@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -13,7 +13,7 @@ use nix::errno::Errno;
 use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
 use nix::fcntl::fcntl;
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
-use shoal_testkit::{Role, cluster, eventually};
+use shoal_testkit::{Role, TestCluster, cluster, eventually};
 
 use super::{errno, on_both};
 
@@ -189,5 +189,37 @@ fn a_lock_does_not_end_with_the_late_close_of_an_earlier_open_file() {
             thread::sleep(Duration::from_millis(50));
             assert!(is_locked(&theirs, 1), "{name} was lost in round {round}");
         }
+    }
+}
+
+/// Sets how many requests that nobody waits for, such as releases, the kernel passes on at a time.
+fn limit_background_requests(cluster: &TestCluster, limit: u32) {
+    let connection = libc::minor(cluster.mount(0).metadata().unwrap().dev());
+    let script = format!("mount -t fusectl none $0; echo {limit} >$0/{connection}/max_background");
+    let mut shell = Command::new("unshare");
+    shoal_testkit::run(shell.args(["--mount", "sh", "-ec", &script, "/sys/fs/fuse/connections"]));
+}
+
+#[test]
+fn a_release_ends_only_its_own_files_locks_however_long_the_kernel_holds_it_back() {
+    let cluster = cluster!(mounts: 2);
+    let [ours, theirs] = on_both(&cluster, "file");
+    let theirs = open(theirs);
+    let set = |file: &File, byte| fcntl(file, F_OFD_SETLK(&range(F_WRLCK, byte, 1))).map(drop);
+    let locked = |byte| Some(open(ours.clone())).filter(|file| set(file, byte).is_ok()).unwrap();
+
+    limit_background_requests(&cluster, 0);
+    let mut held = Vec::new();
+    for byte in (0..20).step_by(2) {
+        drop(locked(byte));
+        held.push(locked(byte + 1));
+    }
+    limit_background_requests(&cluster, 100);
+    // The next release sets the others going.
+    drop(open(ours.clone()));
+
+    for byte in (0..20).step_by(2) {
+        eventually("it is released", Duration::from_secs(30), || set(&theirs, byte).is_ok());
+        assert_eq!(set(&theirs, byte + 1), Err(Errno::EAGAIN));
     }
 }
