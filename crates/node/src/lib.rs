@@ -40,8 +40,5 @@ pub fn open_disk(config: &NodeConfig) -> Result<Native, Error> {
 
 /// The size of the file system that `dir` is on, or zeros if it will not tell.
 pub fn space(dir: &Path) -> Space {
-    nix::sys::statvfs::statvfs(dir).map_or(Space::default(), |disk| Space {
-        total_bytes: disk.blocks() * disk.fragment_size(),
-        free_bytes: disk.blocks_available() * disk.fragment_size(),
-    })
+    shoal_datadir::space(dir).unwrap_or_default()
 }

@@ -14,39 +14,46 @@ mod server;
 mod store;
 mod survey;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use disk::{Disk, File, Folder, MemoryDisk};
+use disk::Folder;
+pub use disk::{Disk, File, MemoryDisk};
 use duties::Duties;
 use parking_lot::Mutex;
 use server::Server;
 use shoal_config::NodeConfig;
+use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_fragment::Servers;
 use shoal_proto::group::Incarnation;
 use shoal_proto::manager::Report;
 use shoal_rpc::{Endpoint, Lane, ListenError};
 use shoal_session::Reporter;
-pub use store::OpenError;
 use store::Store;
 use tokio::task::JoinSet;
 
+/// Why an object server could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Config(#[from] shoal_config::Error),
     #[error(transparent)]
     Listen(#[from] ListenError),
-    #[error("cannot use {}: {cause}", path.display())]
-    Disk { path: PathBuf, cause: OpenError },
+    #[error(transparent)]
+    Claim(#[from] ClaimError),
+    #[error("cannot read {path}: {cause}")]
+    Disk { path: PathBuf, cause: io::Error },
     #[error("cannot start threads: {0}")]
-    Threads(std::io::Error),
+    Threads(io::Error),
 }
 
 /// Runs a server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
-    let disk = Folder::open(&config.data_dir).map_err(|cause| disk_error(config, cause.into()))?;
+    let stamp =
+        Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
+    let disk = Folder(DataDir::claim(&config.data_dir, &stamp)?);
     // Few threads, since a machine may run one server for each of its many disks.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
@@ -64,9 +71,8 @@ pub async fn serve(
     disk: Arc<dyn Disk>,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
-    let owner = format!("cluster-{}.server-{}", config.cluster, config.id);
-    let opened = Store::open(disk, &owner, config.capacity_bytes).await;
-    let (store, writer) = opened.map_err(|cause| disk_error(config, cause))?;
+    let opened = Store::open(disk, config.capacity_bytes).await;
+    let (store, writer) = opened.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })?;
     tracing::info!(fragments = store.index().fragments(), "serving");
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
@@ -116,8 +122,4 @@ async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig) {
         }
         reporter.pause().await;
     }
-}
-
-fn disk_error(config: &NodeConfig, cause: OpenError) -> Error {
-    Error::Disk { path: config.data_dir.clone(), cause }
 }

@@ -23,24 +23,14 @@ pub use writer::Writer;
 
 use crate::disk::{Disk, on_disk};
 
-/// Begins the name of an empty file that says whose the disk is. No flipped byte can reach a name.
-const STAMP_PREFIX: &str = "shoal-objects";
+/// Rises with any change to what is stored.
+pub const FORMAT: u32 = 1;
+/// Begins the name of an empty file. No flipped byte can reach a name.
 const FORMATION_PREFIX: &str = "formation-";
-const FORMAT: u32 = 1;
 /// The most bytes of puts that wait for the disk. The network holds large puts back sooner, which
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
 const READS_AT_ONCE: usize = 4;
-
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(
-        "it is stamped `{found}`, not `{expected}`; use this server's own disk, or an empty one"
-    )]
-    Foreign { found: String, expected: String },
-}
 
 pub struct Store {
     disk: Arc<dyn Disk>,
@@ -52,14 +42,12 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens a disk that is empty, or was last opened by this `owner`.
+    /// Finds what earlier runs have left on the disk.
     pub async fn open(
         disk: Arc<dyn Disk>,
-        owner: &str,
         capacity_bytes: Option<u64>,
-    ) -> Result<(Self, Writer), OpenError> {
-        let stamp = format!("{STAMP_PREFIX}.format-{FORMAT}.{owner}");
-        let (index, freed, next_number) = on_disk(&disk, |disk| load(disk, stamp)).await?;
+    ) -> io::Result<(Self, Writer)> {
+        let (index, freed, next_number) = on_disk(&disk, load).await?;
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
             disk,
@@ -182,14 +170,8 @@ fn is_shortage(error: &io::Error) -> bool {
 }
 
 /// The index, what it has no use for, and the number of the last segment.
-fn load(disk: &dyn Disk, stamp: String) -> Result<(Index, Freed, u64), OpenError> {
-    let names = disk.list()?;
-    match names.iter().find(|name| name.starts_with(STAMP_PREFIX)) {
-        Some(found) if *found == stamp => {}
-        Some(found) => return Err(OpenError::Foreign { found: found.clone(), expected: stamp }),
-        None => drop(disk.create(&stamp)?),
-    }
-    let mut segments: Vec<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
+fn load(disk: &dyn Disk) -> io::Result<(Index, Freed, u64)> {
+    let mut segments: Vec<_> = disk.list()?.iter().filter_map(|name| SegmentId::parse(name)).collect();
     segments.sort();
     let (mut index, mut freed) = (Index::default(), Freed::default());
     for &id in &segments {

@@ -103,7 +103,7 @@ impl Managers {
 }
 
 impl ManagerError {
-    fn may_pass(&self) -> bool {
+    pub(crate) fn may_pass(&self) -> bool {
         match self {
             Self::Refused(refusal) => *refusal == Refusal::NotReady,
             Self::Unreachable { cause, .. } => !cause.is_misconfiguration(),

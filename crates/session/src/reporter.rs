@@ -74,9 +74,10 @@ impl Reporter {
             Ok(_) => ManagerError::Unexpected,
             Err(error) => error,
         };
-        let is_refused = matches!(error, ManagerError::Refused(_));
+        // Ordinary failures take turns during an outage. One that will not pass is always news.
+        let is_lasting = matches!(error, ManagerError::Refused(_)) || !error.may_pass();
         let before = self.complaint.replace(error.to_string());
-        if before.is_none() || (is_refused && before != self.complaint) {
+        if before.is_none() || (is_lasting && before != self.complaint) {
             tracing::warn!(%error, "out of touch with the managers");
         }
         None

@@ -1,9 +1,8 @@
 //! A folder of a local file system that can punch holes, such as ext4 or XFS.
 
-use std::fs::{self, TryLockError};
+use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -11,31 +10,13 @@ use futures_util::future::BoxFuture;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::Errno;
+use shoal_datadir::DataDir;
 use shoal_proto::manager::Space;
 
 use super::{Disk, File};
 
-pub struct Folder {
-    path: PathBuf,
-    /// Locked, to keep a second server out.
-    handle: fs::File,
-}
-
-impl Folder {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
-        let handle = fs::File::open(path)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another server is using it"),
-            TryLockError::Error(error) => error,
-        })?;
-        // Makes the folder's own name durable, and whatever a killed process left half done.
-        for folder in path.canonicalize()?.ancestors().take(3) {
-            fs::File::open(folder)?.sync_all()?;
-        }
-        Ok(Self { path: path.into(), handle })
-    }
-}
+/// The disk of a real server.
+pub struct Folder(pub DataDir);
 
 impl Disk for Folder {
     fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
@@ -44,30 +25,28 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        fs::read_dir(&self.path)?.map(|entry| entry.map(name)).collect()
+        fs::read_dir(self.0.path())?.map(|entry| entry.map(name)).collect()
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = fs::File::create_new(self.path.join(name))?;
-        self.handle.sync_all()?;
+        let file = fs::File::create_new(self.0.path().join(name))?;
+        self.0.sync()?;
         Ok(Box::new(file))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = fs::File::options().read(true).write(true).open(self.path.join(name))?;
+        let file = fs::File::options().read(true).write(true).open(self.0.path().join(name))?;
         // What follows a fragment is some other file's, and clients read ahead for themselves.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         Ok(Box::new(file))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.0.path().join(name))
     }
 
     fn space(&self) -> io::Result<Space> {
-        let stat = rustix::fs::fstatvfs(&self.handle)?;
-        let bytes = |blocks| blocks * stat.f_frsize;
-        Ok(Space { total_bytes: bytes(stat.f_blocks), free_bytes: bytes(stat.f_bavail) })
+        self.0.space()
     }
 }
 

@@ -29,7 +29,7 @@ async fn run<T>(disk: &(impl Disk + Clone), story: impl AsyncFnOnce(&Store) -> T
 }
 
 async fn run_on<T>(disk: Arc<dyn Disk>, story: impl AsyncFnOnce(&Store) -> T) -> T {
-    let (store, writer) = Store::open(disk, "test", None).await.unwrap();
+    let (store, writer) = Store::open(disk, None).await.unwrap();
     select_biased! {
         () = writer.run(&store, || 0x5a17).fuse() => unreachable!(),
         end = story(&store).fuse() => end,
@@ -166,7 +166,7 @@ async fn a_full_disk_refuses_puts_loses_nothing_and_still_deletes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn bad_bytes_a_second_shape_and_another_servers_disk_are_refused() {
+async fn bad_bytes_and_a_second_shape_are_refused() {
     let disk = MemoryDisk::new(1 << 30);
     run(&disk, async |store| {
         assert_eq!(store.put(sample(0, 100).0, sample(1, 100).1).await, Err(Refusal::Corrupt));
@@ -175,22 +175,23 @@ async fn bad_bytes_a_second_shape_and_another_servers_disk_are_refused() {
         assert_eq!(check(store, 0, 200).await, Err(Refusal::Missing));
     })
     .await;
-    let opened = Store::open(Arc::new(disk), "another", None).await;
-    assert!(matches!(opened, Err(OpenError::Foreign { .. })));
 }
 
 #[tokio::test]
 async fn on_a_real_disk_deleting_frees_space_and_a_restart_finds_the_rest() {
     use std::os::unix::fs::MetadataExt;
 
+    use shoal_datadir::{DataDir, Stamp};
+    use shoal_proto::NodeId;
+
     let dir = tempfile::tempdir().unwrap();
-    let folder = || Arc::new(Folder::open(dir.path()).unwrap());
+    let stamp = Stamp { cluster: "ours".into(), server: NodeId(1), format: FORMAT };
+    let folder = || Arc::new(Folder(DataDir::claim(dir.path(), &stamp).unwrap()));
     let used_mib = || {
         let files = std::fs::read_dir(dir.path()).unwrap();
         files.map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum::<u64>() >> 20
     };
     run_on(folder(), async |store| {
-        assert!(Folder::open(dir.path()).is_err(), "a second server was let in");
         put_all(store, 0..80, MIB).await;
         assert_eq!(used_mib(), 80);
         delete(store, (0..80).step_by(2)).await;

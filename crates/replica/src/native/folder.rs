@@ -1,7 +1,7 @@
-//! The data folder: whose it is, how full its disk is, and what happens when it is damaged.
+//! The data folder: what it holds, and what happens when it fills up or is damaged.
 
 use std::fmt::Display;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -11,16 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::fcntl::{FallocateFlags, fallocate};
-use nix::sys::statvfs::fstatvfs;
-use serde::{Deserialize, Serialize};
-use shoal_proto::{NodeId, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use shoal_datadir::{ClaimError, DataDir, Stamp};
+use shoal_proto::NodeId;
+use shoal_proto::manager::Space;
 
 /// Rises with any change to what is stored, a machine's rows and entries included.
 const FORMAT: u32 = 1;
 
-/// There are two, so that damage to one does not cost everything else.
-const IDENTITIES: [&str; 2] = ["identity", "identity.copy"];
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";
 const MOST_RESERVED_BYTES: u64 = 128 << 20;
@@ -47,67 +44,27 @@ impl Part {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("{0} is in use by another process")]
-    InUse(PathBuf),
-    #[error("{path} has format {found}, and this program reads only format {FORMAT}")]
-    Format { path: PathBuf, found: u32 },
-    #[error("{path} belongs to another cluster ({found}); empty it, or name another folder")]
-    OtherCluster { path: PathBuf, found: String },
-    #[error("{path} belongs to node {found}; empty it, or name another folder")]
-    OtherNode { path: PathBuf, found: NodeId },
+    #[error(transparent)]
+    Claim(#[from] ClaimError),
     #[error("the data folder is damaged: {0}")]
     Damaged(String),
     #[error("cannot use the data folder: {0}")]
     Io(#[from] io::Error),
 }
 
-/// Its encoding must never change, or no other version could say why it refuses the folder.
-#[derive(Clone, Serialize, Deserialize)]
-struct Identity {
-    format: u32,
-    cluster: String,
-    node: NodeId,
-}
-
 pub struct Folder {
-    path: PathBuf,
-    /// Locked for as long as anything in the folder is open.
-    handle: File,
+    /// Claimed for as long as anything in it is open.
+    dir: DataDir,
     is_short_of_space: AtomicBool,
 }
 
 impl Folder {
-    pub fn open(path: &Path, cluster: &str, node: NodeId) -> Result<Self, OpenError> {
-        fs::create_dir_all(path)?;
-        let handle = File::open(path)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => OpenError::InUse(path.into()),
-            TryLockError::Error(error) => error.into(),
-        })?;
-        let folder = Self { path: path.into(), handle, is_short_of_space: false.into() };
+    pub fn open(path: &Path, cluster: &str, server: NodeId) -> Result<Self, OpenError> {
+        let dir = DataDir::claim(path, &Stamp { cluster: cluster.into(), server, format: FORMAT })?;
+        let folder = Self { dir, is_short_of_space: false.into() };
         folder.check_space();
-        let [first, second] = IDENTITIES.map(|name| folder.read_identity(name));
-        let identities = [first?, second?];
-        match identities.iter().flatten().next().cloned() {
-            Some(Identity { format: found, .. }) if found != FORMAT => {
-                return Err(OpenError::Format { path: folder.path, found });
-            }
-            Some(Identity { cluster: found, .. }) if found != cluster => {
-                return Err(OpenError::OtherCluster { path: folder.path, found });
-            }
-            Some(Identity { node: found, .. }) if found != node => {
-                return Err(OpenError::OtherNode { path: folder.path, found });
-            }
-            Some(_) => {}
-            None => {
-                if Part::ALL.into_iter().any(|part| folder.path(part).exists()) {
-                    folder.set_aside(Part::Log, "it does not say whose it is")?;
-                }
-            }
-        }
-        let identity = Identity { format: FORMAT, cluster: cluster.into(), node };
-        for (name, _) in IDENTITIES.iter().zip(identities).filter(|(_, found)| found.is_none()) {
-            folder.write_identity(name, &identity)?;
+        if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
+            folder.set_aside(Part::Log, "it does not say whose it is")?;
         }
         for part in Part::ALL {
             if let Ok(reason) = fs::read(folder.sentence(part)) {
@@ -118,7 +75,7 @@ impl Folder {
     }
 
     pub fn path(&self, part: Part) -> PathBuf {
-        self.path.join(part.name())
+        self.dir.path().join(part.name())
     }
 
     /// A file whose presence tells the next start not to trust the part.
@@ -127,23 +84,7 @@ impl Folder {
     }
 
     fn aside(&self, part: Part) -> PathBuf {
-        self.path.join(DAMAGED).join(part.name())
-    }
-
-    fn read_identity(&self, name: &str) -> io::Result<Option<Identity>> {
-        let bytes = unless_missing(fs::read(self.path.join(name)))?;
-        let checked =
-            bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-        Ok(checked.and_then(|(body, _)| codec::decode(body).ok()))
-    }
-
-    fn write_identity(&self, name: &str, identity: &Identity) -> io::Result<()> {
-        let mut bytes = codec::encode(identity);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let path = self.path.join(name);
-        fs::write(&path, bytes)?;
-        File::open(path)?.sync_all()?;
-        self.handle.sync_all()
+        self.dir.path().join(DAMAGED).join(part.name())
     }
 
     /// Leaves the part empty, which every replica knows how to come back from.
@@ -154,17 +95,17 @@ impl Folder {
         }
         let aside = self.aside(part);
         tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
-        fs::create_dir_all(self.path.join(DAMAGED))?;
+        fs::create_dir_all(self.dir.path().join(DAMAGED))?;
         if self.path(part).exists() {
             unless_missing(fs::remove_dir_all(&aside))?;
             fs::rename(self.path(part), aside)?;
         }
         unless_missing(fs::remove_file(self.sentence(part)))?;
-        self.handle.sync_all()
+        self.dir.sync()
     }
 
     pub fn has_replaced_damage(&self) -> bool {
-        self.path.join(DAMAGED).exists()
+        self.dir.path().join(DAMAGED).exists()
     }
 
     /// Restarts, to come back without the part.
@@ -176,7 +117,7 @@ impl Folder {
     /// Starts this program again, in this process. Whoever was reading cannot be told that it
     /// failed, so nothing may go on.
     pub fn restart(&self, reason: impl Display) -> ! {
-        tracing::error!(%reason, folder = %self.path.display(), "cannot read; restarting");
+        tracing::error!(%reason, folder = %self.dir.path().display(), "cannot read; restarting");
         // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
         unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
         let mut arguments = std::env::args_os();
@@ -196,21 +137,16 @@ impl Folder {
         self.is_short_of_space.load(Relaxed)
     }
 
-    /// The size of the disk, and how much of it is free.
-    pub fn space(&self) -> (u64, u64) {
-        fstatvfs(&self.handle).map_or((0, 0), |stats| {
-            (
-                stats.blocks() * stats.fragment_size(),
-                stats.blocks_available() * stats.fragment_size(),
-            )
-        })
+    /// Zeros, if the disk will not tell.
+    pub fn space(&self) -> Space {
+        self.dir.space().unwrap_or_default()
     }
 
     /// Spends the reserve when less than its size is free, and saves it up again when there is
     /// plenty. Space is short for as long as there is no reserve.
     pub fn check_space(&self) {
-        let (total, free) = self.space();
-        let (path, size) = (self.path.join(RESERVE), MOST_RESERVED_BYTES.min(total / 8));
+        let Space { total_bytes: total, free_bytes: free } = self.space();
+        let (path, size) = (self.dir.path().join(RESERVE), MOST_RESERVED_BYTES.min(total / 8));
         let has_reserve = fs::metadata(&path).is_ok_and(|file| file.len() >= size);
         let is_short = free < if has_reserve { size } else { size * 5 / 2 };
         if is_short {

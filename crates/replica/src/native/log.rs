@@ -49,7 +49,7 @@ impl MessageExt for ByIndex {
 
 impl SharedLog {
     pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        let log_bytes = (folder.space().0 / 8).clamp(1 << 20, MOST_LOG_BYTES);
+        let log_bytes = (folder.space().total_bytes / 8).clamp(1 << 20, MOST_LOG_BYTES);
         let config = Config {
             dir: folder.path(Part::Log).to_string_lossy().into_owned(),
             target_file_size: ReadableSize(log_bytes / 8),

@@ -104,7 +104,7 @@ fn options(disk_bytes: u64) -> Options {
 
 impl SharedTable {
     pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        match DB::open(&options(folder.space().0), folder.path(Part::Table)) {
+        match DB::open(&options(folder.space().total_bytes), folder.path(Part::Table)) {
             Ok(db) => Ok(Self { db, folder }),
             // A file that the others name and that is not there is damage too.
             Err(error)
@@ -140,7 +140,7 @@ impl SharedTable {
         GroupTable {
             view,
             applied: record.applied,
-            burst_bytes: (self.folder.space().0 / 128).clamp(1 << 18, BURST_BYTES) as usize,
+            burst_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, BURST_BYTES) as usize,
             unsaved: None,
             saving: None,
         }

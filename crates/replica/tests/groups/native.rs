@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::vec::Drain;
 
 use bytes::Bytes;
+use shoal_datadir::{ClaimError, Obstacle};
 use shoal_machine::{MemoryStore, Read, Store};
 use shoal_proto::NodeId;
 use shoal_replica::disk::{Applied, Position};
@@ -36,7 +37,7 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
 /// Waits for the threads of whoever had the folder before.
 pub fn open(path: &Path, cluster: &str, node: u32) -> Result<Native, OpenError> {
     eventually(|| match Native::open(path, cluster, NodeId(node)) {
-        Err(OpenError::InUse(_)) => None,
+        Err(OpenError::Claim(ClaimError { obstacle: Obstacle::InUse, .. })) => None,
         outcome => Some(outcome),
     })
 }
@@ -168,16 +169,6 @@ fn a_node_whose_table_is_damaged_keeps_its_log_and_borrows_a_table() {
     assert_eq!(rig.length_at(2), 3000);
     assert!(rig.folders[2].path().join("damaged/table").exists());
     assert!(!rig.folders[2].path().join("damaged/log").exists());
-}
-
-#[test]
-fn a_folder_is_refused_to_anyone_but_its_owner() {
-    let folder = TempDir::new().unwrap();
-    let owner = open(folder.path(), "ours", 1).unwrap();
-    assert!(matches!(Native::open(folder.path(), "ours", NodeId(1)), Err(OpenError::InUse(_))));
-    drop(owner);
-    assert!(matches!(open(folder.path(), "theirs", 1), Err(OpenError::OtherCluster { .. })));
-    assert!(matches!(open(folder.path(), "ours", 2), Err(OpenError::OtherNode { .. })));
 }
 
 fn rows(store: &dyn Read, from: &[u8], until: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {

@@ -1,8 +1,10 @@
-//! The Debian package, the mount helper, and disks that are in the wrong place.
+//! The Debian package, the mount helper, and disks and peers that are not ours.
 
+use std::net::TcpListener;
 use std::path::PathBuf;
 
-use shoal_testkit::{cluster, eventually, run};
+use shoal_config::NodeConfig;
+use shoal_testkit::{Role, cluster, eventually, run};
 
 use super::*;
 
@@ -40,21 +42,56 @@ fn the_packages_helper_mounts_and_its_units_and_pages_are_there() {
 }
 
 #[test]
-fn another_clusters_disk_or_another_servers_is_refused() {
+fn a_disk_of_another_cluster_server_or_format_is_refused_and_left_as_it_is() {
     let (ours, theirs) = (cluster!(), cluster!());
     [&ours, &theirs].iter().for_each(|cluster| cluster.local().down().unwrap());
     let start_on = |name: &str, disk: &Path| {
-        let (node, config) = (ours.node(name), ours.scratch("misplaced.toml"));
-        let text = fs::read_to_string(&node.config).unwrap();
-        let [own, other] = [node.place.path(), disk].map(|path| path.to_str().unwrap());
-        fs::write(&config, text.replace(own, other)).unwrap();
-        complaint(shoal(&ours, node.role.name()).arg("--config").arg(config))
+        let (node, path) = (ours.node(name), ours.scratch("misplaced.toml"));
+        let config = NodeConfig::load(&node.config).unwrap();
+        NodeConfig { data_dir: disk.into(), ..config }.save(&path).unwrap();
+        let contents = || run(Command::new("ls").args(["-lR", "--full-time"]).arg(disk));
+        let before = contents();
+        let said = complaint(shoal(&ours, node.role.name()).arg("--config").arg(path));
+        assert_eq!(contents(), before);
+        said
     };
-    for (name, words) in
-        [("manager0", "another cluster"), ("meta0", "another cluster"), ("object0", "own disk")]
-    {
-        assert!(start_on(name, theirs.node(name).place.path()).contains(words), "{name}");
+    for name in ["manager0", "meta0", "object0"] {
+        let said = start_on(name, theirs.node(name).place.path());
+        assert!(said.contains("belongs to another cluster"), "{said}");
+        for other in ["manager1", "meta1", "object1"] {
+            let said = start_on(name, ours.node(other).place.path());
+            assert!(said.contains("belongs to the server with id"), "{said}");
+        }
+
+        let disk = ours.node(name).place.path();
+        let mut names = fs::read_dir(disk).unwrap().map(|entry| entry.unwrap().path());
+        let stamp = names.find(|path| path.to_str().unwrap().contains(".format-")).unwrap();
+        let from_the_future = stamp.with_extension("format-999");
+        fs::rename(&stamp, &from_the_future).unwrap();
+        let said = start_on(name, disk);
+        assert!(said.contains("it has format 999, and this program format"), "{said}");
+        fs::rename(from_the_future, stamp).unwrap();
     }
-    assert!(start_on("meta0", ours.node("meta1").place.path()).contains("belongs to node"));
     ours.up();
+}
+
+#[test]
+fn managers_of_another_version_are_named_as_such_to_commands_and_in_a_servers_log() {
+    let cluster = cluster!();
+    cluster.names(Role::Manager).iter().for_each(|name| cluster.kill(name));
+    let log = || fs::read_to_string(&cluster.node("object0").log).unwrap();
+    eventually("they are missed", PATIENCE, || log().contains("out of touch"));
+
+    let successor = TcpListener::bind(cluster.node("manager0").address).unwrap();
+    thread::spawn(move || {
+        for mut peer in successor.incoming().flatten() {
+            // The protocol's name, version 999, and a message of no length.
+            let _ = peer.write_all(&[&b"Shoal"[..], &999_u16.to_le_bytes(), &[0]].concat());
+            thread::spawn(move || io::copy(&mut peer, &mut io::sink()));
+        }
+    });
+    let words = "it speaks version 999 of the protocol, and this program version";
+    let said = complaint(&mut cluster.shoal("status"));
+    assert!(said.contains(words), "{said}");
+    eventually("the log says why", PATIENCE, || log().contains(words));
 }

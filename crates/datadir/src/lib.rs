@@ -1,0 +1,160 @@
+//! A server's directory on its disk: whose it is, and how full.
+//!
+//! The owner is written in the *name* of an empty file, which no flipped byte of a file can reach,
+//! and which needs no room on a full disk.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use shoal_proto::NodeId;
+use shoal_proto::manager::Space;
+
+/// Whose a directory is. It is spelled the same for every role and version, or one could not say
+/// why it refuses another's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    pub cluster: String,
+    pub server: NodeId,
+    /// The version of all that this kind of server stores.
+    pub format: u32,
+}
+
+impl Stamp {
+    fn parse(name: &str) -> Option<Self> {
+        let (cluster, rest) = name.strip_prefix("shoal.cluster-")?.split_once(".server-")?;
+        let (server, format) = rest.split_once(".format-")?;
+        let (server, format) = (NodeId(server.parse().ok()?), format.parse().ok()?);
+        Some(Self { cluster: cluster.into(), server, format })
+    }
+
+    fn admit(&self, found: Self) -> Result<(), Obstacle> {
+        if found.cluster != self.cluster {
+            Err(Obstacle::OtherCluster(found.cluster))
+        } else if found.server != self.server {
+            Err(Obstacle::OtherServer(found.server))
+        } else if found.format != self.format {
+            Err(Obstacle::Format { found: found.format, known: self.format })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl fmt::Display for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "shoal.cluster-{}.server-{}.format-{}", self.cluster, self.server, self.format)
+    }
+}
+
+/// A directory that could not be claimed. Nothing in it has been changed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {path}: {obstacle}")]
+pub struct ClaimError {
+    pub path: PathBuf,
+    pub obstacle: Obstacle,
+}
+
+/// Why a directory is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum Obstacle {
+    #[error("it is in use by another server")]
+    InUse,
+    #[error("it belongs to another cluster ({0}); use this server's own disk, or an empty one")]
+    OtherCluster(String),
+    #[error("it belongs to the server with id {0}; use this server's own disk, or an empty one")]
+    OtherServer(NodeId),
+    #[error("it has format {found}, and this program format {known}; run the release that wrote it")]
+    Format { found: u32, known: u32 },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A directory that no other server can use until this is dropped.
+#[derive(Debug)]
+pub struct DataDir {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: File,
+    was_stamped: bool,
+}
+
+impl DataDir {
+    /// Takes a directory that has this stamp or none, making and stamping it as need be.
+    pub fn claim(path: &Path, stamp: &Stamp) -> Result<Self, ClaimError> {
+        Self::lock_and_stamp(path, stamp)
+            .map_err(|obstacle| ClaimError { path: path.into(), obstacle })
+    }
+
+    fn lock_and_stamp(path: &Path, stamp: &Stamp) -> Result<Self, Obstacle> {
+        fs::create_dir_all(path)?;
+        let handle = File::open(path)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Obstacle::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let mut was_stamped = false;
+        for entry in fs::read_dir(path)? {
+            if let Some(found) = Stamp::parse(&entry?.file_name().to_string_lossy()) {
+                stamp.admit(found)?;
+                was_stamped = true;
+            }
+        }
+        if !was_stamped {
+            File::create_new(path.join(stamp.to_string()))?;
+        }
+        // Makes the directory's own name durable, and whatever a killed process left half done.
+        for directory in path.canonicalize()?.ancestors().take(3) {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(Self { path: path.into(), handle, was_stamped })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// If not, whatever it holds is of unknown origin.
+    pub fn was_stamped(&self) -> bool {
+        self.was_stamped
+    }
+
+    /// Makes the names in it durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    pub fn space(&self) -> io::Result<Space> {
+        space(&self.path)
+    }
+}
+
+/// The size of the file system that `path` is on, and what is left for any user.
+pub fn space(path: &Path) -> io::Result<Space> {
+    let disk = rustix::fs::statvfs(path)?;
+    let bytes = |blocks| blocks * disk.f_frsize;
+    Ok(Space { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_is_refused_to_anyone_but_its_owner() {
+        let dir = tempfile::tempdir().unwrap();
+        let claim = |cluster: &str, server, format| {
+            let stamp = Stamp { cluster: cluster.into(), server: NodeId(server), format };
+            DataDir::claim(dir.path(), &stamp).map_err(|error| error.obstacle)
+        };
+        let owner = claim("ours", 1, 1).unwrap();
+        assert!(!owner.was_stamped());
+        assert!(matches!(claim("ours", 1, 1), Err(Obstacle::InUse)));
+        drop(owner);
+
+        assert!(matches!(claim("theirs", 1, 1), Err(Obstacle::OtherCluster(_))));
+        assert!(matches!(claim("ours", 2, 1), Err(Obstacle::OtherServer(NodeId(1)))));
+        assert!(matches!(claim("ours", 1, 2), Err(Obstacle::Format { found: 1, known: 2 })));
+        assert!(claim("ours", 1, 1).unwrap().was_stamped());
+    }
+}
