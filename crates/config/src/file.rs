@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// A file that could not be read, understood or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot read {path}: {cause}")]
@@ -18,6 +19,8 @@ pub enum Error {
     Invalid { path: PathBuf, reason: String },
     #[error("the key file {path} is open to other users; run `chmod 600 {path}`")]
     Exposed { path: PathBuf },
+    #[error("this takes the key in {path}, which you may not read; run it as root")]
+    Withheld { path: PathBuf },
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -29,7 +32,12 @@ pub fn read_secret<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, Er
     if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
         return Err(Error::Exposed { path: path.into() });
     }
-    parse(path, |_| format!("this is not a {kind}'s key file"))
+    parse(path, |_| format!("this is not a {kind}'s key file")).map_err(|error| match error {
+        Error::Read { path, cause } if cause.kind() == io::ErrorKind::PermissionDenied => {
+            Error::Withheld { path }
+        }
+        other => other,
+    })
 }
 
 fn parse<T: DeserializeOwned>(
@@ -46,6 +54,7 @@ pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     replace(path, value, 0o644)
 }
 
+/// As [`write`], but for its owner alone to read.
 pub fn write_secret(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     replace(path, value, 0o600)
 }

@@ -2,6 +2,7 @@
 
 pub mod file;
 mod keys;
+mod roster;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub use file::Error;
 pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret};
+pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::INLINE_BYTES;
 use shoal_proto::map::Role;
@@ -74,21 +76,11 @@ pub struct NodeConfig {
     pub metrics: Option<SocketAddr>,
     /// The servers with which the file system starts. Only managers need them, and all the same.
     #[serde(default)]
-    pub founders: Vec<Founder>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Founder {
-    pub id: NodeId,
-    pub name: String,
-    pub role: Role,
-    /// `HOST:PORT`.
-    pub address: String,
-    pub domain: String,
+    pub founders: Vec<Member>,
 }
 
 impl NodeConfig {
+    /// `journal/sizing.md` has the measurements.
     pub fn default_shards_per_server() -> u16 {
         2
     }
@@ -121,7 +113,7 @@ impl NodeConfig {
             return Err(format!("nobody can connect to {}: set `advertise`", self.listen));
         }
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
-        for Founder { id, name, address, .. } in &self.founders {
+        for Member { id, name, address, .. } in &self.founders {
             check_address("founders", address)?;
             if !ids.insert(id) || !names.insert(name) {
                 return Err(format!("founder {name} (id {id}) repeats another's name or id"));

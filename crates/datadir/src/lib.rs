@@ -64,7 +64,9 @@ pub enum Obstacle {
     OtherCluster(String),
     #[error("it belongs to the server with id {0}; use this server's own disk, or an empty one")]
     OtherServer(NodeId),
-    #[error("it has format {found}, and this program format {known}; run the release that wrote it")]
+    #[error(
+        "it has format {found}, and this program format {known}; run the release that wrote it"
+    )]
     Format { found: u32, known: u32 },
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -1,8 +1,11 @@
+//! What can go wrong, and what to do about it.
+
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+/// Why a cluster could not be made, started or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no cluster in {0}; make one with `shoal local up --dir {0}`")]
@@ -11,7 +14,7 @@ pub enum Error {
     NoNode(String),
     #[error("{0} is already running")]
     Running(String),
-    #[error("a cluster needs at least 3 {0}, so that it can lose one")]
+    #[error("a cluster needs {0}; with three it can lose one")]
     TooFew(&'static str),
     #[error("a cluster on one machine can have at most {0} nodes of each role")]
     TooMany(usize),

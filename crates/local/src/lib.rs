@@ -3,7 +3,7 @@
 //! All that is known of a cluster is in its directory, so any process may take up the controls:
 //!
 //! ```text
-//! cluster.json   the nodes and their addresses      data/NAME   a server's disk, and nothing else
+//! plan.toml      the nodes and their addresses      data/NAME   a server's disk, and nothing else
 //! client.toml    for commands and programs          log/NAME.log
 //! config/        keys, and a file for each node     run/NAME    which process is the node
 //! mnt/N          the mounts

@@ -2,15 +2,19 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use shoal_config::{ClientConfig, ClusterId, Founder, NodeConfig, ServerKeys};
+use shoal_config::{ClientConfig, ClusterId, Member, NodeConfig, Roster, ServerKeys, file};
 use shoal_proto::{NodeId, map};
 
 use crate::Error;
 use crate::error::At;
+
+const FILE: &str = "plan.toml";
+const SERVER_KEY: &str = "config/server.key";
+const CLIENT_KEY: &str = "config/client.key";
 
 const MANAGERS: usize = 3;
 const MOST_OF_A_ROLE: usize = 1000;
@@ -25,6 +29,7 @@ pub struct Shape {
     pub mounts: usize,
 }
 
+/// The roles of servers, and that of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -34,6 +39,7 @@ pub enum Role {
     Mount,
 }
 
+/// A server or a mount.
 #[derive(Clone, Debug, Serialize)]
 pub struct Node {
     /// The role and a number from 0, such as `meta2`.
@@ -49,6 +55,7 @@ pub struct Node {
     id: NodeId,
 }
 
+/// Where a node does its work.
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Place {
@@ -56,7 +63,7 @@ pub enum Place {
     Mountpoint(PathBuf),
 }
 
-/// The contents of `cluster.json`, from which all else follows.
+/// What is kept in [`FILE`], from which all else follows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Plan {
     cluster: ClusterId,
@@ -92,6 +99,20 @@ impl Role {
     }
 }
 
+impl Node {
+    /// `None` for a mount.
+    fn member(&self) -> Option<Member> {
+        let (name, address) = (self.name.clone(), self.address.to_string());
+        Some(Member {
+            id: self.id,
+            role: self.role.as_server()?,
+            domain: name.clone(),
+            name,
+            address,
+        })
+    }
+}
+
 impl Place {
     pub fn path(&self) -> &Path {
         let (Self::DataDir(path) | Self::Mountpoint(path)) = self;
@@ -100,6 +121,14 @@ impl Place {
 }
 
 impl Shape {
+    /// The fewest servers that can do without any one of them.
+    pub const SMALLEST: Self = Self { meta: 3, object: 3, mounts: 0 };
+
+    /// Whether work goes on, with nothing lost, when any one server is.
+    pub fn survives_a_loss(self) -> bool {
+        self.meta >= Self::SMALLEST.meta && self.object >= Self::SMALLEST.object
+    }
+
     fn count(self, role: Role) -> usize {
         match role {
             Role::Manager => MANAGERS,
@@ -114,7 +143,7 @@ impl Shape {
         for (role, what) in [(Role::Meta, "metadata servers"), (Role::Object, "object servers")] {
             if self.count(role) < before.count(role) {
                 return Err(Error::Shrinks(before.count(role), what));
-            } else if self.count(role) < 3 {
+            } else if self.count(role) == 0 {
                 return Err(Error::TooFew(what));
             }
         }
@@ -131,8 +160,8 @@ impl Plan {
             fs::create_dir_all(dir.join(part)).at(dir.join(part))?;
         }
         let keys = ServerKeys::generate();
-        keys.save(&dir.join("config/server.key"))?;
-        keys.client().save(&dir.join("config/client.key"))?;
+        keys.save(&dir.join(SERVER_KEY))?;
+        keys.client().save(&dir.join(CLIENT_KEY))?;
 
         let network = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..) & 0xf0, 0);
         let is_taken = |port| {
@@ -145,61 +174,32 @@ impl Plan {
     }
 
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        let path = dir.join("cluster.json");
-        match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::NoCluster(dir.into())),
-            text => serde_json::from_slice(&text.at(&path)?).at(&path),
-        }
+        let path = dir.join(FILE);
+        if path.exists() { Ok(file::read(&path)?) } else { Err(Error::NoCluster(dir.into())) }
     }
 
     /// Writes the configs that are missing, leaving any that a user may have edited, and then
     /// the plan itself.
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
-        let founders: Vec<_> = self.lay_out(dir, self.founders).filter_map(founder).collect();
-        let managers: Vec<_> = founders[..MANAGERS].iter().map(|it| it.address.clone()).collect();
-        let client = |source: Option<IpAddr>| ClientConfig {
-            data: Default::default(),
-            cluster: self.cluster,
-            managers: managers.clone(),
-            key_file: dir.join("config/client.key"),
-            source,
-            route: Default::default(),
-            metrics: source.map(|address| (address, self.port + 1).into()),
-        };
+        let founders = self.lay_out(dir, self.founders).filter_map(|node| node.member()).collect();
+        let roster = Roster { cluster: self.cluster, founders };
+        let client = roster.client(dir.join(CLIENT_KEY));
         if !dir.join("client.toml").exists() {
-            client(None).save(&dir.join("client.toml"))?;
+            client.save(&dir.join("client.toml"))?;
         }
-        for node in self.nodes(dir).into_iter().filter(|node| !node.config.exists()) {
-            let source = Some(node.address.ip());
-            let Some(role) = node.role.as_server() else {
-                client(source).save(&node.config)?;
-                continue;
-            };
-            let config = NodeConfig {
-                cluster: self.cluster,
-                id: node.id,
-                role,
-                listen: node.address,
-                advertise: None,
-                source,
-                data_dir: node.place.path().into(),
-                domain: node.name.clone(),
-                name: node.name,
-                key_file: dir.join("config/server.key"),
-                managers: managers.clone(),
-                founders: if node.role == Role::Manager { founders.clone() } else { Vec::new() },
-                squash_root: false,
-                tls: false,
-                shards_per_server: NodeConfig::default_shards_per_server(),
-                capacity_bytes: None,
-                scrub_pause_s: None,
-                metrics: Some((node.address.ip(), self.port + 1).into()),
-            };
-            config.save(&node.config)?;
+        for node in self.lay_out(dir, self.shape).filter(|node| !node.config.exists()) {
+            let ip = node.address.ip();
+            let (source, metrics) = (Some(ip), Some((ip, self.port + 1).into()));
+            match node.member() {
+                Some(member) => {
+                    let disk = node.place.path().into();
+                    let plain = roster.node(member, node.address, disk, dir.join(SERVER_KEY));
+                    NodeConfig { source, metrics, ..plain }.save(&node.config)?;
+                }
+                None => ClientConfig { source, metrics, ..client.clone() }.save(&node.config)?,
+            }
         }
-        let (draft, path) = (dir.join("cluster.new"), dir.join("cluster.json"));
-        fs::write(&draft, serde_json::to_vec_pretty(self).at(&draft)?).at(&draft)?;
-        fs::rename(draft, &path).at(&path)
+        Ok(file::write(&dir.join(FILE), self)?)
     }
 
     pub fn nodes(&self, dir: &Path) -> Vec<Node> {
@@ -229,14 +229,4 @@ impl Plan {
             name,
         }
     }
-}
-
-fn founder(node: Node) -> Option<Founder> {
-    Some(Founder {
-        id: node.id,
-        role: node.role.as_server()?,
-        address: node.address.to_string(),
-        domain: node.name.clone(),
-        name: node.name,
-    })
 }

@@ -5,7 +5,7 @@ use std::vec::Drain;
 
 use bytes::Bytes;
 use metrics::histogram;
-use shoal_config::{Founder, NodeConfig};
+use shoal_config::{Member, NodeConfig};
 use shoal_node::{Error, Peers};
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Identity, Refusal, ReplicaState, Reply, Report, Request, Space};
@@ -89,9 +89,8 @@ fn ask(
 }
 
 fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
-    let founder = |Founder { id, name, role, address, domain }| {
-        (id, Identity { name, role, address, domain })
-    };
+    let founder =
+        |Member { id, name, role, address, domain }| (id, Identity { name, role, address, domain });
     Config {
         name_key: config.cluster.name_key(),
         keys: endpoint.server_keys().expect("the endpoint is a server's"),

@@ -72,7 +72,8 @@ pub async fn serve(
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let opened = Store::open(disk, config.capacity_bytes).await;
-    let (store, writer) = opened.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })?;
+    let (store, writer) =
+        opened.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })?;
     tracing::info!(fragments = store.index().fragments(), "serving");
 
     let incarnation = Incarnation(endpoint.env().random() as u32);

@@ -171,7 +171,8 @@ fn is_shortage(error: &io::Error) -> bool {
 
 /// The index, what it has no use for, and the number of the last segment.
 fn load(disk: &dyn Disk) -> io::Result<(Index, Freed, u64)> {
-    let mut segments: Vec<_> = disk.list()?.iter().filter_map(|name| SegmentId::parse(name)).collect();
+    let mut segments: Vec<_> =
+        disk.list()?.iter().filter_map(|name| SegmentId::parse(name)).collect();
     segments.sort();
     let (mut index, mut freed) = (Index::default(), Freed::default());
     for &id in &segments {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use shoal_client::{Client, Options};
-use shoal_config::{ClusterId, Founder, NodeConfig, RoutePolicy, ServerKeys};
+use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
 use shoal_proto::NodeId;
 use shoal_proto::manager::{Request, Verb};
 use shoal_proto::map::Role;
@@ -22,9 +22,8 @@ pub struct Cluster {
     pub clients: Vec<Host>,
     /// How long a healthy disk takes to sync.
     pub sync_time: Millis,
-    id: ClusterId,
+    roster: Roster,
     keys: ServerKeys,
-    founders: Vec<Founder>,
     shards_per_server: u16,
 }
 
@@ -44,7 +43,7 @@ impl Cluster {
         for (role, count) in counts {
             for number in 0..count {
                 let host = world.add_host(format!("{role:?}{number}").to_lowercase());
-                founders.push(founder(&world, host, role));
+                founders.push(member(&world, host, role));
                 servers.insert(host, Server { role, drive: Drive::empty() });
             }
         }
@@ -54,9 +53,8 @@ impl Cluster {
             world,
             servers,
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
-            id: ClusterId(rng.u128(..).to_le_bytes()),
+            roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
-            founders,
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
         };
         cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
@@ -73,7 +71,7 @@ impl Cluster {
     /// Has an operator say `verb` of a server, as soon as the managers listen.
     pub fn operate(&mut self, server: Host, verb: Verb) {
         let request = Request::Operate { server: self.world.name(server).into(), verb };
-        let (id, keys, managers) = (self.id, self.keys.clone(), self.managers());
+        let (id, keys, managers) = (self.roster.cluster, self.keys.clone(), self.roster.managers());
         let host = self.world.add_host("operator".into());
         self.world.start(host, |env| async move {
             let endpoint = Endpoint::server(env, id, NodeId(host.0 as u32), keys);
@@ -110,11 +108,11 @@ impl Cluster {
             [RoutePolicy::Auto, RoutePolicy::Relay, RoutePolicy::Direct][self.world.rng.usize(..3)];
         let name = self.world.name(host).to_owned();
         let options = Options {
-            session: shoal_session::Options { managers: self.managers(), route, name },
+            session: shoal_session::Options { managers: self.roster.managers(), route, name },
             // One small block lives with the inode, and more go to the object servers.
             data: shoal_data::Settings { inline_bytes: SMALL_BLOCK_BYTES, ..Default::default() },
         };
-        let (id, keys) = (self.id, self.keys.client());
+        let (id, keys) = (self.roster.cluster, self.keys.client());
         self.world.start(host, |env| async move {
             let endpoint = Endpoint::guest(env, id, keys);
             loop {
@@ -134,38 +132,16 @@ impl Cluster {
         }
     }
 
-    fn managers(&self) -> Vec<String> {
-        self.hosts_of(Some(Role::Manager)).into_iter().map(Host::address).collect()
-    }
-
     fn config(&self, host: Host) -> NodeConfig {
-        let Founder { id, name, role, address, domain } =
-            founder(&self.world, host, self.servers[&host].role);
-        NodeConfig {
-            cluster: self.id,
-            id,
-            name,
-            role,
-            listen: address.parse().expect("a host's address is numeric"),
-            advertise: None,
-            source: None,
-            data_dir: PathBuf::new(),
-            domain,
-            key_file: PathBuf::new(),
-            managers: self.managers(),
-            squash_root: false,
-            tls: false,
-            shards_per_server: self.shards_per_server,
-            capacity_bytes: None,
-            scrub_pause_s: None,
-            metrics: None,
-            founders: self.founders.clone(),
-        }
+        let member = member(&self.world, host, self.servers[&host].role);
+        let listen = member.address.parse().expect("a host's address is numeric");
+        let plain = self.roster.node(member, listen, PathBuf::new(), PathBuf::new());
+        NodeConfig { shards_per_server: self.shards_per_server, ..plain }
     }
 }
 
 /// Each server is a failure domain of its own.
-fn founder(world: &World, host: Host, role: Role) -> Founder {
+fn member(world: &World, host: Host, role: Role) -> Member {
     let (id, name) = (NodeId(host.0 as u32), world.name(host).to_owned());
-    Founder { id, name: name.clone(), role, address: host.address(), domain: name }
+    Member { id, name: name.clone(), role, address: host.address(), domain: name }
 }

@@ -35,6 +35,7 @@ struct Section {
     port: Option<u16>,
 }
 
+/// One disk of one host, and the process that serves it.
 #[derive(Clone, Debug)]
 pub struct Server {
     pub name: String,
@@ -106,6 +107,7 @@ fn servers_of(role: Role, sections: &[Section], default_port: u16) -> Result<Vec
 }
 
 impl Server {
+    /// `HOST:PORT`.
     pub fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)
     }

@@ -13,16 +13,15 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use description::Description;
 pub use description::Server;
 use serde::{Deserialize, Serialize};
-use shoal_config::{ClientConfig, ClusterId, Error, Founder, NodeConfig, ServerKeys, file};
+use shoal_config::{ClientConfig, ClusterId, Error, Member, NodeConfig, Roster, ServerKeys, file};
 use shoal_proto::NodeId;
-use shoal_proto::map::Role;
 
 const REGISTER: &str = "register.toml";
 const SERVER_KEY: &str = "server.key";
@@ -41,6 +40,7 @@ struct Site {
     description: Description,
     servers: Vec<Server>,
     register: Register,
+    roster: Roster,
     keys: ServerKeys,
 }
 
@@ -50,25 +50,28 @@ pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
     let description: Description = file::read(path)?;
     let servers =
         description.servers().map_err(|reason| Error::Invalid { path: path.into(), reason })?;
-    let (mut register, keys) = if out.join(REGISTER).exists() {
-        (file::read(&out.join(REGISTER))?, ServerKeys::load(&out.join(SERVER_KEY))?)
-    } else {
-        let keys = ServerKeys::generate();
-        written(out, |out| DirBuilder::new().recursive(true).mode(0o700).create(out))?;
-        keys.save(&out.join(SERVER_KEY))?;
-        (
-            Register { cluster: ClusterId::generate(), last_id: NodeId(0), ids: BTreeMap::new() },
-            keys,
-        )
+    let (mut register, keys) = match out.join(REGISTER).exists() {
+        true => (file::read(&out.join(REGISTER))?, ServerKeys::load(&out.join(SERVER_KEY))?),
+        false => found(out)?,
     };
     register.enrol(&servers);
     file::write(&out.join(REGISTER), &register)?;
 
-    let site = Site { description, servers, register, keys };
+    let founders = servers.iter().map(|server| register.member(server)).collect();
+    let roster = Roster { cluster: register.cluster, founders };
+    let site = Site { description, servers, register, roster, keys };
     site.write_client(&out.join("client"))?;
     site.write_hosts(&out.join("hosts"))?;
     written(&out.join("prometheus-targets.json"), |path| fs::write(path, site.targets()))?;
     Ok(site.servers)
+}
+
+/// Gives a new cluster its identity and its keys.
+fn found(out: &Path) -> Result<(Register, ServerKeys), Error> {
+    written(out, |out| DirBuilder::new().recursive(true).mode(0o700).create(out))?;
+    let (cluster, keys) = (ClusterId::generate(), ServerKeys::generate());
+    keys.save(&out.join(SERVER_KEY))?;
+    Ok((Register { cluster, last_id: NodeId(0), ids: BTreeMap::new() }, keys))
 }
 
 impl Register {
@@ -81,24 +84,19 @@ impl Register {
             });
         }
     }
+
+    fn member(&self, server: &Server) -> Member {
+        let Server { name, role, domain, .. } = server.clone();
+        Member { id: self.ids[&name], name, role, address: server.address(), domain }
+    }
 }
 
 impl Site {
     fn write_client(&self, dir: &Path) -> Result<(), Error> {
         written(dir, |dir| fs::create_dir_all(dir))?;
         self.keys.client().save(&dir.join(CLIENT_KEY))?;
-        let config = ClientConfig {
-            data: Default::default(),
-            cluster: self.register.cluster,
-            managers: self.managers(),
-            key_file: CLIENT_KEY.into(),
-            source: None,
-            route: Default::default(),
-            metrics: self
-                .description
-                .mount_metrics_port
-                .map(|port| (Ipv4Addr::UNSPECIFIED, port).into()),
-        };
+        let metrics = self.description.mount_metrics_port.map(on_all_interfaces);
+        let config = ClientConfig { metrics, ..self.roster.client(CLIENT_KEY.into()) };
         config.save(&dir.join("client.toml"))
     }
 
@@ -123,39 +121,11 @@ impl Site {
     }
 
     fn config(&self, server: &Server) -> NodeConfig {
-        let founder = |server: &Server| Founder {
-            id: self.register.ids[&server.name],
-            name: server.name.clone(),
-            role: server.role,
-            address: server.address(),
-            domain: server.domain.clone(),
-        };
-        let Founder { id, name, role, address, domain } = founder(server);
-        NodeConfig {
-            cluster: self.register.cluster,
-            id,
-            name,
-            role,
-            listen: (Ipv4Addr::UNSPECIFIED, server.port).into(),
-            advertise: Some(address),
-            source: None,
-            data_dir: server.disk.clone(),
-            domain,
-            key_file: SERVER_KEY.into(),
-            managers: self.managers(),
-            squash_root: self.description.squash_root,
-            tls: self.description.tls,
-            shards_per_server: self.description.shards_per_server,
-            capacity_bytes: None,
-            scrub_pause_s: None,
-            metrics: Some((Ipv4Addr::UNSPECIFIED, server.metrics_port).into()),
-            founders: self.servers.iter().filter(|_| role == Role::Manager).map(founder).collect(),
-        }
-    }
-
-    fn managers(&self) -> Vec<String> {
-        let managers = self.servers.iter().filter(|server| server.role == Role::Manager);
-        managers.map(Server::address).collect()
+        let Description { squash_root, tls, shards_per_server, .. } = self.description;
+        let (member, listen) = (self.register.member(server), on_all_interfaces(server.port));
+        let metrics = Some(on_all_interfaces(server.metrics_port));
+        let plain = self.roster.node(member, listen, server.disk.clone(), SERVER_KEY.into());
+        NodeConfig { squash_root, tls, shards_per_server, metrics, ..plain }
     }
 
     /// In the format of Prometheus's file-based discovery.
@@ -166,6 +136,10 @@ impl Site {
         };
         format!("{:#}\n", serde_json::Value::from_iter(self.servers.iter().map(target)))
     }
+}
+
+fn on_all_interfaces(port: u16) -> SocketAddr {
+    (Ipv4Addr::UNSPECIFIED, port).into()
 }
 
 fn written(path: &Path, write: impl FnOnce(&Path) -> std::io::Result<()>) -> Result<(), Error> {

@@ -1,3 +1,5 @@
+//! A test's cluster, and the faults that it may inflict on it.
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};

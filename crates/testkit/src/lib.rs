@@ -16,16 +16,13 @@ pub use cluster::TestCluster;
 pub use room::Room;
 pub use shoal_local::{Node, Role, Shape};
 
-/// What [`cluster!`] starts unless told otherwise.
-pub const SMALLEST: Shape = Shape { meta: 3, object: 3, mounts: 0 };
-
 /// Starts a healthy cluster, given any of `meta`, `object` and `mounts`. Only the tests of the
 /// `shoal` program's own package can use this, since cargo tells only them where the program is.
 #[macro_export]
 macro_rules! cluster {
     ($($role:ident: $count:expr),* $(,)?) => {{
         #[allow(unused_mut)]
-        let mut shape = $crate::SMALLEST;
+        let mut shape = $crate::Shape::SMALLEST;
         $(shape.$role = $count;)*
         $crate::TestCluster::start(env!("CARGO_BIN_EXE_shoal").as_ref(), shape)
     }};

@@ -6,7 +6,7 @@ use shoal_local::{Cluster, Error, Node, Shape};
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, FileId};
 
-use crate::output::Output;
+use crate::output::{Output, table};
 use crate::reach::with_client;
 
 /// Run a whole cluster on this machine, each node its own process.
@@ -29,7 +29,7 @@ Examples:
   shoal local start --dir /tmp/shoal meta2
   shoal local down --dir /tmp/shoal";
 
-const SMALLEST: Shape = Shape { meta: 3, object: 3, mounts: 1 };
+const DEFAULT: Shape = Shape { mounts: 1, ..Shape::SMALLEST };
 
 #[derive(clap::Subcommand)]
 enum Verb {
@@ -60,12 +60,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
     let cluster = match (&args.verb, Cluster::open(&program, &args.dir)) {
         (Verb::Up { meta, object, mounts }, old @ (Ok(_) | Err(Error::NoCluster(_)))) => {
-            let before = old.map_or(SMALLEST, |cluster| cluster.shape());
+            let before = old.map_or(DEFAULT, |cluster| cluster.shape());
             let shape = Shape {
                 meta: meta.unwrap_or(before.meta),
                 object: object.unwrap_or(before.object),
                 mounts: mounts.unwrap_or(before.mounts),
             };
+            if !shape.survives_a_loss() {
+                tracing::warn!(
+                    "with under three servers of a role, losing one stops work or loses data"
+                );
+            }
             Cluster::create(&program, &args.dir, shape)?
         }
         (_, cluster) => cluster?,
@@ -130,11 +135,11 @@ impl fmt::Display for Report<'_> {
         if let Some(summary) = &self.summary {
             return f.write_str(summary);
         }
-        writeln!(f, "{:<10} {:>8}  {:<22} PATH", "NODE", "PID", "ADDRESS")?;
-        self.nodes.iter().try_for_each(|Row { node, pid }| {
+        let rows = self.nodes.iter().map(|Row { node, pid }| {
             let pid = pid.map_or("down".into(), |pid| pid.to_string());
-            let path = node.place.path().display();
-            writeln!(f, "{:<10} {pid:>8}  {:<22} {path}", node.name, node.address)
-        })
+            let path = node.place.path().display().to_string();
+            [node.name.clone(), pid, node.address.to_string(), path]
+        });
+        table(["NODE", "PID", "ADDRESS", "PATH"], rows).fmt(f)
     }
 }

@@ -71,6 +71,18 @@ fn down_ends_paused_nodes_and_dead_mounts_and_up_brings_the_data_back() {
 }
 
 #[test]
+fn fewer_than_three_servers_of_a_role_serve_and_restart_with_a_warning() {
+    for count in [1, 2] {
+        let cluster = cluster!(meta: count, object: count, mounts: 1);
+        fs::write(cluster.mount(0).join("notes"), [7; 1 << 20]).unwrap();
+        run(&mut local(&cluster, "down"));
+        let up = local(&cluster, "up").output().unwrap();
+        assert!(String::from_utf8_lossy(&up.stderr).contains("under three servers"));
+        assert!(fs::read(cluster.mount(0).join("notes")).unwrap() == [7; 1 << 20]);
+    }
+}
+
+#[test]
 fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
     let cluster = cluster!();
     let node = cluster.node("object1");

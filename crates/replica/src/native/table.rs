@@ -140,7 +140,8 @@ impl SharedTable {
         GroupTable {
             view,
             applied: record.applied,
-            burst_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, BURST_BYTES) as usize,
+            burst_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, BURST_BYTES)
+                as usize,
             unsaved: None,
             saving: None,
         }
