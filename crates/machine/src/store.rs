@@ -1,5 +1,6 @@
 //! A machine's ordered keys and values.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Reads cannot fail: a host whose disk does must stop, and come back as an empty replica.
 pub trait Read {
-    fn get(&self, key: &[u8]) -> Option<Bytes>;
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>>;
 
     /// Visits the keys from `from` up to but not including `until`, in order.
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>);
@@ -20,7 +21,7 @@ pub trait Read {
 /// Writes are read back at once. After a crash the host holds all of an entry's writes or none,
 /// and applies again the entries that it lost.
 pub trait Store: Read {
-    fn put(&mut self, key: &[u8], value: Bytes);
+    fn put(&mut self, key: &[u8], value: &[u8]);
 
     fn delete(&mut self, key: &[u8]);
 
@@ -33,8 +34,8 @@ pub trait Store: Read {
 pub struct MemoryStore(Arc<BTreeMap<Vec<u8>, Bytes>>);
 
 impl Read for MemoryStore {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.get(key).cloned()
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        self.0.get(key).map(|value| Cow::Borrowed(&value[..]))
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
@@ -46,8 +47,8 @@ impl Read for MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn put(&mut self, key: &[u8], value: Bytes) {
-        Arc::make_mut(&mut self.0).insert(key.to_vec(), value);
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        Arc::make_mut(&mut self.0).insert(key.to_vec(), Bytes::copy_from_slice(value));
     }
 
     fn delete(&mut self, key: &[u8]) {

@@ -64,13 +64,13 @@ impl State {
         let Record { cluster, opened, ended, logged } = decode(entry);
         let ledger = &mut self.ledger;
         if let Some(cluster) = cluster {
-            store.put(CLUSTER_KEY, codec::encode(&cluster).into());
+            store.put(CLUSTER_KEY, &codec::encode(&cluster));
             self.cluster = Some(cluster);
         }
         for host in opened {
             ledger.last_opened.0 += 1;
             let session = ledger.last_opened;
-            store.put(&session_key(session), codec::encode(&(session, &host)).into());
+            store.put(&session_key(session), &codec::encode(&(session, &host)));
             self.sessions.insert(session, host);
         }
         if !ended.is_empty() || logged.is_some() {
@@ -86,7 +86,7 @@ impl State {
                 ledger.settled_version = logged.version;
             }
         }
-        store.put(LEDGER_KEY, codec::encode(ledger).into());
+        store.put(LEDGER_KEY, &codec::encode(ledger));
     }
 }
 

@@ -121,7 +121,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
-        store.put(&self.encode(key), codec::encode(value).into());
+        store.put(&self.encode(key), &codec::encode(value));
     }
 
     pub fn delete(&self, store: &mut dyn Store, key: &K) {

@@ -6,7 +6,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::vec::Drain;
 
-use bytes::Bytes;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use shoal_machine::{Context, Machine, Read};
@@ -39,11 +38,11 @@ impl Machine for Creates {
             let reply = [b"r", &record[..2]].concat();
             assert!(cx.store.get(&name).is_none());
             cx.store.get(&reply);
-            cx.store.put(&name, Bytes::copy_from_slice(&record[..10]));
-            cx.store.put(&reply, Bytes::copy_from_slice(&record[..100]));
+            cx.store.put(&name, &record[..10]);
+            cx.store.put(&reply, &record[..100]);
             let inode = [b"i", &self.0.to_be_bytes()[..]].concat();
-            cx.store.put(&inode, Bytes::copy_from_slice(&record[..80]));
-            cx.store.put(b"count", Bytes::copy_from_slice(&self.0.to_be_bytes()));
+            cx.store.put(&inode, &record[..80]);
+            cx.store.put(b"count", &self.0.to_be_bytes());
         }
         cx.outputs.push(());
     }

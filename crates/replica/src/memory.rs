@@ -1,11 +1,11 @@
 //! A disk for tests and simulations, which syncs when it is told to and can lose the rest.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use shoal_machine::{MemoryStore, Read, Store, Visitor};
@@ -170,7 +170,7 @@ struct MemoryTable {
 }
 
 impl Read for MemoryTable {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         self.rows.get(key)
     }
 
@@ -180,7 +180,7 @@ impl Read for MemoryTable {
 }
 
 impl Store for MemoryTable {
-    fn put(&mut self, key: &[u8], value: Bytes) {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
         self.rows.put(key, value);
     }
 
@@ -214,7 +214,7 @@ impl Table for MemoryTable {
     }
 
     fn stage(&mut self, rows: &[Row]) {
-        rows.iter().for_each(|(key, value)| self.staged.put(key, value.clone()));
+        rows.iter().for_each(|(key, value)| self.staged.put(key, value));
     }
 
     fn unstage(&mut self) {

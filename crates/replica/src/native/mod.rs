@@ -3,6 +3,7 @@
 //! Each group has a thread. One more syncs the shared log, and one tidies the disk.
 
 mod folder;
+mod layer;
 mod log;
 mod overlay;
 mod table;

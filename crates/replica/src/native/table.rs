@@ -8,11 +8,11 @@
 //! | group, 0 or 1, a machine's key | its value, on the side that is live or the one being staged |
 //! | group, 2 | which side is live, and what has been applied to it |
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use bytes::Bytes;
 use rocksdb::{
     BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, FlushOptions, LogLevel, Options,
     ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
@@ -22,7 +22,8 @@ use shoal_machine::{Read, Store, Visitor};
 use shoal_proto::codec;
 
 use super::folder::{Folder, OpenError, Part};
-use super::overlay::{Key, Overlay};
+use super::layer::Key;
+use super::overlay::Overlay;
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
 
@@ -251,12 +252,14 @@ impl View {
 }
 
 impl Read for View {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.overlay.get(key).cloned().unwrap_or_else(|| {
-            let value =
-                self.shared.trust(self.shared.db.get_pinned_opt(self.key(key), &self.reads));
-            value.map(|value| Bytes::copy_from_slice(&value))
-        })
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        match self.overlay.get(key) {
+            Some(written) => written.map(Cow::Borrowed),
+            None => {
+                let stored = self.shared.db.get_pinned_opt(self.key(key), &self.reads);
+                self.shared.trust(stored).map(|value| Cow::Owned(value.to_vec()))
+            }
+        }
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
@@ -296,7 +299,7 @@ impl GroupTable {
         self.put_record(&mut batch);
         let save = move || {
             for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
-                let key = [&prefix[..], key].concat();
+                let key = Key::from_iter(prefix.iter().chain(key).copied());
                 match value {
                     Some(value) => batch.put(key, value),
                     None => batch.delete(key),
@@ -350,7 +353,7 @@ impl Drop for GroupTable {
 }
 
 impl Read for GroupTable {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         self.view.get(key)
     }
 
@@ -360,7 +363,7 @@ impl Read for GroupTable {
 }
 
 impl Store for GroupTable {
-    fn put(&mut self, key: &[u8], value: Bytes) {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
         self.view.overlay.write(key, Some(value));
     }
 

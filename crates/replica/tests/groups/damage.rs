@@ -31,7 +31,7 @@ fn fill(path: &Path) {
         let entries = vec![Entry { term: 1, index, data: text(index).into(), ..Entry::default() }];
         log.write(LogWrite { head, discard: Discard::Nothing, entries });
         eventually(|| (log.synced() == index).then_some(()));
-        table.put(&(index - 1).to_be_bytes(), text(index).into());
+        table.put(&(index - 1).to_be_bytes(), &text(index));
         table.advance(&Applied { position: Position { term: 1, index }, ..Applied::default() });
         table.checkpoint();
         if index % 15 == 0 {

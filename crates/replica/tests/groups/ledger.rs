@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use shoal_machine::{Context, Machine, Read};
 use shoal_proto::Term;
 
@@ -54,7 +53,7 @@ impl Machine for Ledger {
     fn apply(&mut self, cx: &mut Context<'_, Output>, text: &[u8]) {
         let line = self.length;
         self.length += 1;
-        cx.store.put(&line.to_be_bytes(), Bytes::copy_from_slice(text));
+        cx.store.put(&line.to_be_bytes(), text);
         let is_acknowledged = self.unanswered.remove(text);
         assert_eq!(is_acknowledged, self.is_leading, "a leader applies its own entries only");
         cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });

@@ -189,25 +189,26 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
     let mut snapshots = (table.snapshot(), model.snapshot());
     for index in 1..20_000u64 {
         let mut key = || Vec::from_iter((0..rng.usize(..3)).map(|_| rng.u8(..12) * 23));
-        let (key, until, value) = (key(), key(), Bytes::from(index.to_string()));
+        let (key, until, value) =
+            (key(), key(), Bytes::from(index.to_string().repeat(index as usize % 4)));
         let applied = Applied { position: Position { term: 1, index }, ..Applied::default() };
         match rng.u16(..1000) {
             0 => {
                 table.stage(&[(key.clone().into(), value.clone())]);
                 table.install(&applied);
                 model = MemoryStore::default();
-                model.put(&key, value);
+                model.put(&key, &value);
             }
             1..20 => snapshots = (table.snapshot(), model.snapshot()),
             20..50 => {
-                neighbour.put(&key, value);
+                neighbour.put(&key, &value);
                 for table in [&mut table, &mut neighbour] {
                     table.advance(&applied);
                     table.checkpoint();
                 }
             }
             50..400 => _ = (table.delete(&key), model.delete(&key)),
-            _ => _ = (table.put(&key, value.clone()), model.put(&key, value)),
+            _ => _ = (table.put(&key, &value), model.put(&key, &value)),
         }
         let pairs: [(&dyn Read, &dyn Read); 2] =
             [(&*table, &model), (&*snapshots.0, &*snapshots.1)];
