@@ -3,6 +3,7 @@
 mod library;
 mod mount;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ pub trait Calls {
     async fn link(&self, path: &str, to: &str) -> Result<(), Errno>;
     async fn chmod(&self, path: &str, mode: u16) -> Result<(), Errno>;
     async fn truncate(&self, path: &str, size: u64) -> Result<(), Errno>;
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno>;
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno>;
     async fn stat(&self, path: &str) -> Result<Status, Errno>;
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno>;
     async fn open(&self, path: &str, opening: Opening) -> Result<Self::File, Errno>;
@@ -36,6 +39,13 @@ pub trait Calls {
     async fn sync(&self, file: &Self::File) -> Result<(), Errno>;
     /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
     async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
+    /// Takes an exclusive lock on these bytes or fails with `EAGAIN`; or else ends it.
+    async fn lock_range(
+        &self,
+        file: &Self::File,
+        range: Range<u64>,
+        takes: bool,
+    ) -> Result<(), Errno>;
     async fn close(&self, file: Self::File) -> Result<(), Errno>;
 
     /// Opens a file, uses it and closes it. The result is the first error.
@@ -69,6 +79,8 @@ pub enum Opening {
     /// Creates the file if it is absent.
     Append,
     Read,
+    /// To read and write.
+    Update,
 }
 
 /// What `lstat` tells.

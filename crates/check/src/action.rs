@@ -17,6 +17,8 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(15);
 const WRITES_TO_A_FILE: u64 = 4;
 const LATE: Duration = Duration::from_secs(10);
 const LOCK_HELD: Duration = Duration::from_millis(150);
+const LABEL: &str = "user.stamp";
+const COUNTER_BYTES: u64 = size_of::<u64>() as u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -51,6 +53,19 @@ pub enum Action {
     Hold {
         path: String,
     },
+    /// Sets an extended attribute.
+    Label {
+        path: String,
+        stamp: Stamp,
+    },
+    ReadLabel {
+        path: String,
+    },
+    /// Adds one to a counter, if the lock on its bytes is free.
+    Tally {
+        path: String,
+        counter: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +95,9 @@ pub struct Outcome {
     /// From the return of a lock to the call that frees it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held: Option<(Nanos, Nanos)>,
+    /// The label or count that was read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub number: Option<u64>,
 }
 
 impl Outcome {
@@ -101,7 +119,10 @@ impl Action {
             | Self::Inspect { path }
             | Self::Survey { path, .. }
             | Self::Walk { path }
-            | Self::Hold { path } => path,
+            | Self::Hold { path }
+            | Self::Label { path, .. }
+            | Self::ReadLabel { path }
+            | Self::Tally { path, .. } => path,
         }
     }
 
@@ -183,8 +204,30 @@ impl Action {
                 };
                 calls.with_file(path, Opening::Read, hold).await
             }
+            Self::Label { path, stamp } => calls.set_xattr(path, LABEL, &stamp.to_le_bytes()).await,
+            Self::ReadLabel { path } => {
+                got.number = calls.xattr(path, LABEL).await?.map(|value| number(&value));
+                Ok(())
+            }
+            Self::Tally { path, counter } => {
+                let raise = async |file: &_| {
+                    let at = counter * COUNTER_BYTES;
+                    calls.lock_range(file, at..at + COUNTER_BYTES, true).await?;
+                    let count = number(&calls.read(file, at, COUNTER_BYTES as u32).await?);
+                    got.number = Some(count);
+                    calls.write(file, at, &count.wrapping_add(1).to_le_bytes()).await?;
+                    sleep(BETWEEN_WRITES);
+                    calls.lock_range(file, at..at + COUNTER_BYTES, false).await
+                };
+                calls.with_file(path, Opening::Update, raise).await
+            }
         }
     }
+}
+
+/// Zero, if there are too few bytes.
+fn number(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
 
 pub async fn fill<C: Calls>(

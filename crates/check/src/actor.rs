@@ -17,7 +17,7 @@ use crate::Error;
 use crate::action::{Action, Outcome};
 use crate::clock::{Clock, Nanos, nanos};
 use crate::history::Journal;
-use crate::topic::Topic;
+use crate::topic::Repertoire;
 
 /// The number of a client of the harness itself.
 pub const OUTSIDER: u32 = u32::MAX;
@@ -38,6 +38,7 @@ pub struct Role {
     pub number: u32,
     /// How many actors there are.
     pub company: u32,
+    pub repertoire: Repertoire,
     pub seed: u64,
     pub clock: Clock,
     pub history: PathBuf,
@@ -57,7 +58,7 @@ impl Role {
         let actor = Actor::enter(&self.way, self.number, self.company, &self.history, self.clock)?;
         let is_over = AtomicBool::new(false);
         thread::scope(|scope| {
-            let parts = Topic::ALL.iter().flat_map(|topic| topic.parts());
+            let parts = self.repertoire.topics().flat_map(|topic| topic.parts());
             for (index, part) in parts.enumerate() {
                 let seed = pattern::word(self.seed, u64::from(self.number) << 8 | index as u64);
                 let random = SmallRng::seed_from_u64(seed);

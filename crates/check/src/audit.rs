@@ -11,15 +11,15 @@ use crate::action::Action;
 use crate::actor::Actor;
 use crate::clock::Clock;
 use crate::history::History;
-use crate::topic::Topic;
+use crate::topic::Repertoire;
 
 /// Time for a lock's dead holder to be evicted, in seconds.
 const EVICTION_WAIT: usize = 60;
 
 /// Makes the directories and files that the actors expect.
-pub fn set_up(config: &Path, history: &Path) -> Result<(), Error> {
+pub fn set_up(config: &Path, history: &Path, repertoire: Repertoire) -> Result<(), Error> {
     let actor = Actor::outsider(config, history, Clock::set_now())?;
-    let failed = Topic::ALL.iter().find(|topic| !topic.set_up(&actor));
+    let failed = repertoire.topics().find(|topic| !topic.set_up(&actor));
     actor.leave();
     failed.map_or(Ok(()), |topic| Err(Error::SetUp(topic.directory())))
 }
@@ -31,7 +31,11 @@ pub fn audit(config: &Path, history: &Path, clock: Clock) -> Result<(), Error> {
     let subjects = before.subjects();
     subjects.par_iter().flat_map_iter(|(topic, subject)| topic.audit(subject.path)).for_each(
         |action| {
-            let patience = if matches!(action, Action::Hold { .. }) { EVICTION_WAIT } else { 0 };
+            let patience = if matches!(action, Action::Hold { .. } | Action::Tally { .. }) {
+                EVICTION_WAIT
+            } else {
+                0
+            };
             for _ in 0..=patience {
                 if auditor.act(action.clone()).result != "EAGAIN" {
                     break;

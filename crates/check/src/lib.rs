@@ -20,6 +20,7 @@ pub use crate::audit::{audit, set_up};
 pub use crate::clock::Clock;
 pub use crate::history::History;
 pub use crate::rig::sandbox;
+pub use crate::topic::Repertoire;
 pub use crate::verdict::{Promise, Verdict};
 
 /// Why a check could not be carried out. A broken promise is a [`Verdict`], not one of these.

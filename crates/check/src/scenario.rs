@@ -4,11 +4,13 @@
 mod contention;
 mod faults;
 mod recovery_storm;
+mod stale_caches;
 mod stuck_holder;
 mod vouch;
 
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
 pub use self::recovery_storm::{Storm, recovery_storm};
+pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;
 pub use self::vouch::vouch;

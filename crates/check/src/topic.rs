@@ -7,7 +7,10 @@ mod knots;
 mod locks;
 mod logs;
 mod names;
+mod stumps;
+mod tallies;
 
+use serde::{Deserialize, Serialize};
 use shoal_bench::op::Op;
 
 use crate::action::Action;
@@ -29,6 +32,24 @@ pub enum Topic {
     Logs,
     /// All clients want one `flock`.
     Locks,
+    /// Each file has one owner, who truncates it and sets its extended attributes.
+    Stumps,
+    /// All clients raise counters under range locks.
+    Tallies,
+}
+
+/// Which topics are played.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repertoire {
+    Basic,
+    Wide,
+}
+
+impl Repertoire {
+    pub(crate) fn topics(self) -> impl Iterator<Item = Topic> {
+        let is_basic = |topic: &Topic| !matches!(topic, Topic::Stumps | Topic::Tallies);
+        Topic::ALL.into_iter().filter(move |topic| self == Self::Wide || is_basic(topic))
+    }
 }
 
 /// The records of one subject, in the order of their starts.
@@ -46,8 +67,16 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    pub const ALL: [Self; 6] =
-        [Self::Names, Self::Crowd, Self::Knots, Self::Documents, Self::Logs, Self::Locks];
+    const ALL: [Self; 8] = [
+        Self::Names,
+        Self::Crowd,
+        Self::Knots,
+        Self::Documents,
+        Self::Logs,
+        Self::Locks,
+        Self::Stumps,
+        Self::Tallies,
+    ];
 
     pub fn directory(self) -> &'static str {
         match self {
@@ -57,6 +86,8 @@ impl Topic {
             Self::Documents => "/check-documents",
             Self::Logs => "/check-logs",
             Self::Locks => "/check-locks",
+            Self::Stumps => "/check-stumps",
+            Self::Tallies => "/check-tallies",
         }
     }
 
@@ -73,6 +104,7 @@ impl Topic {
         let own: &[Op] = &match self {
             Self::Crowd => crowd::furniture(),
             Self::Locks => locks::furniture(),
+            Self::Tallies => tallies::furniture(),
             _ => Vec::new(),
         };
         let make = async |op: &Op| actor.door.perform(op).await;
@@ -97,6 +129,8 @@ impl Topic {
             Self::Documents => &[documents::write, documents::read, documents::write_slowly],
             Self::Logs => &[logs::play],
             Self::Locks => &[locks::play],
+            Self::Stumps => &[stumps::change, stumps::read],
+            Self::Tallies => &[tallies::play],
         }
     }
 
@@ -109,6 +143,8 @@ impl Topic {
             Self::Knots => vec![Action::Walk { path }],
             Self::Documents | Self::Logs => vec![Action::Inspect { path }],
             Self::Locks => vec![Action::Hold { path }],
+            Self::Stumps => stumps::audit(subject),
+            Self::Tallies => tallies::audit(),
         }
     }
 
@@ -117,8 +153,8 @@ impl Topic {
         match self {
             Self::Names => names::REFUSALS,
             Self::Knots => knots::REFUSALS,
-            Self::Crowd | Self::Documents | Self::Logs => &["ENOENT"],
-            Self::Locks => &["EAGAIN"],
+            Self::Crowd | Self::Documents | Self::Logs | Self::Stumps => &["ENOENT"],
+            Self::Locks | Self::Tallies => &["EAGAIN"],
         }
     }
 
@@ -130,6 +166,8 @@ impl Topic {
             Self::Documents => documents::judge(subject, verdict),
             Self::Logs => logs::judge(subject, verdict),
             Self::Locks => locks::judge(subject, verdict),
+            Self::Stumps => stumps::judge(subject, verdict),
+            Self::Tallies => tallies::judge(subject, verdict),
         }
     }
 }

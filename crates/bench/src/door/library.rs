@@ -1,5 +1,6 @@
 //! Calls through the client library, as the user who runs this process.
 
+use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use shoal_client::{Client, Create, File, OpenFlags, Paths};
 use shoal_config::ClientConfig;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
-use shoal_proto::meta::{RenameMode, SetAttr};
+use shoal_proto::meta::{RenameMode, SetAttr, XattrMode};
 use shoal_proto::{Caller, Rights};
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, Opening, Status};
@@ -114,6 +115,17 @@ impl Calls for Library {
         )
     }
 
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
+        let file = self.paths().resolve(path).await.map_err(errno)?.file;
+        let (name, value) = (name.to_owned().into(), Some(Bytes::copy_from_slice(value)));
+        changed(self.client.set_xattr(&self.caller, file, name, value, XattrMode::Either).await)
+    }
+
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
+        let file = self.paths().resolve(path).await.map_err(errno)?.file;
+        Ok(self.client.xattrs(&self.caller, file).await.map_err(errno)?.remove(name.as_bytes()))
+    }
+
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
         let attr = self.paths().lstat(path).await.map_err(errno)?;
         let kind = match attr.kind {
@@ -138,6 +150,7 @@ impl Calls for Library {
             Opening::Append => (Rights::WRITE, create(false)),
             Opening::Write => (Rights::WRITE, None),
             Opening::Read => (Rights::READ, None),
+            Opening::Update => (Rights::READ | Rights::WRITE, None),
         };
         let flags =
             OpenFlags { rights, create, truncate: false, append: opening == Opening::Append };
@@ -174,6 +187,13 @@ impl Calls for Library {
         changed(
             file.try_lock(FileLock { family, mode, owner, pid, first: 0, last: u64::MAX }).await,
         )
+    }
+
+    async fn lock_range(&self, file: &File, range: Range<u64>, takes: bool) -> Result<(), Errno> {
+        let mode = if takes { LockMode::Exclusive } else { LockMode::Unlocked };
+        let (family, pid, first, last) =
+            (LockFamily::Fcntl, std::process::id(), range.start, range.end - 1);
+        changed(file.try_lock(FileLock { family, mode, owner: pid.into(), pid, first, last }).await)
     }
 
     async fn close(&self, file: File) -> Result<(), Errno> {

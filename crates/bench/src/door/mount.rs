@@ -2,12 +2,15 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, Opening, Status};
 use crate::op::Kind;
@@ -61,6 +64,14 @@ impl Calls for Mount {
         nix::unistd::truncate(&self.at(path), size.try_into().or(Err(Errno::EFBIG))?)
     }
 
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
+        xattr::set(self.at(path), name, value).map_err(errno)
+    }
+
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
+        Ok(xattr::get(self.at(path), name).map_err(errno)?.map(Bytes::from))
+    }
+
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
         let found = fs::symlink_metadata(self.at(path)).map_err(errno)?;
         let kind = match found.file_type() {
@@ -85,6 +96,7 @@ impl Calls for Mount {
             Opening::Append => options.append(true).create(true).mode(FILE_MODE.into()),
             Opening::Write => options.write(true),
             Opening::Read => options.read(true),
+            Opening::Update => options.read(true).write(true),
         };
         options.open(self.at(path)).map_err(errno)
     }
@@ -121,6 +133,17 @@ impl Calls for Mount {
             TryLockError::WouldBlock => Errno::EAGAIN,
             TryLockError::Error(error) => errno(error),
         })
+    }
+
+    async fn lock_range(&self, file: &File, range: Range<u64>, takes: bool) -> Result<(), Errno> {
+        let lock = libc::flock {
+            l_type: if takes { libc::F_WRLCK } else { libc::F_UNLCK } as _,
+            l_whence: libc::SEEK_SET as _,
+            l_start: range.start as _,
+            l_len: (range.end - range.start) as _,
+            l_pid: 0,
+        };
+        fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).map(drop)
     }
 
     async fn close(&self, file: File) -> Result<(), Errno> {

@@ -16,10 +16,33 @@ use shoal_config::ClientConfig;
 use shoal_local::{Node, Role as NodeRole};
 
 use super::Rig;
-use crate::{Error, Role, Way};
+use crate::{Error, Repertoire, Role, Way};
 
 /// A call that has not returned by then is left unanswered in the history, as a stall.
 const LAST_CALLS: Duration = Duration::from_secs(65);
+
+/// Who plays what, beside an actor on each mount.
+#[derive(Clone, Copy)]
+pub struct Cast<'a> {
+    pub libraries: u8,
+    pub preload: Option<Preload<'a>>,
+    pub repertoire: Repertoire,
+    pub seed: u64,
+}
+
+/// How every second mount gets an actor that has this library preloaded.
+#[derive(Clone, Copy)]
+pub enum Preload<'a> {
+    Beside(&'a Path),
+    /// So that a fault of the mount strikes one actor only.
+    Instead(&'a Path),
+}
+
+impl Cast<'_> {
+    pub fn plain(libraries: u8, seed: u64) -> Self {
+        Self { libraries, preload: None, repertoire: Repertoire::Basic, seed }
+    }
+}
 
 pub struct Company<'a> {
     rig: &'a Rig,
@@ -36,23 +59,22 @@ pub struct Member<'a> {
 }
 
 impl<'a> Company<'a> {
-    /// With `preload`, every second mount gets a second actor, which has that library preloaded.
-    pub fn start(
-        rig: &'a Rig,
-        libraries: u8,
-        preload: Option<&Path>,
-        seed: u64,
-    ) -> Result<Self, Error> {
-        crate::set_up(&rig.cluster.client_config(), &rig.history())?;
+    pub fn start(rig: &'a Rig, cast: Cast) -> Result<Self, Error> {
+        let Cast { libraries, preload, repertoire, seed } = cast;
+        crate::set_up(&rig.cluster.client_config(), &rig.history(), repertoire)?;
         let mounts: Vec<_> = rig.cluster.of_role(NodeRole::Mount).collect();
         let on_mount = |node: &'a Node, preload| {
             (Way::Mount(node.place.path().into()), Some(node), node.address.ip(), preload)
         };
         let mut seats: Vec<_> = mounts.iter().map(|node| on_mount(node, None)).collect();
-        if let Some(preload) = preload {
-            let preload = preload.canonicalize()?;
-            seats
-                .extend(mounts.iter().step_by(2).map(|node| on_mount(node, Some(preload.clone()))));
+        for (seat, node) in mounts.iter().enumerate().step_by(2) {
+            let preloaded =
+                |library: &Path| Ok::<_, Error>(on_mount(node, Some(library.canonicalize()?)));
+            match preload {
+                Some(Preload::Beside(library)) => seats.push(preloaded(library)?),
+                Some(Preload::Instead(library)) => seats[seat] = preloaded(library)?,
+                None => {}
+            }
         }
         for number in 0..libraries {
             let address = Ipv4Addr::new(127, 0, 1, number).into();
@@ -65,7 +87,7 @@ impl<'a> Company<'a> {
         let company = seats.len() as u32;
         let member = |(number, (way, mount, address, preload))| {
             let (clock, history) = (rig.journal.clock, rig.history());
-            let role = Role { way, number, company, seed, clock, history };
+            let role = Role { way, number, company, repertoire, seed, clock, history };
             Member { role, mount, address, preload, process: Mutex::new(None) }
         };
         let this = Self { rig, members: (0..).zip(seats).map(member).collect() };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_local::Shape;
 
 use crate::rig::Rig;
-use crate::rig::company::Company;
+use crate::rig::company::{Cast, Company, Preload};
 use crate::{Error, Verdict};
 
 pub fn contention(
@@ -17,7 +17,10 @@ pub fn contention(
     seed: u64,
 ) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, Shape { meta: 4, object: 3, mounts: 4 })?;
-    let company = Company::start(&rig, 1, preload, seed)?;
+    let company = Company::start(
+        &rig,
+        Cast { preload: preload.map(Preload::Beside), ..Cast::plain(1, seed) },
+    )?;
     std::thread::sleep(span);
     rig.judge(company)?;
     rig.finish()

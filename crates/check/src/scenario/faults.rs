@@ -1,9 +1,12 @@
 //! Random, overlapping faults under a mixed load: four mounts and four library clients play every
 //! topic, while checkpoints run one after another.
+//!
+//! A *wide* run plays more topics, and begins each episode by adding, draining or refilling servers.
 
 mod checkpoints;
 mod inflict;
 mod plan;
+mod reshape;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,10 +17,10 @@ use shoal_local::Shape;
 use shoal_proto::time::EVICTION_TIMEOUT;
 
 use self::plan::{Fault, Planner, ROLES, WITH_A_CLOCK};
-use crate::rig::company::Company;
+use crate::rig::company::{Cast, Company, Preload};
 use crate::rig::disk::Disk;
 use crate::rig::{Rig, wall_clock};
-use crate::{Error, Promise, Verdict};
+use crate::{Error, Promise, Repertoire, Verdict};
 
 const SHAPE: Shape = Shape { meta: 4, object: 7, mounts: 4 };
 /// The faults of ambushes come on top of the count.
@@ -27,12 +30,15 @@ const LIBRARY_CLIENTS: u8 = 4;
 const BACKUPS: &str = "backup";
 
 #[derive(Clone, Copy, Debug)]
-pub struct Faults {
+pub struct Faults<'a> {
     /// At least this many.
     pub count: usize,
     pub seed: u64,
     /// For a quick run: no fault lasts over 4 s, and the collection of orphans is not waited for.
     pub is_brief: bool,
+    pub repertoire: Repertoire,
+    /// For the actors on two of the mounts.
+    pub preload: Option<&'a Path>,
 }
 
 struct Ordeal<'a> {
@@ -41,14 +47,20 @@ struct Ordeal<'a> {
 }
 
 pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
-    let rig = Rig::plan(dir, SHAPE, wall_clock::wrap)?;
+    let mut rig = Rig::plan(dir, SHAPE, wall_clock::wrap)?;
     rig.servers().try_for_each(|node| Disk(node.place.path()).insert())?;
     Disk(&rig.cluster.dir().join(BACKUPS)).insert()?;
     for node in ROLES.iter().filter_map(|&role| rig.cluster.of_role(role).nth(WITH_A_CLOCK)) {
         wall_clock::set(rig.cluster.dir(), node, 0)?;
     }
     rig.cluster.up()?;
-    let company = Company::start(&rig, LIBRARY_CLIENTS, None, faults.seed)?;
+    let Faults { repertoire, seed, .. } = faults;
+    if repertoire == Repertoire::Wide {
+        reshape::plan_newcomers(&mut rig)?;
+    }
+    let preload = faults.preload.map(Preload::Instead);
+    let company =
+        Company::start(&rig, Cast { libraries: LIBRARY_CLIENTS, preload, repertoire, seed })?;
     let ordeal = Ordeal { rig: &rig, company };
 
     let is_over = AtomicBool::new(false);
@@ -73,13 +85,14 @@ impl Ordeal<'_> {
         let longest = if faults.is_brief { Duration::from_secs(4) } else { Duration::MAX };
         let mut planner = Planner::new(faults.seed, SHAPE, self.company.members.len(), longest);
         let (mut inflicted, mut ambushes) = (0, 0);
+        let mut reshapings = (0..).take_while(|_| faults.repertoire == Repertoire::Wide);
         while inflicted < faults.count {
             let episode = planner.episode();
             inflicted += episode.len();
             tracing::info!("an episode up to fault {inflicted} of {}", faults.count);
-            let mut is_well = self.endure(&episode)?;
+            let mut is_well = self.endure(&episode, reshapings.next())?;
             if is_well && inflicted >= (ambushes + 1) * FAULTS_TO_AN_AMBUSH {
-                is_well = self.endure(&planner.ambush(ambushes))?;
+                is_well = self.endure(&planner.ambush(ambushes), None)?;
                 ambushes += 1;
             }
             if !is_well {
@@ -90,8 +103,9 @@ impl Ordeal<'_> {
     }
 
     /// False if the cluster does not recover.
-    fn endure(&self, episode: &[Fault]) -> Result<bool, Error> {
+    fn endure(&self, episode: &[Fault], reshaping: Option<usize>) -> Result<bool, Error> {
         sleep(Duration::from_secs(2));
+        reshaping.map(|turn| reshape::begin(self.rig, turn)).transpose()?;
         thread::scope(|scope| {
             let run = |&fault: &Fault| scope.spawn(move || self.inflict(fault));
             let threads: Vec<_> = episode.iter().map(run).collect();

@@ -10,7 +10,7 @@ use shoal_local::Shape;
 
 use crate::actor::Actor;
 use crate::history::Excuse;
-use crate::rig::company::Company;
+use crate::rig::company::{Cast, Company};
 use crate::rig::{Rig, run};
 use crate::{Error, Promise, Verdict};
 
@@ -21,7 +21,7 @@ const UNVOUCHED: Duration = Duration::from_secs(10);
 pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
     // With three servers, every shard has a member on each.
     let rig = Rig::start(dir, Shape { meta: 3, object: 3, mounts: 1 })?;
-    let company = Company::start(&rig, 2, None, seed)?;
+    let company = Company::start(&rig, Cast::plain(2, seed))?;
     let prober = Actor::outsider(&rig.cluster.client_config(), &rig.history(), rig.journal.clock)?;
     sleep(UNDISTURBED);
 

@@ -169,3 +169,37 @@ fn a_sound_client_may_neither_fail_nor_wait_over_a_minute() {
     waiting.rename("a/f0", "a/f1", "ok").end += 61 * SECOND;
     assert_eq!([failing.broken(), waiting.broken()], [[Promise::Available]; 2]);
 }
+
+#[test]
+fn bytes_that_a_truncation_cut_off_stay_gone_when_the_file_grows_again() {
+    let path = || String::from("/check-stumps/x");
+    for (second, broken) in [(None, &[][..]), (Some(1), &[Promise::CloseToOpen])] {
+        let mut story = Story::default();
+        story.call(
+            Action::Save { path: path(), stamp: 1, blocks: 2, manner: Manner::Replace },
+            "ok",
+        );
+        for size in [512, 1024] {
+            story.op(Op::Truncate { path: path(), size }, "ok");
+        }
+        let runs = [(Some(1), 0), (second, 1)].map(|(stamp, first)| Run { stamp, first, count: 1 });
+        story.call(Action::Inspect { path: path() }, "ok").outcome.runs = runs.into();
+        story.call(Action::Label { path: path(), stamp: 2 }, "ok");
+        story.call(Action::ReadLabel { path: path() }, "ok").outcome.number = Some(2);
+        assert_eq!(story.broken(), broken);
+        story.call(Action::ReadLabel { path: path() }, "ok");
+        assert_eq!(story.broken(), [Promise::CloseToOpen]);
+    }
+}
+
+#[test]
+fn a_count_under_a_lock_neither_repeats_nor_falls() {
+    for (counts, is_right) in [([0, 1], true), ([0, 0], false), ([1, 0], false)] {
+        let mut story = Story::default();
+        for count in counts {
+            let tally = Action::Tally { path: "/check-tallies/counters".into(), counter: 0 };
+            story.call(tally, "ok").outcome.number = Some(count);
+        }
+        assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Promise::FileLocks)));
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use shoal_check::scenario::{self, Faults, Storm};
-use shoal_check::{Clock, Error, History, Role, Verdict, Way, sandbox};
+use shoal_check::{Clock, Error, History, Repertoire, Role, Verdict, Way, sandbox};
 
 use crate::output::Output;
 
@@ -54,6 +54,12 @@ enum Check {
         /// Keep every fault under 4 s, and do not wait for orphans to be collected.
         #[arg(long)]
         brief: bool,
+        /// Also truncate, lock ranges and set extended attributes, and add and drain servers.
+        #[arg(long)]
+        wide: bool,
+        /// Have this library preloaded on two of the mounts.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
     },
     /// One of eight metadata servers dies silently in mid-checkpoint, and some writers with it.
     RecoveryStorm {
@@ -63,6 +69,14 @@ enum Check {
         clients: u32,
         #[arg(long, default_value_t = 403_200)]
         ranks: u64,
+    },
+    /// Leaders are parted from their peers but not from their readers, and cached directories go.
+    StaleCaches {
+        #[command(flatten)]
+        stage: Stage,
+        /// How many times a server is parted.
+        #[arg(long, default_value_t = 8)]
+        rounds: usize,
     },
     /// A mount is paused for 40 s with locks on a hot directory and unflushed writes.
     StuckHolder {
@@ -151,20 +165,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
             scenario::contention(dir, Duration::from_secs(seconds), preload.as_deref(), seed)
         }),
-        Check::Faults { stage, count, seed, brief } => {
-            stage.play(|dir| scenario::faults(dir, Faults { count, seed, is_brief: brief }))
+        Check::Faults { stage, count, seed, brief, wide, preload } => {
+            let repertoire = if wide { Repertoire::Wide } else { Repertoire::Basic };
+            let faults =
+                Faults { count, seed, is_brief: brief, repertoire, preload: preload.as_deref() };
+            stage.play(|dir| scenario::faults(dir, faults))
         }
         Check::RecoveryStorm { stage, clients, ranks } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))
+        }
+        Check::StaleCaches { stage, rounds } => {
+            stage.play(|dir| scenario::stale_caches(dir, rounds))
         }
         Check::StuckHolder { stage, clients } => {
             stage.play(|dir| scenario::stuck_holder(dir, clients))
         }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
-        Check::Prepare(Run { config, history }) => Ok(shoal_check::set_up(&config, &history)?),
+        Check::Prepare(Run { config, history }) => {
+            Ok(shoal_check::set_up(&config, &history, Repertoire::Basic)?)
+        }
         Check::Record { run: Run { config, history }, mount, clock, number, of, seconds, seed } => {
             let (way, clock) = (mount.map_or(Way::Library(config), Way::Mount), Clock::At(clock));
-            let role = Role { way, number, company: of.get(), seed, clock, history };
+            let (company, repertoire) = (of.get(), Repertoire::Basic);
+            let role = Role { way, number, company, repertoire, seed, clock, history };
             Ok(role.play(|| std::thread::sleep(Duration::from_secs(seconds)))?)
         }
         Check::Clock { listen } => Ok(Clock::set_now().serve(&TcpListener::bind(listen)?)?),

@@ -46,6 +46,18 @@ fn random_overlapping_faults_cost_only_time() {
 }
 
 #[test]
+fn truncations_labels_and_range_locks_hold_under_faults_while_servers_come_and_go() {
+    let verdict = check("faults --count 12 --brief --wide");
+    assert_at_least(&verdict, "reads of truncated and labelled files", 100);
+    assert_at_least(&verdict, "counts raised under a range lock", 30);
+}
+
+#[test]
+fn no_cache_outlives_a_deposed_leader_or_a_directory() {
+    check("stale-caches --rounds 3");
+}
+
+#[test]
 fn a_silent_death_in_mid_checkpoint_doubles_nothing_and_its_orphans_are_collected() {
     check("recovery-storm --clients 400 --ranks 40000");
 }

@@ -201,3 +201,17 @@ fn a_file_takes_as_many_links_as_on_ext4() {
     (2..=65_000).for_each(|number| _ = world.change(link(number)).unwrap());
     assert_eq!(world.change(link(65_001)), Err(Errno::TooManyLinks.into()));
 }
+
+#[test]
+fn a_new_leader_does_not_go_on_with_a_listing_whose_snapshot_it_lacks() {
+    let mut world = World::new(2, 0);
+    let dir = world.split_dir(ROOT, "dir");
+    let first = world.query(dir.shard(), Query::List { dir, with_attrs: false });
+    let Ok(Answer::Page(Page { cut, .. })) = first else { panic!("{first:?}") };
+    let page = Query::Page { dir, cut, after: None, with_attrs: false };
+    for shard in world.shards() {
+        assert!(world.query(shard, page.clone()).is_ok());
+        world.fail_over(shard);
+        assert_eq!(world.query(shard, page.clone()), Err(Errno::Stale.into()));
+    }
+}

@@ -38,12 +38,12 @@ pub fn judge(rig: &Rig, job: &Job) {
     let report = match &job.result {
         Ok(report) => report,
         Err(error) => {
-            // New clients cannot start while the managers are down.
+            // Not even "could not connect": a client tries for 60 s, and no fault here takes the
+            // managers away for so long.
             let why = error.to_string();
-            let is_excused = why.contains("could not connect a client")
-                || why.contains("ENOSPC") && met_full_disk(job.span.clone());
+            let is_excused = why.contains("ENOSPC") && met_full_disk(job.span.clone());
             rig.require(Promise::Available, is_excused, why);
-            return rig.count("checkpoint jobs that found no manager or no space", 1);
+            return rig.count("checkpoint jobs that could not start", 1);
         }
     };
     rig.count("checkpoint files verified", report.verified);

@@ -1,0 +1,40 @@
+//! What an operator does to the cluster just before an episode, so that the faults meet replicas and
+//! objects on the move.
+
+use shoal_local::{Cluster, Role, Shape};
+
+use super::SHAPE;
+use crate::Error;
+use crate::history::Excuse;
+use crate::rig::disk::Disk;
+use crate::rig::{Rig, run};
+
+const GROWN: Shape = Shape { meta: SHAPE.meta + 1, object: SHAPE.object + 1, ..SHAPE };
+
+/// Gives a running cluster two more servers, and does not start them.
+pub fn plan_newcomers(rig: &mut Rig) -> Result<(), Error> {
+    rig.cluster = Cluster::create(rig.cluster.program(), rig.cluster.dir(), GROWN)?;
+    let mut newcomers = rig.servers().filter(|node| rig.cluster.pid(node).is_none());
+    newcomers.try_for_each(|node| Disk(node.place.path()).insert())
+}
+
+/// First the newcomers start. From then on two servers are drained in one turn, and refilled in the next.
+pub fn begin(rig: &Rig, turn: usize) -> Result<(), Error> {
+    for (role, servers) in [(Role::Meta, GROWN.meta), (Role::Object, GROWN.object)] {
+        let (verb, number) = match turn {
+            0 => ("add", servers - 1),
+            _ => (["drain", "resume"][(turn - 1) % 2], (turn - 1) / 2 % servers),
+        };
+        let node = rig.cluster.node(&format!("{}{number}", role.name()))?;
+        rig.disturb(
+            &format!("{}: {verb}", role.name()),
+            &node.name,
+            Excuse::Nothing,
+            || match turn {
+                0 => rig.start_server(node),
+                _ => run(&mut rig.command(&format!("server {verb} {}", node.name))),
+            },
+        )?;
+    }
+    Ok(())
+}
