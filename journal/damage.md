@@ -29,5 +29,15 @@ forty bytes cost both.
 **Checked** by `nothing_is_lost_with_a_table_while_another_disk_is_old`, which plays the lost run at
 random: 1,000 seeds of five episodes each pass. With the log thrown away as before, seed 0 reads stale.
 
+**A second reading** found no way to lose or resurrect an entry with one bad disk, nor did 600 seeds
+that lose a table amid moves and snapshots, and again in mid-loan. It found these:
+
+| finding | now |
+|---|---|
+| A lender began a new loan for each request that did not name the last. With a round trip of over 200 ms two requests are on their way, and each made the borrower start again, until the group happened to be idle between them. | A loan is kept while it is of use (`a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the_way`). |
+| With *one* member written off, a borrower gave up its log after 10 s, though the other was only away and could have lent. | Lenders refuse aloud, and the log goes only when none is left to wait for. |
+| A written-off member could lend a table that the group had parted from, which would have cost the log. | A table must reach the base's term too. Reasoned, not reproduced. |
+| A borrower reports its log's end but no membership. If another member is back on a disk from two moves ago, and the member that it remembers never heard of its own removal, it may ask too few. | Open. It takes two bad disks; the membership would have to be kept in the log too. |
+
 **Cost.** A borrowed table may be outrun by the leader's log, and the member is then sent a second
 one. Two bad *logs* in one group can still lose entries, as two copies of two are then gone.

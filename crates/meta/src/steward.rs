@@ -136,10 +136,11 @@ impl<'a, H: Home> Steward<'a, H> {
                     || (is_new && map.nodes.get(server).is_some_and(|node| node.gone))
             };
             let waits_in_vain = match wait {
-                Some(Wait::Answers(awaited)) => !awaited.is_empty() && awaited.iter().all(is_lost),
+                Some(Wait::Answers(awaited) | Wait::Table(awaited)) => {
+                    !awaited.is_empty() && awaited.iter().all(is_lost)
+                }
                 // It may be waiting for entries that only the lost member had.
                 Some(Wait::CatchingUp) => leader.is_none() && voters.iter().any(is_lost),
-                Some(Wait::Table(lenders)) => lenders.iter().any(is_lost),
                 _ => false,
             };
             if waits_in_vain {

@@ -65,6 +65,8 @@ pub(crate) enum Body {
     },
     Borrow(Borrow),
     Loan(Piece),
+    /// The sender lacks entries that the borrower's log no longer has.
+    NoLoan,
 }
 
 /// Asks any member for a piece of its table, for a log that has lost its own.

@@ -31,7 +31,8 @@ pub enum Wait {
     Answers(Vec<NodeId>),
     /// The group has been used, and yet all its members are empty.
     Lost,
-    /// It has lost its table and kept its log, and needs a table from one of these.
+    /// It has lost its table and kept its log, and needs a table from one of these. The other
+    /// members have none for it.
     Table(Vec<NodeId>),
     /// Another member has reported entries that it lacks.
     CatchingUp,

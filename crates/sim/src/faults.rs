@@ -40,10 +40,13 @@ pub enum Fault {
     Growth,
     /// An operator empties one.
     Drain,
+    /// A manager's or metadata server's table is damaged, and its log is not.
+    LostTable,
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = {
+    /// What every seed draws from.
+    pub const BASIC: [Self; 18] = {
         use Fault::*;
         [
             Kill,
@@ -87,12 +90,15 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(cluster: &mut Cluster, is_patient: bool) -> Self {
+    pub fn new(cluster: &mut Cluster, is_patient: bool, loses_tables: bool) -> Self {
         let rng = &mut cluster.world.rng;
         cluster.world.network.set_hiccup_odds([50, 500, u32::MAX][rng.usize(..3)]);
-        let mut repertoire = Fault::ALL.to_vec();
+        let mut repertoire = Fault::BASIC.to_vec();
         rng.shuffle(&mut repertoire);
-        repertoire.truncate(rng.usize(3..=Fault::ALL.len()));
+        repertoire.truncate(rng.usize(3..=Fault::BASIC.len()));
+        if loses_tables {
+            repertoire.extend([Fault::LostTable; 2]);
+        }
         let (old_drives, counts) = (BTreeMap::new(), BTreeMap::new());
         Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), counts }
     }
@@ -135,6 +141,7 @@ impl Nemesis {
             _ if fault == Fault::FlippedBit => cluster.hosts_of(Some(Role::Object)),
             _ if fault == Fault::Island => cluster.hosts_of(Some(Role::Meta)),
             0 => cluster.hosts_of(Some(Role::Manager)),
+            _ if fault == Fault::LostTable => cluster.hosts_of(Some(Role::Meta)),
             1 => cluster.hosts_of(Some(Role::Object)),
             2..5 if !needs_disk => cluster.clients.clone(),
             _ => cluster.hosts_of(Some(Role::Meta)),
@@ -188,7 +195,7 @@ impl Nemesis {
                 cluster.servers[&victim].drive.set_sync_time(rng.u64(50..4000));
                 self.undos.push((until, Undo::SpeedUp(victim)));
             }
-            Fault::OldDisk | Fault::EmptyDisk | Fault::FlippedBit => {
+            Fault::OldDisk | Fault::EmptyDisk | Fault::FlippedBit | Fault::LostTable => {
                 if !self.damage(cluster, fault, victim, until) {
                     return;
                 }
@@ -229,6 +236,10 @@ impl Nemesis {
             return true;
         }
         self.stop(cluster, victim, until);
+        if fault == Fault::LostTable {
+            cluster.servers[&victim].drive.lose_tables();
+            return true;
+        }
         let old = self.old_drives.get(&victim).filter(|_| fault == Fault::OldDisk);
         cluster.servers.get_mut(&victim).expect("it is a server").drive =
             old.map_or_else(Drive::empty, Drive::clone);

@@ -28,6 +28,10 @@ pub use faults::Fault;
 use faults::Nemesis;
 use world::Millis;
 
+/// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
+/// they always have.
+pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
+
 /// How long faults are drawn for.
 const STORM: Millis = 20_000;
 /// The longest stall that is allowed once the faults are over.
@@ -111,7 +115,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
-    let mut nemesis = Nemesis::new(&mut cluster, is_patient);
+    let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
     nemesis.run(&mut cluster, STORM);
     let aftermath = wind_down(&mut cluster, is_patient);
 

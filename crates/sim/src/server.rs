@@ -65,6 +65,10 @@ impl Drive {
         self.fragments.flip(rng.u64(..1 << 32));
     }
 
+    pub fn lose_tables(&self) {
+        self.replicas.lose_tables();
+    }
+
     async fn keep_syncing(self) {
         loop {
             std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;

@@ -1,13 +1,12 @@
 //! A slice of the seeds. `cargo run --release -p shoal-sim -- 0 10000` runs more.
 
 use parking_lot::Mutex;
-use shoal_sim::Summary;
+use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, Fault, Summary};
 
-#[test]
-fn every_promise_is_kept_under_random_faults() {
+fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let (total, failures) = (Mutex::new(Summary::default()), Mutex::new(Vec::new()));
-    shoal_sim::run_all(0..120, threads, |seed, result| {
+    shoal_sim::run_all(seeds, threads, |seed, result| {
         match result {
             Ok(summary) => total.lock().add(&summary),
             Err(failure) => failures.lock().push(format!("seed {seed}: {failure}")),
@@ -15,10 +14,20 @@ fn every_promise_is_kept_under_random_faults() {
         true
     });
     assert_eq!(*failures.lock(), Vec::<String>::new());
+    total.into_inner()
+}
 
-    let total = total.into_inner();
+#[test]
+fn every_promise_is_kept_under_random_faults() {
+    let total = pass(0..120);
     assert!(total.changes > 5000 && total.unknown > 0, "it did too little: {total:?}");
-    assert_eq!(total.faults.len(), shoal_sim::Fault::ALL.len(), "{total:?}");
+    assert_eq!(total.faults.len(), Fault::BASIC.len(), "{total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_when_tables_are_lost_too() {
+    let total = pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30);
+    assert!(total.faults[&Fault::LostTable] >= 10, "{total:?}");
 }
 
 #[test]

@@ -177,6 +177,7 @@ impl Consensus {
             Body::Answer(answer) => self.handle_answer(now, from, answer),
             Body::Borrow(borrow) => self.handle_borrow(now, from, borrow),
             Body::Loan(piece) => self.handle_loan(now, from, piece),
+            Body::NoLoan => self.handle_refusal(from),
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
             Body::Echo(echo) => self.handle_echo(now, from, echo),

@@ -21,6 +21,8 @@ pub struct Salvage {
     lender: Option<NodeId>,
     /// Unless a piece has come by then, everybody is asked.
     patient_until: Time,
+    /// Those who have said that they cannot lend.
+    refusals: BTreeSet<NodeId>,
 }
 
 /// A table that another member is borrowing, and until when it is kept for it.
@@ -31,7 +33,8 @@ pub struct Loan {
 
 impl Salvage {
     pub fn new(now: Time, log: Orphan) -> Self {
-        Self { log, lender: None, patient_until: now + timing::LENDER_SILENCE }
+        let patient_until = now + timing::LENDER_SILENCE;
+        Self { log, lender: None, patient_until, refusals: BTreeSet::new() }
     }
 }
 
@@ -63,10 +66,17 @@ impl Consensus {
         if base.term != 0 && self.leadership.is_none() {
             self.raft.raft_log.maybe_commit(base.index, base.term);
         }
-        if self.applied.position.index < base.index {
+        let (index, term) = self.raft.raft_log.commit_info();
+        if !leads_into(Position { term, index }, base) {
+            return self.outbox.send(borrower, Body::NoLoan);
+        }
+        if !leads_into(self.applied.position, base) {
             return;
         }
-        self.loans.retain(|node, loan| *node != borrower || loan.table.position() == snapshot);
+        // A repeated request gets the same loan. With a new one, two requests on their way would
+        // each make the borrower begin again, for as long as the group is busy.
+        self.loans
+            .retain(|node, loan| *node != borrower || leads_into(loan.table.position(), base));
         let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
             table: Outgoing::new(self.applied.clone(), self.table.snapshot()),
             until: now,
@@ -80,11 +90,12 @@ impl Consensus {
     pub(super) fn handle_loan(&mut self, now: Time, lender: NodeId, piece: Piece) {
         let Some(salvage) = &mut self.salvage else { return };
         if salvage.lender.is_some_and(|chosen| chosen != lender)
-            || piece.snapshot.position.index < salvage.log.base.index
+            || !leads_into(piece.snapshot.position, salvage.log.base)
             || !piece.snapshot.is_well_formed(piece.term)
         {
             return;
         }
+        salvage.refusals.remove(&lender);
         let table = self.table.as_mut();
         let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else { return };
         if !incoming.accept(piece, table) {
@@ -100,9 +111,14 @@ impl Consensus {
         self.is_retired = true;
     }
 
+    pub(super) fn handle_refusal(&mut self, from: NodeId) {
+        self.salvage.iter_mut().for_each(|salvage| _ = salvage.refusals.insert(from));
+    }
+
     /// Who might yet lend a table.
     pub(super) fn salvage_wait(&self) -> Option<Wait> {
-        self.salvage.as_ref().map(|_| Wait::Table(self.acquaintances().into_iter().collect()))
+        let refusals = &self.salvage.as_ref()?.refusals;
+        Some(Wait::Table(self.acquaintances().difference(refusals).copied().collect()))
     }
 
     /// Gives the log up, unless somebody has lent a piece lately.
@@ -117,4 +133,10 @@ impl Consensus {
     pub(super) fn last_held(&self) -> Position {
         self.salvage.as_ref().map_or_else(|| self.last(), |salvage| salvage.log.last)
     }
+}
+
+/// Whether a table at `position` reaches a log's `base`. One of an earlier term does not, whatever
+/// its index: its member was written off, and the group has gone on without its last entries.
+fn leads_into(position: Position, base: Position) -> bool {
+    position.index >= base.index && position.term >= base.term
 }

@@ -42,6 +42,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The chance that a message is lost, and again that it is repeated or much delayed.
     pub mischief: f64,
+    /// What every message takes at least.
+    pub latency: Duration,
     /// The chance that a message has a byte changed. Unless it is zero, answers are not checked.
     pub garbling: f64,
     /// Each with when it arrives, its sender and its receiver.
@@ -70,6 +72,7 @@ impl Cluster {
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
             mischief: 0.0,
+            latency: Duration::ZERO,
             garbling: 0.0,
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), is_new: true },
@@ -229,7 +232,12 @@ impl Cluster {
                 for _ in 0..=u8::from(is_repeated) {
                     let delay =
                         Duration::from_millis(self.rng.u64(..if is_late { 3000 } else { 8 }));
-                    self.in_flight.push((self.now + delay, index, to, codec::encode(&message)));
+                    self.in_flight.push((
+                        self.now + self.latency + delay,
+                        index,
+                        to,
+                        codec::encode(&message),
+                    ));
                 }
             }
         }

@@ -12,9 +12,9 @@ pub fn seeds() -> std::ops::Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Crashes, pauses, cuts and moves at will. Only one disk at a time is old or empty, since that is
+/// Crashes, pauses, cuts and moves at will. Only one disk at a time suffers `damage`, since that is
 /// what three copies can survive.
-fn torment(cluster: &mut Cluster) {
+fn torment(cluster: &mut Cluster, damage: fn(&mut Cluster, usize, &[MemoryDisk])) {
     let mut old_disks: Vec<Vec<MemoryDisk>> = vec![vec![MemoryDisk::default()]; NODES];
     let mut may_damage = true;
     cluster.mischief = cluster.rng.f64() / 20.0;
@@ -29,11 +29,7 @@ fn torment(cluster: &mut Cluster) {
                 cluster.crash(node);
                 start_all(cluster);
             }
-            2 | 3 if std::mem::take(&mut may_damage) => {
-                let disk = cluster.rng.choice(&old_disks[node]).unwrap();
-                let disk = disk.after_power_loss(&mut cluster.rng);
-                cluster.restart_on(node, disk);
-            }
+            2 | 3 if std::mem::take(&mut may_damage) => damage(cluster, node, &old_disks[node]),
             4 => old_disks[node].push(cluster.copy_disk(node)),
             5 => cluster.isolate(node),
             6 => _ = cluster.cuts.insert((node, cluster.rng.usize(..NODES))),
@@ -60,6 +56,11 @@ fn torment(cluster: &mut Cluster) {
     heal(cluster);
 }
 
+fn roll_back(cluster: &mut Cluster, node: usize, old_disks: &[MemoryDisk]) {
+    let disk = cluster.rng.choice(old_disks).unwrap().after_power_loss(&mut cluster.rng);
+    cluster.restart_on(node, disk);
+}
+
 fn start_all(cluster: &mut Cluster) {
     for node in 0..NODES {
         if !cluster.is_up(node) {
@@ -82,7 +83,24 @@ fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
     for seed in seeds().chain([2487]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
-        torment(&mut cluster);
+        torment(&mut cluster, roll_back);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_table_may_be_lost_amid_moves_and_snapshots_and_again_while_one_is_borrowed() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        torment(&mut cluster, |cluster, node, _| {
+            cluster.lose_table(node);
+            while cluster.rng.bool() {
+                let millis = cluster.rng.u64(..200);
+                cluster.run(millis);
+                if cluster.rng.bool() { cluster.lose_table(node) } else { cluster.crash(node) }
+            }
+        });
         cluster.settle();
     }
 }

@@ -238,7 +238,7 @@ fn a_log_for_which_nobody_has_a_table_waits_for_an_operator() {
     cluster.lose_table(0);
     cluster.restart_on(1, old_disk);
     assert_eq!(cluster.run(15_000), 0);
-    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Table(ids(&[1, 2]))));
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Table(ids(&[2]))));
 
     cluster.write_off();
     for _ in 0..3 {
@@ -246,4 +246,14 @@ fn a_log_for_which_nobody_has_a_table_waits_for_an_operator() {
         cluster.run(5000);
     }
     assert!(cluster.run(500) > 0);
+}
+
+#[test]
+fn a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the_way() {
+    let mut cluster = three();
+    cluster.run(3000);
+    cluster.latency = std::time::Duration::from_millis(150);
+    cluster.lose_table(2);
+    assert!(cluster.run(3000) > 0);
+    assert!(!matches!(cluster.status(2).unwrap().wait, Some(Wait::Table(_))));
 }
