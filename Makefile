@@ -7,7 +7,7 @@ CORES := $(shell nproc)
 
 BUILD_PACKAGES := g++ libclang-dev fuse3
 TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync attr gfortran pkg-config \
-	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev prometheus curl
+	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev prometheus curl systemd
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and

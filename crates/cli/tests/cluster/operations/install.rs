@@ -18,6 +18,9 @@ fn the_packages_helper_mounts_and_its_units_and_pages_are_there() {
 
     let unit = fs::read_to_string(root.join("lib/systemd/system/shoal-meta@.service")).unwrap();
     assert!(unit.contains("ExecStart=/usr/bin/shoal meta --config /etc/shoal/%i.toml"));
+    let mut verify = Command::new("systemd-analyze");
+    verify.args(["verify", "--man=no", "--recursive-errors=no", "--root"]).arg(&root);
+    run(verify.args(["manager", "meta", "object"].map(|role| format!("shoal-{role}@a.service"))));
     assert!(root.join("usr/share/man/man1/shoal-server-drain.1.gz").exists());
     assert!(root.join("usr/lib/libshoal_preload.so").exists());
     let completions = root.join("usr/share/bash-completion/completions/shoal");
