@@ -2,6 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 
+use clap::builder::FalseyValueParser;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -13,7 +14,7 @@ pub struct Options {
     #[arg(default_value = "warn,shoal=info,fuser=error")]
     log: String,
     /// Log one JSON object a line.
-    #[arg(long, global = true, env = "SHOAL_LOG_JSON")]
+    #[arg(long, global = true, env = "SHOAL_LOG_JSON", value_parser = FalseyValueParser::new())]
     log_json: bool,
 }
 
@@ -23,6 +24,16 @@ impl Options {
             .with_env_filter(EnvFilter::new(&self.log))
             .with_writer(stderr)
             .with_ansi(stderr().is_terminal());
-        if self.log_json { logs.json().init() } else { logs.init() }
+        if self.log_json {
+            logs.json().init();
+            std::panic::set_hook(Box::new(|panic| tracing::error!(%panic, "this is a bug")));
+        } else {
+            logs.init();
+        }
+    }
+
+    /// Says why the program ends. A collector of JSON must not lose that line, of all lines.
+    pub fn report_failure(&self, error: &anyhow::Error) {
+        if self.log_json { tracing::error!("{error:#}") } else { eprintln!("shoal: {error:#}") }
     }
 }

@@ -6,6 +6,7 @@ mod metrics;
 mod output;
 mod reach;
 mod serve;
+mod size;
 
 use std::process::ExitCode;
 
@@ -39,8 +40,9 @@ fn main() -> ExitCode {
     }
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::Unread>() => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("shoal: {error:#}");
+            cli.logs.report_failure(&error);
             ExitCode::FAILURE
         }
     }

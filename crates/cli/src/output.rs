@@ -1,9 +1,13 @@
 //! A command's result, for a person or for a script.
 
 use std::fmt::Display;
-use std::io::{Write, stdout};
+use std::io::{self, ErrorKind, Write, stdout};
+use std::time::Duration;
 
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+
+const SPINNER_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Output {
@@ -12,11 +16,40 @@ pub struct Output {
     pub json: bool,
 }
 
+/// Whoever read our output has had enough, as `head` does. That needs no complaint.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output was closed")]
+pub struct Unread;
+
 impl Output {
     pub fn print(self, result: &(impl Serialize + Display)) -> anyhow::Result<()> {
         let text = if self.json { serde_json::to_string(result)? } else { result.to_string() };
-        Ok(writeln!(stdout(), "{}", text.trim_end())?)
+        printed(writeln!(stdout(), "{}", text.trim_end()))
     }
+
+    /// For a command whose only result is that it has worked.
+    pub fn confirm(self, done: impl Display) -> anyhow::Result<()> {
+        match self.json {
+            true => self.print(&serde_json::json!({ "done": done.to_string() })),
+            false => self.print(&done.to_string()),
+        }
+    }
+}
+
+/// The outcome of a write to standard output.
+pub fn printed(result: io::Result<()>) -> anyhow::Result<()> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(Unread.into()),
+        result => Ok(result?),
+    }
+}
+
+/// Shows on a terminal that work goes on, until it is dropped. `template` is indicatif's.
+pub fn progress(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(&format!("{{spinner}} {{elapsed}} {template}"));
+    let spinner = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    spinner.enable_steady_tick(SPINNER_PERIOD);
+    spinner.with_finish(ProgressFinish::AndClear)
 }
 
 /// Columns under a heading, without rules, so that `awk` can read them too.

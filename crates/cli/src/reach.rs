@@ -1,5 +1,6 @@
 //! How a command reaches a cluster.
 
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use nix::unistd::{getegid, geteuid, getgroups};
 use serde::de::DeserializeOwned;
 use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
+use shoal_mounts::Located;
 use shoal_proto::manager::{Request, Status};
 use shoal_proto::{Caller, FileId, NodeId, codec};
 use shoal_rpc::{Endpoint, Env};
@@ -24,7 +26,8 @@ const OPERATOR: NodeId = NodeId(0);
 pub struct Reach {
     /// A client's configuration.
     #[arg(long, global = true, env = "SHOAL_CONFIG", default_value = "/etc/shoal/client.toml")]
-    config: PathBuf,
+    #[arg(value_name = "FILE")]
+    pub config: PathBuf,
 }
 
 /// For a command about a directory.
@@ -33,7 +36,7 @@ pub struct Place {
     /// A mounted path or, with --config, one from the file system's root.
     pub path: PathBuf,
     /// Go to the servers with this client configuration, and not through a mount.
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     pub config: Option<PathBuf>,
 }
 
@@ -82,9 +85,32 @@ pub async fn directory(client: &Client, caller: &Caller, path: &Path) -> anyhow:
     found.with_context(|| path.display().to_string())
 }
 
+/// Finds the cluster that a mounted path is in.
+pub fn locate(path: &Path) -> anyhow::Result<Located> {
+    let located = shoal_mounts::locate(path).with_context(|| path.display().to_string())?;
+    located.with_context(|| format!("{} is not on a Shoal mount", path.display()))
+}
+
+/// Has `make` make `path` unless it exists, but never outside a Shoal mount.
+pub fn make_if_absent(path: &Path, make: impl FnOnce() -> io::Result<()>) -> anyhow::Result<()> {
+    if path.exists() {
+        return locate(path).map(drop);
+    }
+    locate(std::path::absolute(path)?.parent().unwrap_or(path))?;
+    match make() {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made.with_context(|| path.display().to_string()),
+    }
+}
+
 /// Reads one of a mount's virtual attributes, which takes no key.
+pub fn read_attribute(path: &Path, attribute: &str) -> anyhow::Result<Vec<u8>> {
+    locate(path)?;
+    let value = xattr::get_deref(path, attribute).with_context(|| path.display().to_string())?;
+    value.context("the mount is of another release than this program")
+}
+
+/// As [`read_attribute`], for one that is encoded.
 pub fn ask_mount<T: DeserializeOwned>(path: &Path, attribute: &str) -> anyhow::Result<T> {
-    let trouble = || format!("cannot ask about {}, which must be on a Shoal mount", path.display());
-    let answer = xattr::get_deref(path, attribute).with_context(trouble)?.with_context(trouble)?;
-    Ok(codec::decode(&answer)?)
+    Ok(codec::decode(&read_attribute(path, attribute)?)?)
 }

@@ -8,7 +8,7 @@ use shoal_proto::map::Role;
 #[derive(clap::Args)]
 pub struct Serve {
     /// This server's configuration, as `shoal init` wrote it.
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 

@@ -16,15 +16,16 @@ const MAX_GENERATIONS: usize = 8;
 pub type SessionSecret = [u8; 32];
 
 /// Names a generation of keys without giving them away.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
 
-impl fmt::Debug for Fingerprint {
+impl fmt::Display for Fingerprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(self.0))
     }
 }
 
+/// 32 secret bytes. It has no `Debug`, so that it cannot reach a log.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Key(#[serde(with = "hex")] [u8; 32]);
 
@@ -159,7 +160,7 @@ impl ClientKeys {
     }
 }
 
-pub fn random_bytes<const N: usize>() -> [u8; N] {
+pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     getrandom::fill(&mut bytes).expect("the kernel gives random bytes");
     bytes

@@ -87,7 +87,7 @@ impl Record {
 
 impl Health {
     pub fn condition(&self, map: &ClusterMap, server: NodeId, now: Instant) -> Condition {
-        if !map.nodes.get(&server).is_some_and(|node| node.up) {
+        if !map.is_up(server) {
             return Condition::Down;
         }
         let Some(record) = self.servers.get(&server) else { return Condition::Fit { load: 0 } };

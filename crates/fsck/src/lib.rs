@@ -29,6 +29,7 @@ const MANAGER_PATIENCE: Duration = Duration::from_secs(2);
 /// The most findings of each kind that are spelled out.
 const EXAMPLES: usize = 100;
 
+/// Why the check could not be finished.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("shard {0} could not be read ({1:?}); `shoal status` says why")]
@@ -37,6 +38,7 @@ pub enum Error {
     Confused(ShardId),
 }
 
+/// All that a check has counted.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Findings {
     #[serde(flatten)]
@@ -45,6 +47,7 @@ pub struct Findings {
     pub objects: Objects,
 }
 
+/// The names and the inodes.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Tree {
     /// Inodes that are linked and are not directories.
@@ -68,16 +71,24 @@ impl Findings {
     }
 }
 
-pub async fn check(session: &Session, depth: Depth) -> Result<Findings, Error> {
-    let (tree, objects) =
-        tokio::try_join!(biased; check_tree(session), objects::check(session, depth))?;
+/// Is told of each further number of rows or fragments that have been read.
+pub type Progress<'a> = &'a dyn Fn(usize);
+
+/// Reads all that the shards and, to this `depth`, the object servers hold.
+pub async fn check(
+    session: &Session,
+    depth: Depth,
+    progress: Progress<'_>,
+) -> Result<Findings, Error> {
+    let (tree, objects) = (check_tree(session, progress), objects::check(session, depth, progress));
+    let (tree, objects) = tokio::try_join!(biased; tree, objects)?;
     Ok(Findings { tree, objects })
 }
 
-async fn check_tree(session: &Session) -> Result<Tree, Error> {
+async fn check_tree(session: &Session, progress: Progress<'_>) -> Result<Tree, Error> {
     let (mut tree, mut suspects) = (Tree::default(), None::<BTreeSet<Flaw>>);
     for _ in 0..LOOKS {
-        let (shards, mut census) = (Shards::of(session).await, Census::default());
+        let (shards, mut census) = (Shards::of(session, progress).await, Census::default());
         for table in [Table::Inodes, Table::Names] {
             shards.scan(table, |row| census.count(row)).await?;
         }

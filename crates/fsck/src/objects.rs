@@ -18,10 +18,11 @@ use shoal_session::Session;
 use tokio::time::sleep;
 
 use crate::shards::Shards;
-use crate::{EXAMPLES, Error, LOOKS, PAUSE, latest_map};
+use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
 
 const INSPECTED_AT_ONCE: usize = 1024;
 
+/// The objects, and their fragments.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Objects {
     /// Objects that files refer to.
@@ -63,8 +64,12 @@ impl Tally {
     }
 }
 
-pub async fn check(session: &Session, depth: Depth) -> Result<Objects, Error> {
-    let shards = Shards::of(session).await;
+pub async fn check(
+    session: &Session,
+    depth: Depth,
+    progress: Progress<'_>,
+) -> Result<Objects, Error> {
+    let shards = Shards::of(session, progress).await;
     let mut referred = HashMap::default();
     let refer = |row| {
         if let Row::Object(object) = row {
@@ -76,6 +81,7 @@ pub async fn check(session: &Session, depth: Depth) -> Result<Objects, Error> {
 
     let search = Search {
         servers: Servers::new(session.endpoint()),
+        progress,
         referred: referred.into(),
         unreferred: RefCell::default(),
         silent: RefCell::default(),
@@ -115,15 +121,16 @@ pub async fn check(session: &Session, depth: Depth) -> Result<Objects, Error> {
     Ok(objects)
 }
 
-struct Search {
+struct Search<'a> {
     servers: Servers,
+    progress: Progress<'a>,
     referred: RefCell<HashMap<ObjectId, Tally>>,
     /// Objects that were found and that no file referred to, and where one fragment of each was.
     unreferred: RefCell<BTreeMap<ObjectId, (NodeId, Part)>>,
     silent: RefCell<BTreeMap<NodeId, String>>,
 }
 
-impl Search {
+impl Search<'_> {
     /// A server that has failed once is not waited for again.
     async fn ask(
         &self,
@@ -139,6 +146,7 @@ impl Search {
     }
 
     fn note(&self, holder: NodeId, parts: Vec<Part>) {
+        (self.progress)(parts.len());
         let (mut referred, mut unreferred) =
             (self.referred.borrow_mut(), self.unreferred.borrow_mut());
         for part in parts {
@@ -172,8 +180,7 @@ impl Search {
     async fn look_again(&self, map: &ClusterMap, depth: Depth) {
         let mut by_holder = BTreeMap::<NodeId, Vec<Part>>::new();
         for part in self.referred.borrow().values().flat_map(Tally::lacking) {
-            let group = map.groups.get(part.group()).into_iter();
-            for holder in group.flat_map(|group| group.holders(part.position())) {
+            for holder in map.groups.holders(part) {
                 by_holder.entry(holder).or_default().push(part);
             }
         }

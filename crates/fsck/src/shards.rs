@@ -9,16 +9,17 @@ use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::{Caller, ShardId};
 use shoal_session::Session;
 
-use crate::Error;
+use crate::{Error, Progress};
 
 pub struct Shards<'a> {
     session: &'a Session,
     count: u16,
+    progress: Progress<'a>,
 }
 
 impl<'a> Shards<'a> {
-    pub async fn of(session: &'a Session) -> Self {
-        Self { session, count: crate::latest_map(session).await.shards.len() as u16 }
+    pub async fn of(session: &'a Session, progress: Progress<'a>) -> Self {
+        Self { session, progress, count: crate::latest_map(session).await.shards.len() as u16 }
     }
 
     async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer, Error> {
@@ -35,6 +36,7 @@ impl<'a> Shards<'a> {
         let mut pages: FuturesUnordered<_> =
             (0..self.count).map(|shard| page(ShardId(shard), None)).collect();
         while let Some((shard, rows, next)) = pages.try_next().await? {
+            (self.progress)(rows.len());
             rows.into_iter().for_each(&mut visit);
             if next.is_some() {
                 pages.push(page(shard, next));

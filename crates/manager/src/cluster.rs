@@ -126,6 +126,22 @@ impl Cluster {
         self.shards.iter().enumerate().map(|(index, seats)| (ShardId(index as u16), seats))
     }
 
+    /// For a person to read.
+    pub fn names(&self, servers: &[NodeId]) -> String {
+        let name = |id| match self.map.nodes.get(id) {
+            Some(node) => node.name.clone(),
+            None => format!("server {id}"),
+        };
+        servers.iter().map(name).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Whether a session on this host is a client's. Each object server has one too, under its
+    /// name, which ends with every restart and costs nobody anything.
+    pub fn is_client(&self) -> impl Fn(&str) -> bool {
+        let servers: BTreeSet<_> = self.map.nodes.values().map(|node| &*node.name).collect();
+        move |host| !servers.contains(host)
+    }
+
     fn find(&self, name: &str) -> Option<NodeId> {
         self.map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
     }

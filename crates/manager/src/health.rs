@@ -6,12 +6,13 @@ use shoal_proto::manager::{ReplicaState, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
+use crate::state::State;
 use crate::survey::{Group, Survey};
 use crate::watch::Watch;
 
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
 /// missing, however lately they were heard.
-pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u64) -> Status {
+pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &State) -> Status {
     let map = &cluster.map;
     let servers: Vec<_> = (map.nodes.iter())
         .map(|(&id, node)| ServerStatus {
@@ -56,6 +57,8 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, sessions: u6
     }
 
     problems.extend(shoal_placement::problems(map, &fresh.objects));
+    let is_client = cluster.is_client();
+    let sessions = state.sessions.values().filter(|host| is_client(host)).count() as u64;
     Status { epoch: map.epoch, sessions, servers, shards, problems }
 }
 
@@ -89,7 +92,7 @@ impl Doctor<'_> {
                 Some(ReplicaState::Following | ReplicaState::Leading { .. }) if !lags => continue,
                 Some(ReplicaState::Rejoining { awaited }) => format!(
                     "has restarted, and waits for {}; if that is lost for good, see `shoal server vouch`",
-                    self.names(awaited)
+                    self.cluster.names(awaited)
                 ),
                 Some(ReplicaState::Lost) => {
                     "is empty, and so are the others; restore a disk".into()
@@ -101,31 +104,23 @@ impl Doctor<'_> {
                 _ if leader.is_none() => continue,
                 _ => "is catching up".into(),
             };
-            troubles.push(format!("{} {trouble}", self.names(&[*member])));
+            troubles.push(format!("{} {trouble}", self.cluster.names(&[*member])));
         }
         match (leader, heir) {
             (None, _) => troubles.insert(0, "has no leader".to_owned()),
             (Some(leader), _) if !leader.has_seated(members) => troubles.push(format!(
                 "is moving from {} to {}",
-                self.names(leader.voters),
-                self.names(members)
+                self.cluster.names(leader.voters),
+                self.cluster.names(members)
             )),
             // A handover stalls changes for a lease, so a cluster is not at rest before it.
             (Some(leader), Some(heir))
                 if leader.id != heir && answered.count() == members.len() =>
             {
-                troubles.push(format!("{} is about to take the lead", self.names(&[heir])));
+                troubles.push(format!("{} is about to take the lead", self.cluster.names(&[heir])));
             }
             _ => {}
         }
         troubles
-    }
-
-    fn names(&self, servers: &[NodeId]) -> String {
-        let name = |id| match self.cluster.map.nodes.get(id) {
-            Some(node) => node.name.clone(),
-            None => format!("server {id}"),
-        };
-        servers.iter().map(name).collect::<Vec<_>>().join(", ")
     }
 }

@@ -34,6 +34,7 @@ const MAX_WAITING: usize = 1 << 15;
 /// The most bytes of a host's name that are kept.
 const MAX_HOST_BYTES: usize = 128;
 
+/// What all three managers must be given alike, but for the seed.
 #[derive(Clone)]
 pub struct Config {
     pub name_key: NameKey,
@@ -51,6 +52,7 @@ pub struct Call<Ticket> {
     pub request: Request,
 }
 
+/// One replica of the managers' state. A `Ticket` is whatever its host answers a call by.
 pub struct Manager<Ticket> {
     config: Config,
     state: State,
@@ -305,22 +307,12 @@ impl<Ticket> Lead<Ticket> {
         record: &mut Record,
     ) {
         self.watch.look(now, &cluster.map);
-        // These are already forgotten, and would pass for silent.
-        let closing = BTreeSet::from_iter(record.ended.iter().copied());
-        for (&session, host) in &state.sessions {
-            if self.watch.is_overdue(now, session) && !closing.contains(&session) {
-                tracing::warn!(%session, host, "evicting a silent client");
-                metrics::counter!("shoal_evictions_total").increment(1);
-                self.watch.forget_session(session);
-                record.ended.push(session);
-            }
-        }
+        self.evict_the_silent(now, state, cluster, record);
 
         let survey: Survey<'_> = self.watch.heartbeats(now).collect();
         if now >= self.next_publication {
             self.next_publication = now + PUBLICATION_PERIOD;
-            let sessions = state.sessions.len() as u64;
-            health::publish(&health::status(cluster, &self.watch, &survey, sessions));
+            health::publish(&health::status(cluster, &self.watch, &survey, state));
         }
         review::mark_servers(cluster, &self.watch, now);
         review::note_progress(cluster, &survey);
@@ -339,12 +331,38 @@ impl<Ticket> Lead<Ticket> {
                 cluster.map_mut().groups = groups;
             }
         }
+        let logged = cluster.numbered().take(born).map(|(shard, _)| survey.fences(shard)).min();
+        self.settle_fences(state, logged, record);
+    }
 
+    fn evict_the_silent(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &Cluster,
+        record: &mut Record,
+    ) {
+        // These are already forgotten, and would pass for silent.
+        let closing = BTreeSet::from_iter(record.ended.iter().copied());
+        let is_client = cluster.is_client();
+        for (&session, host) in &state.sessions {
+            if self.watch.is_overdue(now, session) && !closing.contains(&session) {
+                if is_client(host) {
+                    tracing::warn!(%session, host, "evicting a silent client");
+                    metrics::counter!("shoal_evictions_total").increment(1);
+                }
+                self.watch.forget_session(session);
+                record.ended.push(session);
+            }
+        }
+    }
+
+    /// `logged` is the earliest version of the fences that any shard has logged.
+    fn settle_fences(&mut self, state: &State, logged: Option<u64>, record: &mut Record) {
         let fences = &state.ledger.fences;
         if fences.settled != fences.ended {
             let version = self.settling.get_or_insert_with(|| fences.clone()).version;
-            let mut shards = cluster.numbered().take(born);
-            if shards.all(|(shard, _)| survey.fences(shard) >= version) {
+            if logged.is_none_or(|logged| logged >= version) {
                 record.logged = self.settling.take();
             }
         }
@@ -361,7 +379,7 @@ impl<Ticket> Lead<Ticket> {
         };
         for (ticket, round, _) in self.inquiries.extract_if(.., is_due) {
             let fresh = self.watch.heartbeats(now).filter(|beat| is_fresh(beat, round)).collect();
-            let status = health::status(cluster, &self.watch, &fresh, state.sessions.len() as u64);
+            let status = health::status(cluster, &self.watch, &fresh, state);
             cx.outputs.push((ticket, Ok(Answer::Status(Box::new(status)))));
         }
     }

@@ -70,7 +70,7 @@ pub fn narrate(before: &Cluster, after: &Cluster) {
     }
     for (shard, seats) in after.numbered() {
         if before.shards.get(usize::from(shard.0)).is_none_or(|was| was.members != seats.members) {
-            tracing::info!(%shard, members = ?seats.members, "shard placed");
+            tracing::info!(%shard, members = after.names(&seats.members), "shard placed");
         }
     }
 }

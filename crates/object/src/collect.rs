@@ -136,9 +136,7 @@ impl Collector<'_> {
     async fn delete(&self, map: &ClusterMap, garbage: Vec<Object>) -> Vec<ObjectId> {
         let mut by_holder = BTreeMap::<NodeId, Vec<Object>>::new();
         for part in garbage.iter().flat_map(|&object| Part::all(object)) {
-            let group = map.groups.get(part.group()).into_iter();
-            let holders = group.flat_map(|group| group.holders(part.position()));
-            for holder in holders.filter(|&holder| map.is_up(holder)) {
+            for holder in map.groups.holders(part).filter(|&holder| map.is_up(holder)) {
                 by_holder.entry(holder).or_default().push(part.object);
             }
         }

@@ -9,7 +9,6 @@ use futures_util::{StreamExt, stream};
 use shoal_fragment::Failure;
 use shoal_proto::NodeId;
 use shoal_proto::data::Fragment;
-use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
 use tokio::time::{sleep, timeout};
@@ -55,8 +54,7 @@ async fn see_to(server: &Server, parts: Vec<Part>) {
     let note = |part, outcome| server.duties.lock().note_outcome(part, outcome);
     let mut by_owner = BTreeMap::<NodeId, Vec<Part>>::new();
     for part in parts {
-        let owner = map.groups.get(part.group()).and_then(|group| group.owner(part.position()));
-        match owner.filter(|&owner| map.is_up(owner)) {
+        match map.groups.owner(part).filter(|&owner| map.is_up(owner)) {
             Some(owner) => by_owner.entry(owner).or_default().push(part),
             // The owner's survey will find it, when it returns or is replaced.
             None => note(part, Outcome::Done),
@@ -79,8 +77,7 @@ async fn rebuild(server: &Server, map: &ClusterMap, part: Part) -> Result<(), Ou
     if server.read_for(Chore::Repair, part).await.is_ok() {
         return Ok(());
     }
-    let group = map.groups.get(part.group()).expect("this server owns a position in it");
-    let sources = Sources { server, map, group };
+    let sources = Sources { server, map };
     let fragment = match sources.fetch(part).await {
         Ok(copy) => copy,
         Err(outcome) => sources.decode(part, outcome).await?,
@@ -92,7 +89,6 @@ async fn rebuild(server: &Server, map: &ClusterMap, part: Part) -> Result<(), Ou
 struct Sources<'a> {
     server: &'a Server,
     map: &'a ClusterMap,
-    group: &'a Group,
 }
 
 impl Sources<'_> {
@@ -125,7 +121,7 @@ impl Sources<'_> {
             return Ok(own);
         }
         let mut failure = Outcome::Stuck;
-        for holder in self.group.holders(part.position()) {
+        for holder in self.map.groups.holders(part) {
             if holder == self.server.me || !self.map.is_up(holder) {
                 continue;
             }

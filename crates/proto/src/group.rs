@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::NodeId;
 use crate::data::GroupId;
+use crate::object::Part;
 
 /// The most positions in a group: enough for 8+2 with two servers out.
 pub const MAX_WIDTH: usize = 12;
@@ -67,6 +68,16 @@ impl Groups {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (GroupId, &Group)> {
         self.list.iter().enumerate().map(|(id, group)| (GroupId(id as u32), group))
+    }
+
+    /// Who should have a fragment. Nobody, if this map is older than its object.
+    pub fn owner(&self, part: Part) -> Option<NodeId> {
+        self.get(part.group())?.owner(part.position())
+    }
+
+    /// Who may have a fragment: its [owner](Self::owner), then those before it.
+    pub fn holders(&self, part: Part) -> impl Iterator<Item = NodeId> {
+        self.get(part.group()).into_iter().flat_map(move |group| group.holders(part.position()))
     }
 }
 

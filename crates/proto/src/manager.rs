@@ -214,6 +214,7 @@ pub struct Duties {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub epoch: u64,
+    /// Those of clients, and not of servers.
     pub sessions: u64,
     pub servers: Vec<ServerStatus>,
     pub shards: Vec<ShardStatus>,

@@ -79,7 +79,7 @@ async fn read_everything(workload: &Workload, host: Host, client: &Client) {
 }
 
 async fn fsck(client: &Client) -> Result<shoal_fsck::Findings, Failure> {
-    let findings = shoal_fsck::check(&client.session(), Depth::Bytes).await;
+    let findings = shoal_fsck::check(&client.session(), Depth::Bytes, &drop).await;
     findings.map_err(|error| Failure::Damage(error.to_string()))
 }
 

@@ -23,6 +23,9 @@ use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClusterId, Error, Member, NodeConfig, Roster, ServerKeys, file};
 use shoal_proto::NodeId;
 
+/// A cluster file to start from.
+pub const EXAMPLE: &str = include_str!("../../../packaging/cluster.toml");
+
 const REGISTER: &str = "register.toml";
 const SERVER_KEY: &str = "server.key";
 const CLIENT_KEY: &str = "client.key";

@@ -4,8 +4,6 @@ use tempfile::TempDir;
 
 use super::*;
 
-const EXAMPLE: &str = include_str!("../../../packaging/cluster.toml");
-
 fn init_with(dir: &TempDir, text: &str) -> Result<PathBuf, Error> {
     let (path, out) = (dir.path().join("cluster.toml"), dir.path().join("out"));
     fs::write(&path, text).unwrap();

@@ -14,6 +14,7 @@ use shoal_bench::{analysis, bandwidth, checkpoint, ops};
 use shoal_proto::data::INLINE_BYTES;
 
 use crate::output::Output;
+use crate::reach::Reach;
 
 /// Put a load on a cluster with many real clients, and check every answer.
 #[derive(clap::Args)]
@@ -27,7 +28,7 @@ const EXAMPLES: &str = "\
 Examples:
   shoal bench checkpoint --config client.toml --clients 200 --ranks 20000 --bytes 4096
   shoal bench checkpoint --config client.toml --clients 19200 --ranks 403200 --bytes 4096 \\
-      --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7100
+      --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7099
   shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
   shoal bench bandwidth --config client.toml --clients 8 --ranks 32 --bytes 1GiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
@@ -110,9 +111,8 @@ enum Load {
 /// Where the load runs.
 #[derive(clap::Args)]
 struct Site {
-    /// The clients' configuration.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    reach: Reach,
     /// Run the clients whose number is I modulo N. Every part prints the whole run's result.
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     part: Part,
@@ -240,7 +240,7 @@ impl Site {
     fn plan(&self, shape: Shape) -> anyhow::Result<Plan> {
         ensure!(self.part.count == 1 || self.barrier.is_some(), "--part needs --barrier HOST:PORT");
         Ok(Plan {
-            config: self.config.clone(),
+            config: self.reach.config.clone(),
             shape,
             part: self.part,
             barrier: self.barrier.clone(),

@@ -1,3 +1,5 @@
+use std::io::{Write, stdout};
+
 use clap::CommandFactory;
 
 /// Print a script that teaches a shell to complete this program's arguments.
@@ -8,11 +10,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    clap_complete::generate(
-        args.shell,
-        &mut crate::Cli::command(),
-        "shoal",
-        &mut std::io::stdout(),
-    );
-    Ok(())
+    // The generator would panic if a write failed.
+    let mut script = Vec::new();
+    clap_complete::generate(args.shell, &mut crate::Cli::command(), "shoal", &mut script);
+    crate::output::printed(stdout().write_all(&script))
 }

@@ -18,7 +18,7 @@ pub struct Args {
     /// A mounted path [default: the first Shoal mount].
     path: Option<PathBuf>,
     /// Go to the servers with this client configuration, and not through a mount.
-    #[arg(long, conflicts_with = "path")]
+    #[arg(long, value_name = "FILE", conflicts_with = "path")]
     config: Option<PathBuf>,
     /// Show sizes with units, and not in KiB.
     #[arg(short, long)]

@@ -1,6 +1,7 @@
 use shoal_proto::SessionId;
 use shoal_proto::manager::Request;
 
+use crate::output::Output;
 use crate::reach::Reach;
 
 /// End a client's session at once: its locks are freed, and its unflushed writes dropped.
@@ -11,8 +12,11 @@ pub struct Args {
     session: u64,
     #[command(flatten)]
     reach: Reach,
+    #[command(flatten)]
+    output: Output,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    args.reach.operate(&Request::EndSession(SessionId(args.session)))
+pub fn run(Args { session, reach, output }: Args) -> anyhow::Result<()> {
+    reach.operate(&Request::EndSession(SessionId(session)))?;
+    output.confirm(format_args!("Session {session} has ended."))
 }

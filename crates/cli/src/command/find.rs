@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_client::Client;
@@ -13,7 +13,7 @@ use shoal_mounts::Located;
 use shoal_proto::meta::Listed;
 use shoal_proto::{Attr, Caller, Errno, FileId, Kind};
 
-use crate::output::Output;
+use crate::output::{Output, printed};
 use crate::reach::{self, Place};
 
 /// Search a tree, many directories at a time, by asking the servers directly.
@@ -85,9 +85,7 @@ fn bound(text: &str) -> anyhow::Result<Bound> {
         Some(("-", number)) => (Ordering::Less, number),
         _ => (Ordering::Equal, text),
     };
-    let unit = if number.ends_with(['k', 'K', 'M', 'G', 'T']) { "iB" } else { "" };
-    let size: bytesize::ByteSize = format!("{number}{unit}").parse().map_err(anyhow::Error::msg)?;
-    Ok(Bound(side, size.as_u64()))
+    Ok(Bound(side, crate::size::parse(number)?))
 }
 
 impl Tests {
@@ -129,9 +127,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Place { path, config } = &args.place;
     let start = match config.clone() {
         Some(config) => Located { config, path: path.clone() },
-        None => shoal_mounts::locate(path)
-            .with_context(|| path.display().to_string())?
-            .context("that path is not on a Shoal mount")?,
+        None => reach::locate(path)?,
     };
     let (mut out, mut paths) = (BufWriter::new(io::stdout().lock()), Vec::new());
     let print = |path: PathBuf| {
@@ -139,17 +135,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             paths.push(path.to_string_lossy().into_owned());
             return Ok(());
         }
-        out.write_all(path.as_os_str().as_bytes())?;
-        out.write_all(if args.print0 { b"\0" } else { b"\n" })
+        let end = if args.print0 { b"\0" } else { b"\n" };
+        printed(out.write_all(path.as_os_str().as_bytes()).and_then(|()| out.write_all(end)))
     };
     let unread = reach::with_client(&start.config, async |client, caller| {
         let file = reach::directory(client, caller, &start.path).await?;
         Search { client, caller, args: &args }.run(file, print).await
     })?;
+    printed(out.flush())?;
     if args.output.json {
-        writeln!(out, "{}", serde_json::json!({ "paths": paths }))?;
+        args.output.print(&serde_json::json!({ "paths": paths }))?;
     }
-    out.flush()?;
     ensure!(unread == 0, "{unread} directories could not be read");
     Ok(())
 }
@@ -159,7 +155,7 @@ impl Search<'_> {
     async fn run(
         &self,
         file: FileId,
-        mut print: impl FnMut(PathBuf) -> io::Result<()>,
+        mut print: impl FnMut(PathBuf) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
         let path = self.args.place.path.clone();
         let name = path.file_name().unwrap_or(path.as_os_str());

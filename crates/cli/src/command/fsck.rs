@@ -5,7 +5,7 @@ use shoal_fsck::Findings;
 use shoal_proto::object::Depth;
 use shoal_session::Session;
 
-use crate::output::Output;
+use crate::output::{Output, progress};
 use crate::reach::Reach;
 
 /// Check names, inodes and objects against each other, while the file system is in use.
@@ -34,7 +34,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let depth = if args.quick { Depth::Index } else { Depth::Bytes };
     let findings = tokio::runtime::Runtime::new()?.block_on(async {
         let (session, _recalls) = Session::connect(&config).await?;
-        let findings = shoal_fsck::check(&session, depth).await;
+        let read = progress("{human_pos} inodes, names, objects and fragments read");
+        let findings = shoal_fsck::check(&session, depth, &|count| read.inc(count as u64)).await;
         session.close().await;
         anyhow::Ok(findings?)
     })?;

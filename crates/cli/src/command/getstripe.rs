@@ -7,7 +7,6 @@ use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_client::Client;
-use shoal_config::ClientConfig;
 use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES, Source};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
@@ -15,6 +14,7 @@ use shoal_proto::object::Part;
 use shoal_proto::{Caller, FileId, HashSet, Rights};
 
 use crate::output::Output;
+use crate::reach;
 
 /// Show how a file's data is spread, or that of new files in a directory.
 #[derive(clap::Args)]
@@ -40,10 +40,8 @@ pub struct Args {
 
 const EXAMPLES: &str = "\
 Examples:
-  shoal getstripe /shoal/run7
-  shoal getstripe -v /shoal/run7/restart.nc --json";
-
-pub const LAYOUT_HINT: &str = "it must be on a Shoal mount";
+  shoal getstripe /scratch/run7
+  shoal getstripe -v /scratch/run7/restart.nc --json";
 
 /// Zero leaves the choice to Shoal, and a count of -1 is every server.
 #[derive(Serialize)]
@@ -66,13 +64,11 @@ struct Spread {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let path = args.path;
-    let text = xattr::get_deref(&path, shoal_fuse::LAYOUT_XATTR).with_context(|| {
-        format!("could not get the layout of {}; {LAYOUT_HINT}", path.display())
-    })?;
-    let layout = Layout::parse(&text.unwrap_or_default()).context(LAYOUT_HINT)?;
+    let text = reach::read_attribute(&path, shoal_fuse::LAYOUT_XATTR)?;
+    let layout = Layout::parse(&text).context("the mount shows a layout that cannot be read")?;
     let mut stripe = Stripe::new(path, layout);
     if args.verbose && stripe.path.is_file() {
-        stripe.spread = Some(crate::reach::block_on(Spread::of(&stripe.path))?);
+        stripe.spread = Some(Spread::of(&stripe.path)?);
     }
     match (args.output.json, args.stripe_count, args.stripe_size) {
         (false, true, _) => args.output.print(&stripe.stripe_count),
@@ -90,12 +86,12 @@ impl Stripe {
 }
 
 impl Spread {
-    async fn of(path: &Path) -> anyhow::Result<Self> {
-        let config = shoal_mounts::locate(path)?.context(LAYOUT_HINT)?.config;
-        let client = Client::connect(&ClientConfig::load(&config)?).await?;
-        let extents = extents(&client, FileId(path.metadata()?.ino())).await;
-        client.close().await;
-        Ok(Self::new(&client.session().map(), &extents?))
+    fn of(path: &Path) -> anyhow::Result<Self> {
+        let file = FileId(path.metadata()?.ino());
+        reach::with_client(&reach::locate(path)?.config, async |client, caller| {
+            let extents = extents(client, caller, file).await?;
+            Ok(Self::new(&client.map(), &extents))
+        })
     }
 
     fn new(map: &ClusterMap, extents: &[Extent]) -> Self {
@@ -115,7 +111,7 @@ impl Spread {
             *spread.codes.entry(code).or_default() += extent.bytes();
         }
         for part in objects.into_iter().flat_map(Part::all).filter(Part::is_well_formed) {
-            let owner = map.groups.get(part.group()).and_then(|group| group.owner(part.position()));
+            let owner = map.groups.owner(part);
             let name = owner.and_then(|id| map.nodes.get(&id)).map_or("unknown", |node| &node.name);
             *spread.servers.entry(name.into()).or_default() +=
                 u64::from(part.object.fragment_bytes());
@@ -124,9 +120,8 @@ impl Spread {
     }
 }
 
-async fn extents(client: &Client, file: FileId) -> anyhow::Result<Vec<Extent>> {
-    let caller = Caller::new(nix::unistd::geteuid().into(), nix::unistd::getegid().into());
-    let ask = |query| client.query(file.shard(), &caller, query);
+async fn extents(client: &Client, caller: &Caller, file: FileId) -> anyhow::Result<Vec<Extent>> {
+    let ask = |query| client.query(file.shard(), caller, query);
     let open = Query::Inode { file, intent: Intent::Open(Rights::READ) };
     let Answer::Node(Node { attr, opened: Some(opened), .. }) = ask(open).await? else {
         bail!("it is not a regular file");

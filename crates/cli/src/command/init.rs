@@ -2,6 +2,8 @@ use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
+use crate::output::{Output, printed};
+
 /// Make keys, and every machine's configuration, from one cluster file.
 ///
 /// Run it again after each change to the file. The cluster's identity and keys are kept in the
@@ -18,26 +20,27 @@ pub struct Args {
     /// Print a cluster file to start from.
     #[arg(long, exclusive = true)]
     example: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 const EXAMPLES: &str = "\
 Examples:
   shoal init --example > cluster.toml
   shoal init cluster.toml --out site
-  rsync -a site/hosts/mds1/ mds1:/etc/shoal/";
+  scp -rp site/hosts/mds1/. mds1:/etc/shoal/";
 
-pub fn run(Args { file, out, .. }: Args) -> anyhow::Result<()> {
+pub fn run(Args { file, out, output, .. }: Args) -> anyhow::Result<()> {
     let Some(file) = file else {
-        return Ok(stdout().write_all(include_bytes!("../../../../packaging/cluster.toml"))?);
+        return printed(stdout().write_all(shoal_site::EXAMPLE.as_bytes()));
     };
     let servers = shoal_site::init(&file, &out)?;
     let hosts: BTreeSet<_> = servers.iter().map(|server| &server.host).collect();
     let (servers, hosts, out) = (servers.len(), hosts.len(), out.display());
-    Ok(writeln!(
-        stdout(),
+    output.confirm(format_args!(
         "Configured {servers} servers on {hosts} hosts. Next:
   copy {out}/hosts/HOST/ to /etc/shoal/ on each of them,
   run `systemctl enable --now $(cat /etc/shoal/units)` there,
   and copy {out}/client/ to /etc/shoal/ on each client."
-    )?)
+    ))
 }

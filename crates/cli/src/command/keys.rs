@@ -1,7 +1,11 @@
+use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use serde::Serialize;
 use shoal_config::ServerKeys;
+
+use crate::output::Output;
 
 /// Rotate and revoke the cluster's keys, with no restart and no remount.
 ///
@@ -16,6 +20,8 @@ pub struct Args {
     /// Also write the clients' key, of the newest generation, to this file.
     #[arg(long, value_name = "FILE")]
     client_key: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -35,7 +41,13 @@ Examples:
   shoal keys revoke site/server.key && shoal init cluster.toml --out site
       then copy site/hosts/HOST/ to every server";
 
-pub fn run(Args { verb, file, client_key }: Args) -> anyhow::Result<()> {
+/// The fingerprints of the generations, newest first.
+#[derive(Serialize)]
+struct Listed {
+    generations: Vec<String>,
+}
+
+pub fn run(Args { verb, file, client_key, output }: Args) -> anyhow::Result<()> {
     let mut keys = ServerKeys::load(&file)?;
     match verb {
         Verb::Rotate => ensure!(keys.rotate(), "too many generations; revoke the old ones first"),
@@ -48,6 +60,11 @@ pub fn run(Args { verb, file, client_key }: Args) -> anyhow::Result<()> {
     if let Some(path) = client_key {
         keys.client().save(&path)?;
     }
-    keys.fingerprints().for_each(|fingerprint| println!("{fingerprint:?}"));
-    Ok(())
+    output.print(&Listed { generations: keys.fingerprints().map(|it| it.to_string()).collect() })
+}
+
+impl fmt::Display for Listed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.generations.join("\n"))
+    }
 }

@@ -58,7 +58,7 @@ impl FromStr for Setting {
             ("kernel_cache", span) => {
                 Self::KernelCache(Duration::try_from_secs_f64(span.parse()?)?)
             }
-            _ => bail!("there is no such option"),
+            _ => bail!("`shoal mount --help` lists the options"),
         })
     }
 }

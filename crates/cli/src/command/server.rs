@@ -1,8 +1,7 @@
-use std::io::{IsTerminal, stderr};
-
 use anyhow::Context;
 use shoal_proto::manager::{self, Request};
 
+use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
 
 /// Take a server out of the cluster. To add one, see `shoal init`: it joins when it starts.
@@ -13,6 +12,8 @@ pub struct Args {
     verb: Verb,
     #[command(flatten)]
     reach: Reach,
+    #[command(flatten)]
+    output: Output,
 }
 
 const EXAMPLES: &str = "\
@@ -41,30 +42,30 @@ enum Verb {
     Vouch { name: String },
 }
 
-pub fn run(Args { verb, reach }: Args) -> anyhow::Result<()> {
-    let (name, order) = match &verb {
-        Verb::Drain { name, .. } => (name, manager::Verb::Drain),
-        Verb::Resume { name } => (name, manager::Verb::Resume),
-        Verb::Forget { name } => (name, manager::Verb::Forget),
-        Verb::Vouch { name } => (name, manager::Verb::Vouch),
+pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
+    let (name, order, outcome) = match &verb {
+        Verb::Drain { name, wait: true } => (name, manager::Verb::Drain, "is empty"),
+        Verb::Drain { name, .. } => (name, manager::Verb::Drain, "drains; see `shoal status`"),
+        Verb::Resume { name } => (name, manager::Verb::Resume, "takes its share again"),
+        Verb::Forget { name } => (name, manager::Verb::Forget, "is forgotten"),
+        Verb::Vouch { name } => (name, manager::Verb::Vouch, "is no longer waited for"),
     };
     reach.operate(&Request::Operate { server: name.clone(), verb: order })?;
-    match verb {
-        Verb::Drain { wait: true, .. } => reach::block_on(wait_until_empty(&reach, name)),
-        _ => Ok(()),
+    if let Verb::Drain { wait: true, .. } = verb {
+        reach::block_on(wait_until_empty(&reach, name))?;
     }
+    output.confirm(format_args!("{name} {outcome}."))
 }
 
 /// Each status waits for a round of heartbeats, which paces the loop.
 async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
-    let (config, mut shown) = (reach.load()?, None);
-    while shown != Some(0) {
+    let (config, left) = (reach.load()?, progress("{pos} replicas or placement groups left"));
+    loop {
         let status = reach::status(&config).await?;
         let server = status.servers.iter().find(|server| server.node.name == name);
-        let holds = server.context("the server has been forgotten")?.holds;
-        if shown.replace(holds) != Some(holds) && stderr().is_terminal() {
-            eprintln!("{name} has {holds} replicas or placement groups left");
+        match server.context("the server has been forgotten")?.holds {
+            0 => return Ok(()),
+            holds => left.set_position(holds),
         }
     }
-    Ok(())
 }

@@ -1,6 +1,4 @@
-use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 
 use anyhow::Context;
 use shoal_proto::Errno;
@@ -33,23 +31,22 @@ Examples:
 
 pub fn run(Args { count, place, output }: Args) -> anyhow::Result<()> {
     let (path, count) = (&place.path, count.max(0).unsigned_abs());
+    let terms = "it must be your own, small, and not yet split";
+    let refusal = || format!("cannot stripe {}; {terms}", path.display());
     match &place.config {
-        None => split_mounted(path, count),
+        None => {
+            reach::make_if_absent(path, || std::fs::create_dir(path))?;
+            xattr::set_deref(path, shoal_fuse::STRIPES_XATTR, count.to_string().as_bytes())
+                .with_context(refusal)?;
+        }
         Some(config) => reach::with_client(config, async |client, caller| {
             match client.paths(caller).mkdir(path.as_os_str().as_bytes(), 0o755).await {
                 Ok(_) | Err(Errno::Exists) => {}
-                Err(errno) => return Err(errno.into()),
+                Err(errno) => return Err(errno).context(path.display().to_string()),
             }
-            Ok(client.split(caller, reach::directory(client, caller, path).await?, count).await?)
-        }),
+            let dir = reach::directory(client, caller, path).await?;
+            client.split(caller, dir, count).await.with_context(refusal)
+        })?,
     }
-    .with_context(|| format!("cannot stripe {}; it must be your own, on Shoal", path.display()))?;
     if output.json { output.print(&Spread::of(&place)?) } else { Ok(()) }
-}
-
-fn split_mounted(path: &Path, count: u16) -> anyhow::Result<()> {
-    match std::fs::create_dir(path) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
-        _ => Ok(xattr::set_deref(path, shoal_fuse::STRIPES_XATTR, count.to_string().as_bytes())?),
-    }
 }

@@ -1,12 +1,12 @@
 use std::fs::File;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use shoal_proto::data::{BLOCK_BYTES, Layout, MAX_FRAGMENT_BYTES};
 
-use super::getstripe::{LAYOUT_HINT, Stripe};
+use super::getstripe::Stripe;
 use crate::output::Output;
+use crate::reach;
 
 /// Choose how a file's data is spread, or that of new files in a directory.
 ///
@@ -37,14 +37,11 @@ pub struct Args {
 
 const EXAMPLES: &str = "\
 Examples:
-  shoal setstripe -c 4 -S 4M /shoal/run7
-  shoal setstripe -d /shoal/run7";
+  shoal setstripe -c 4 -S 4M /scratch/run7
+  shoal setstripe -d /scratch/run7";
 
-/// As `lfs` reads it: the suffixes are powers of two.
 fn stripe_size(text: &str) -> anyhow::Result<u32> {
-    let unit = if text.ends_with(['k', 'K', 'm', 'M']) { "iB" } else { "" };
-    let size: bytesize::ByteSize = format!("{text}{unit}").parse().map_err(anyhow::Error::msg)?;
-    let size = u32::try_from(size.as_u64()).unwrap_or(u32::MAX);
+    let size = u32::try_from(crate::size::parse(text)?).unwrap_or(u32::MAX);
     ensure!(
         size <= MAX_FRAGMENT_BYTES && size % BLOCK_BYTES == 0,
         "use a multiple of 16k, up to 4M"
@@ -55,15 +52,9 @@ fn stripe_size(text: &str) -> anyhow::Result<u32> {
 pub fn run(Args { stripe_count, stripe_size, path, output, .. }: Args) -> anyhow::Result<()> {
     let stripe_count = stripe_count.try_into().unwrap_or(Layout::EVERY_SERVER);
     let layout = Layout { stripe_count, stripe_bytes: stripe_size };
-    let set = || xattr::set_deref(&path, shoal_fuse::LAYOUT_XATTR, layout.to_string().as_bytes());
-    let result = match set() {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            File::create_new(&path).and_then(|_| set())
-        }
-        result => result,
-    };
-    result.with_context(|| {
-        format!("could not set the layout of {}; {LAYOUT_HINT}", path.display())
-    })?;
+    reach::make_if_absent(&path, || File::create_new(&path).map(drop))?;
+    xattr::set_deref(&path, shoal_fuse::LAYOUT_XATTR, layout.to_string().as_bytes()).with_context(
+        || format!("cannot set the layout of {}, which must be your own", path.display()),
+    )?;
     if output.json { output.print(&Stripe::new(path, layout)) } else { Ok(()) }
 }

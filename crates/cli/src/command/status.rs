@@ -11,7 +11,7 @@ use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
-use crate::output::{Output, table};
+use crate::output::{Output, progress, table};
 use crate::reach::{self, Reach};
 
 /// Say whether the cluster is healthy and, if not, which server, shard or client is the cause.
@@ -89,10 +89,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Asks until the cluster is healthy or the deadline has passed, and at least once.
 async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Verdict> {
+    let waiting = progress("{wide_msg}");
     let status = loop {
         let status = reach::status(config).await;
-        if status.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
-            break status?;
+        let problem = match &status {
+            Ok(status) => status.problems.first().cloned(),
+            Err(error) => Some(error.to_string()),
+        };
+        match problem.filter(|_| Instant::now() < deadline) {
+            Some(problem) => waiting.set_message(problem),
+            None => break status?,
         }
         sleep(Duration::from_millis(100)).await;
     };
@@ -167,7 +173,7 @@ impl fmt::Display for Verdict {
                     .map(ToString::to_string)
             });
             writeln!(f, "{}\n", table(heading, rows))?;
-            writeln!(f, "{} shards, {} sessions", self.shards.len(), self.sessions)?;
+            writeln!(f, "{} shards, {} clients", self.shards.len(), self.sessions)?;
         }
         for Blocker { session, host, waiting } in &self.blockers {
             let host = host.as_deref().unwrap_or("an evicted client");

@@ -24,6 +24,7 @@ use crate::reach::{self, Reach};
 pub struct Args {
     /// The time between two samples. With --json there is one such interval.
     #[arg(short, long, value_name = "SECONDS", default_value_t = 2)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     delay: u64,
     /// How many of the busiest to show in each table.
     #[arg(short = 'n', long, default_value_t = 12)]
@@ -95,8 +96,8 @@ async fn watch(session: &Session, args: &Args) -> anyhow::Result<()> {
         if args.output.json {
             return args.output.print(&load);
         }
-        print!("{}", if stdout().is_terminal() { CLEAR_SCREEN } else { "\n" });
-        args.output.print(&load)?;
+        let start = if stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
+        args.output.print(&format!("{start}{load}"))?;
         before = now;
     }
 }

@@ -12,7 +12,7 @@ use shoal_fragment::Failure;
 use shoal_proto::data::{BLOCK_BYTES, Object};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
-use shoal_proto::{Capability, Errno, NodeId};
+use shoal_proto::{Capability, Errno};
 use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, GLANCE, Objects, READ_PATIENCE};
@@ -118,7 +118,7 @@ impl Objects {
     /// Gives up on slow servers, and picks the fewest further fragments that would do.
     fn next_to_ask(&self, map: &ClusterMap, row: &Row, progress: &mut [Progress]) -> Vec<usize> {
         let (mut health, now) = (self.health.lock(), Instant::now());
-        let first_holder = |index| holders(map, row.part(index)).next();
+        let first_holder = |index| map.groups.holders(row.part(index)).next();
         for (index, progress) in progress.iter_mut().enumerate() {
             if let (Progress::Asked(since), Some(server)) = (&*progress, first_holder(index))
                 && health.finds_slow(map, server, *since, now)
@@ -159,7 +159,7 @@ impl Objects {
     ) -> Result<Progress, Errno> {
         let (part, len) = (row.part(index), row.object.block_bytes(&row.blocks).len() as u64);
         let mut verdict = None;
-        for server in holders(map, part) {
+        for server in map.groups.holders(part) {
             let get =
                 || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
             let progress = match self.call(server, len, get).await {
@@ -186,16 +186,11 @@ impl Objects {
     ) {
         for index in (0..progress.len()).filter(|&index| progress[index] == Progress::Bad) {
             let (objects, map, part) = (self.clone(), map.clone(), row.part(index));
-            let Some(owner) = holders(&map, part).next() else { continue };
+            let Some(owner) = map.groups.holders(part).next() else { continue };
             let mend = Request::Mend { capability: Some(capability), parts: vec![part] };
             tokio::spawn(async move { objects.servers.at(&map, owner).tell(&mend).await });
         }
     }
-}
-
-/// Nobody, if the map is older than the object.
-fn holders(map: &ClusterMap, part: Part) -> impl Iterator<Item = NodeId> {
-    map.groups.get(part.group()).into_iter().flat_map(move |group| group.holders(part.position()))
 }
 
 impl Row {

@@ -98,7 +98,8 @@ impl Objects {
         let (mut silent, mut puts) = (Vec::new(), FuturesUnordered::new());
         for (part, fragment) in Part::all(object).zip(shoal_fragment::encode(&object, bytes)) {
             if !is_skipped(&part) {
-                let (server, len) = (owner(map, part), fragment.bytes.len() as u64);
+                let server = map.groups.owner(part).expect("the placement is from this map");
+                let len = fragment.bytes.len() as u64;
                 let put =
                     move || self.servers.at(map, server).put(capability, part, fragment.clone());
                 puts.push(async move { (server, self.call(server, len, put).await) });
@@ -141,9 +142,4 @@ impl Objects {
             && self.plan(map, wish).is_ok_and(spares_them)
             && self.health.lock().afford_rewrite()
     }
-}
-
-fn owner(map: &ClusterMap, part: Part) -> NodeId {
-    let owner = map.groups.get(part.group()).and_then(|group| group.owner(part.position()));
-    owner.expect("the placement was made from this map")
 }

@@ -1,4 +1,4 @@
-//! A real Prometheus, with the shipped rules and the dashboard's queries.
+//! A real Prometheus, with the shipped rules and the dashboard's queries; and the logs.
 
 use std::net::SocketAddr;
 use std::process::{Child, Stdio};
@@ -70,19 +70,56 @@ fn prometheus_scrapes_every_node_and_raises_the_right_alerts() {
     let both = format!("{alerts}{dashboard}");
     let words = both.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     words.filter(|word| word.starts_with("shoal_")).for_each(|name| prometheus.wait_for(name));
-    let dashboard: Value = serde_json::from_str(&dashboard).unwrap();
-    for targets in column(&dashboard["panels"], "targets") {
-        let query = targets[0]["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
-        assert!(prometheus.query(&query).is_some(), "{query}");
-    }
 
     // How full and how fast the disk is, is up to the machine that runs this.
     prometheus.wait_for(r#"absent(ALERTS{alertname!~".*Disk.*|.*Slow.*"})"#);
     cluster.kill("meta0");
+    under_load(&cluster, "after-an-election", || ());
+    let dashboard: Value = serde_json::from_str(&dashboard).unwrap();
+    let panels = column(&dashboard["panels"], "targets");
+    for target in panels.into_iter().flat_map(|targets| targets.as_array().unwrap()) {
+        let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1h");
+        let legend = target["legendFormat"].as_str().unwrap_or_default();
+        let label = legend.strip_prefix("{{").and_then(|rest| rest.strip_suffix("}}"));
+        let is_named = |series: &Value| label.is_none_or(|it| series["metric"][it].is_string());
+        eventually(&format!("{query} has something to draw, by {legend:?}"), PATIENCE, || {
+            prometheus.query(&query).is_some_and(|all| !all.is_empty() && all.iter().all(is_named))
+        });
+    }
+
     cluster.kill("meta1");
     prometheus.wait_for(r#"ALERTS{alertname="ShoalServerDown", server="meta0"}"#);
     prometheus.wait_for(r#"ALERTS{alertname="ShoalShardUnavailable"}"#);
     prometheus.wait_for(r#"ALERTS{alertname="ShoalUnhealthy"}"#);
+}
+
+#[test]
+fn every_line_of_a_json_log_is_an_object_even_the_one_that_says_why_the_server_ended() {
+    let cluster = cluster!();
+    let start = |node: &Node| {
+        let mut command = shoal(&cluster, node.role.name());
+        command.arg("--config").arg(&node.config).env("SHOAL_LOG_JSON", "1");
+        command
+    };
+    let parse = |line: &str| serde_json::from_str::<Value>(line).expect(line);
+    for node in ["manager0", "meta0", "object0"].map(|name| cluster.node(name)) {
+        let last_words = parse(&complaint(&mut start(node)));
+        assert_eq!(last_words["level"], "ERROR");
+        assert!(last_words["fields"]["message"].as_str().unwrap().contains("in use"));
+
+        cluster.kill(&node.name);
+        let log = cluster.scratch("json.log");
+        let mut server = start(node).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        let healed = cluster.local().wait_until_healthy();
+        server.kill().and_then(|()| server.wait()).unwrap();
+        healed.unwrap();
+        let lines: Vec<_> = fs::read_to_string(log).unwrap().lines().map(parse).collect();
+        assert!(
+            lines.iter().all(|line| line["timestamp"].is_string() && line["level"].is_string())
+        );
+        assert!(lines.iter().any(|line| line["fields"]["message"] == "serving"));
+        cluster.up();
+    }
 }
 
 #[test]

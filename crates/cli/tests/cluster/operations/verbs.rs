@@ -37,6 +37,12 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
     fs::create_dir(root.join("theirs")).unwrap();
     assert!(complaint(&mut as_user("setdirstripe theirs")).contains("your own"));
     assert!(complaint(&mut as_user("getdirstripe /etc")).contains("Shoal mount"));
+    assert!(complaint(&mut as_user("find .")).contains("run it as root"));
+    for verb in ["setstripe", "setdirstripe"] {
+        let outside = cluster.scratch("outside");
+        assert!(complaint(shoal(&cluster, verb).arg(&outside)).contains("not on a Shoal mount"));
+        assert!(!outside.exists());
+    }
 
     let usage = json("df . --json");
     let sizes = column(&usage["servers"], "space");
@@ -101,4 +107,18 @@ fn top_shows_the_busy_job_and_the_servers_it_loads() {
     });
     File::create(cluster.mount(0).join("stop")).unwrap();
     assert!(job.wait().unwrap().success());
+}
+
+#[test]
+fn orders_answer_in_json_too_and_a_reader_that_leaves_early_hears_no_complaint() {
+    let cluster = cluster!(meta: 4);
+    assert_eq!(cluster.json("server drain meta3 --wait")["done"], "meta3 is empty.");
+    assert_eq!(cluster.json("status")["sessions"], 0, "object servers are not clients");
+
+    for verb in ["top", "find /", "status"] {
+        let (reader, writer) = io::pipe().unwrap();
+        drop(reader);
+        let said = cluster.shoal(verb).stdout(writer).output().unwrap().stderr;
+        assert_eq!(String::from_utf8_lossy(&said), "");
+    }
 }
