@@ -11,7 +11,6 @@ mod size;
 use std::process::ExitCode;
 
 use clap::Parser;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,9 +34,6 @@ Examples:
 fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logs.install();
-    if let Err(error) = raise_open_file_limit() {
-        tracing::warn!(%error, "could not raise the limit on open files");
-    }
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::Unread>() => ExitCode::FAILURE,
@@ -46,10 +42,4 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-/// A server has a socket for each of its clients, and the usual soft limit is 1,024.
-fn raise_open_file_limit() -> nix::Result<()> {
-    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)
 }

@@ -12,7 +12,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 pub use file::Error;
-pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret};
+pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret, random_bytes};
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::INLINE_BYTES;
@@ -25,7 +25,7 @@ pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 
 impl ClusterId {
     pub fn generate() -> Self {
-        Self(keys::random_bytes())
+        Self(random_bytes())
     }
 
     pub fn name_key(self) -> NameKey {

@@ -134,8 +134,7 @@ impl Census {
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::data::Layout;
-    use shoal_proto::{Access, Stripes};
+    use shoal_proto::Access;
 
     use super::*;
 
@@ -150,23 +149,9 @@ mod tests {
     fn census(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Census {
         let mut census = Census::default();
         for &(file, links, size) in inodes {
-            census.count(Row::Inode(Attr {
-                file: FileId(file),
-                kind: entry(file).kind,
-                access: Access { uid: 0, gid: 0, mode: 0 },
-                links,
-                size,
-                stored: 0,
-                device: 0,
-                xattrs: 0,
-                accessed: Timestamp::default(),
-                modified: Timestamp::default(),
-                changed: Timestamp::default(),
-                version: 0,
-                layout: Layout::default(),
-                stripes: Stripes::ONE,
-                parent: None,
-            }));
+            let access = Access { uid: 0, gid: 0, mode: 0 };
+            let new = Attr::new(entry(file), access, FileId::ROOT, Timestamp::default());
+            census.count(Row::Inode(Attr { links, size, ..new }));
         }
         for (number, &(dir, file)) in names.iter().enumerate() {
             let name = Name::new(format!("n{number}")).unwrap();

@@ -21,8 +21,6 @@ use crate::{convert, locks};
 /// File ids are never reused, so one generation is enough.
 const GENERATION: Generation = Generation(0);
 const BLOCK_BYTES: u32 = 4096;
-/// Who a request is from if the kernel has no number for its user or group.
-const NOBODY: u32 = 65_534;
 
 pub struct Dispatcher {
     pub volume: Arc<Volume>,
@@ -62,7 +60,8 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
-        let (uid, gid) = (request.uid().unwrap_or(NOBODY), request.gid().unwrap_or(NOBODY));
+        // The kernel may have no number for the user or the group.
+        let [uid, gid] = [request.uid(), request.gid()].map(|id| id.unwrap_or(Caller::NOBODY));
         let thread = Thread { id: request.pid(), uid, gid };
         self.volume.walks.take(thread.id);
         self.serve(reply, |volume| async move {
@@ -85,7 +84,7 @@ pub struct Opened {
 }
 
 /// A caller who gives no buffer is asking how large a one it needs.
-pub enum Sized {
+pub enum Fitted {
     Size(u32),
     Data(Bytes),
 }
@@ -128,9 +127,9 @@ replies! {
     ReplyCreate: |reply, (inode, opened): (Inode, Opened)| {
         reply.created(&inode.name_for, &inode.attr, GENERATION, opened.handle, opened.flags)
     };
-    ReplyXattr: |reply, sized: Sized| match sized {
-        Sized::Size(size) => reply.size(size),
-        Sized::Data(bytes) => reply.data(&bytes),
+    ReplyXattr: |reply, fitted: Fitted| match fitted {
+        Fitted::Size(size) => reply.size(size),
+        Fitted::Data(bytes) => reply.data(&bytes),
     };
     ReplyLock: |reply, lock: FileLock| {
         reply.locked(lock.first, lock.last.min(locks::END), convert::lock_type(lock.mode), lock.pid)

@@ -9,7 +9,7 @@ use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
-use crate::dispatch::Sized;
+use crate::dispatch::Fitted;
 use crate::volume::Volume;
 
 const USER: &[u8] = b"user.";
@@ -44,7 +44,7 @@ impl Volume {
         file: FileId,
         name: &[u8],
         room: u32,
-    ) -> Result<Sized, Errno> {
+    ) -> Result<Fitted, Errno> {
         if name.starts_with(USER) {
             self.client.access(caller, file, Rights::READ).await?;
         }
@@ -96,17 +96,17 @@ impl Volume {
         caller: &Caller,
         file: FileId,
         room: u32,
-    ) -> Result<Sized, Errno> {
+    ) -> Result<Fitted, Errno> {
         let all = self.client.xattrs(caller, file).await?;
         let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
         fit(visible.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 }
 
-fn fit(bytes: Bytes, room: u32) -> Result<Sized, Errno> {
+fn fit(bytes: Bytes, room: u32) -> Result<Fitted, Errno> {
     match bytes.len() as u32 {
-        size if room == 0 => Ok(Sized::Size(size)),
-        size if size <= room => Ok(Sized::Data(bytes)),
+        size if room == 0 => Ok(Fitted::Size(size)),
+        size if size <= room => Ok(Fitted::Data(bytes)),
         _ => Err(Errno::Range),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::manager::{Duties, Heartbeat, Identity, Refusal, Verb};
+use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::{NameKey, NodeId, ShardId};
 
@@ -25,7 +25,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Identity)]) -> Self {
+    pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
         let (nodes, shards, groups) = Default::default();
         let map = ClusterMap { epoch: 0, name_key, nodes, shards, groups };
         let mut cluster = Self {
@@ -35,7 +35,7 @@ impl Cluster {
             vouched: BTreeSet::new(),
             forgotten: BTreeSet::new(),
         };
-        founders.iter().for_each(|(id, identity)| cluster.admit(*id, identity));
+        founders.iter().for_each(|(id, profile)| cluster.admit(*id, profile));
         cluster
     }
 
@@ -49,19 +49,19 @@ impl Cluster {
 
     /// Whether a server is who the map says, or may join under this id and name.
     pub fn vet(&self, heartbeat: &Heartbeat) -> Result<(), Refusal> {
-        let Heartbeat { id, identity, seen, .. } = heartbeat;
+        let Heartbeat { id, profile, seen, .. } = heartbeat;
         match self.map.nodes.get(id) {
             _ if seen.formation.is_some_and(|of| of != self.formation) => Err(Refusal::Stranger),
-            Some(node) if node.name == identity.name && node.role == identity.role => Ok(()),
-            None if identity.role == Role::Manager => Err(Refusal::IsManager),
-            None if !self.forgotten.contains(id) && self.find(&identity.name).is_none() => Ok(()),
+            Some(node) if node.name == profile.name && node.role == profile.role => Ok(()),
+            None if profile.role == Role::Manager => Err(Refusal::IsManager),
+            None if !self.forgotten.contains(id) && self.find(&profile.name).is_none() => Ok(()),
             _ => Err(Refusal::Impostor),
         }
     }
 
     /// Records that a vetted server is up, at this address.
-    pub fn admit(&mut self, id: NodeId, identity: &Identity) {
-        let Identity { name, role, address, domain } = identity.clone();
+    pub fn admit(&mut self, id: NodeId, profile: &Profile) {
+        let Profile { name, role, address, domain } = profile.clone();
         let draining = self.map.nodes.get(&id).is_some_and(|node| node.draining);
         let node = Node { name, role, address, domain, up: true, gone: false, draining };
         self.map_mut().nodes.insert(id, node);

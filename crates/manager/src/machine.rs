@@ -11,11 +11,11 @@ use std::time::Duration;
 use shoal_config::ServerKeys;
 use shoal_machine::{Context, Machine, Read};
 use shoal_proto::manager::{
-    Answer, Heartbeat, Identity, Orders, Refusal, Reply, Report, Request, Seen, Verb,
+    Answer, Heartbeat, Orders, Profile, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NameKey, NodeId, SessionId, Term, Time, codec};
-use shoal_rpc::Identity as Asker;
+use shoal_rpc::Identity;
 
 use crate::cluster::Cluster;
 use crate::state::{Record, State};
@@ -40,7 +40,7 @@ pub struct Config {
     pub name_key: NameKey,
     pub keys: ServerKeys,
     /// The servers of a new cluster. Once it has formed, the log knows better.
-    pub founders: Vec<(NodeId, Identity)>,
+    pub founders: Vec<(NodeId, Profile)>,
     pub shards_per_server: u16,
     pub seed: u64,
 }
@@ -48,7 +48,7 @@ pub struct Config {
 /// A request, and a ticket that comes back with its reply.
 pub struct Call<Ticket> {
     pub ticket: Ticket,
-    pub asker: Asker,
+    pub asker: Identity,
     pub request: Request,
 }
 
@@ -187,10 +187,10 @@ impl<Ticket> Lead<Ticket> {
             None
         };
         let reply = match (request, asker) {
-            (Request::Heartbeat(heartbeat), Asker::Server(_)) => {
+            (Request::Heartbeat(heartbeat), Identity::Server(_)) => {
                 self.hear(now, state, cluster, *heartbeat)
             }
-            (Request::KeepAlive, Asker::Session(session)) => {
+            (Request::KeepAlive, Identity::Session(session)) => {
                 self.keep_alive(now, state, session).map(|()| Answer::Done)
             }
             (Request::Map { .. } | Request::OpenSession { .. }, _) if cluster.born() == 0 => {
@@ -215,11 +215,11 @@ impl<Ticket> Lead<Ticket> {
                 return wait(ticket, Wish::Open(host));
             }
             (Request::EndSession(session), asker)
-                if matches!(asker, Asker::Server(_)) || asker == Asker::Session(session) =>
+                if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>
             {
                 return wait(ticket, Wish::End(session));
             }
-            (Request::Operate { server, verb }, Asker::Server(_)) => {
+            (Request::Operate { server, verb }, Identity::Server(_)) => {
                 return wait(ticket, Wish::Operate(server, verb));
             }
             _ => Err(Refusal::Denied),
@@ -242,7 +242,7 @@ impl<Ticket> Lead<Ticket> {
             }
         }
         let (map, fences) = (&cluster.map, &state.ledger.fences);
-        let (is_meta, is_behind) = (beat.identity.role == Role::Meta, beat.seen.epoch != map.epoch);
+        let (is_meta, is_behind) = (beat.profile.role == Role::Meta, beat.seen.epoch != map.epoch);
         let orders = Orders {
             seen: Seen {
                 formation: Some(cluster.formation),

@@ -10,10 +10,10 @@ use crate::watch::{Presence, Watch};
 
 /// Admits the servers that are heard, and marks those that are not.
 pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
-    for heartbeat @ Heartbeat { id, identity, .. } in watch.heartbeats(now) {
+    for heartbeat @ Heartbeat { id, profile, .. } in watch.heartbeats(now) {
         // It was vetted on arrival, but may have been forgotten or lost its name to another since.
         if cluster.vet(heartbeat).is_ok() {
-            cluster.admit(*id, identity);
+            cluster.admit(*id, profile);
         }
     }
     for (&id, node) in &mut cluster.map_mut().nodes {

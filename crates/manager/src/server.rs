@@ -8,10 +8,10 @@ use metrics::histogram;
 use shoal_config::{Member, NodeConfig};
 use shoal_node::{Error, Peers};
 use shoal_proto::NodeId;
-use shoal_proto::manager::{Identity, Refusal, ReplicaState, Reply, Report, Request, Space};
+use shoal_proto::manager::{Profile, Refusal, ReplicaState, Reply, Report, Request, Space};
 use shoal_proto::map::Role;
 use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
-use shoal_rpc::{Endpoint, Lane};
+use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -76,7 +76,7 @@ pub async fn serve(
 /// A call that the queue has no room for is dropped, and its caller tries again.
 fn ask(
     replicas: &Replicas<Manager<Ticket>>,
-    asker: shoal_rpc::Identity,
+    asker: Identity,
     request: Request,
 ) -> oneshot::Receiver<Reply> {
     let priority = match request {
@@ -90,7 +90,7 @@ fn ask(
 
 fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
     let founder =
-        |Member { id, name, role, address, domain }| (id, Identity { name, role, address, domain });
+        |Member { id, name, role, address, domain }| (id, Profile { name, role, address, domain });
     Config {
         name_key: config.cluster.name_key(),
         keys: endpoint.server_keys().expect("the endpoint is a server's"),

@@ -8,12 +8,12 @@ use shoal_machine::{Context, Machine, MemoryStore};
 use shoal_proto::manager::*;
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NameKey, NodeId, SessionId, ShardId, Term, Time, Timestamp};
-use shoal_rpc::Identity as Asker;
+use shoal_rpc::Identity;
 
 use crate::{Call, Config, Manager};
 
 const STEP: Duration = Duration::from_millis(50);
-const OPERATOR: Asker = Asker::Server(NodeId(0));
+const OPERATOR: Identity = Identity::Server(NodeId(0));
 
 /// A metadata server that does at once what it is told.
 #[derive(Default)]
@@ -37,14 +37,14 @@ struct World {
     stalled: BTreeSet<usize>,
 }
 
-fn identity(id: u32) -> Identity {
+fn profile(id: u32) -> Profile {
     let name = format!("meta{id}");
-    Identity { role: Role::Meta, address: format!("{name}:7001"), domain: name.clone(), name }
+    Profile { role: Role::Meta, address: format!("{name}:7001"), domain: name.clone(), name }
 }
 
 impl World {
     fn new(servers: u32) -> Self {
-        let founders = (0..servers).map(|id| (NodeId(id), identity(id))).collect();
+        let founders = (0..servers).map(|id| (NodeId(id), profile(id))).collect();
         let keys = ServerKeys::from_seed(1);
         let config = Config { name_key: NameKey(1), keys, founders, shards_per_server: 2, seed: 9 };
         let mut world = Self {
@@ -99,11 +99,11 @@ impl World {
         });
     }
 
-    fn send(&mut self, asker: Asker, request: Request) {
+    fn send(&mut self, asker: Identity, request: Request) {
         self.turn(|manager, cx| manager.handle(cx, Call { ticket: (), asker, request }));
     }
 
-    fn ask(&mut self, asker: Asker, request: Request) -> Reply {
+    fn ask(&mut self, asker: Identity, request: Request) -> Reply {
         self.send(asker, request);
         while self.replies.is_empty() {
             self.step();
@@ -129,12 +129,12 @@ impl World {
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());
         let heartbeat = Heartbeat {
             id: NodeId(id),
-            identity: identity(id),
+            profile: profile(id),
             seen: server.seen,
             space: Space::default(),
             report: Report::Meta(MetaReport { sessions, replicas }),
         };
-        self.send(Asker::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
+        self.send(Identity::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
         let Answer::Orders(orders) = self.replies.pop().unwrap()? else { panic!("not orders") };
         let server = self.servers.get_mut(&id).unwrap();
         server.seen = orders.seen;
@@ -156,14 +156,14 @@ impl World {
     }
 
     fn open(&mut self) -> SessionId {
-        match self.ask(Asker::Guest, Request::OpenSession { host: "c1".into() }) {
+        match self.ask(Identity::Guest, Request::OpenSession { host: "c1".into() }) {
             Ok(Answer::Session { id, .. }) => id,
             other => panic!("{other:?}"),
         }
     }
 
     fn status(&mut self) -> Status {
-        match self.ask(Asker::Guest, Request::Status) {
+        match self.ask(Identity::Guest, Request::Status) {
             Ok(Answer::Status(status)) => *status,
             other => panic!("{other:?}"),
         }
@@ -189,14 +189,16 @@ fn no_client_learns_of_a_shard_that_may_still_be_started_from_nothing() {
     world.stalled.insert(4);
     world.run(5);
     assert_eq!((world.duties().members.len(), world.duties().born), (6, 0));
-    assert_eq!(world.ask(Asker::Guest, Request::Map { known: 0 }), Err(Refusal::NotReady));
+    assert_eq!(world.ask(Identity::Guest, Request::Map { known: 0 }), Err(Refusal::NotReady));
 
     world.stalled = [7].into();
     world.run(1);
     world.servers.insert(3, Server::default());
     world.run(5);
     assert_eq!((world.duties().members.len(), world.duties().born), (8, 6));
-    let Ok(Answer::Map(map)) = world.ask(Asker::Guest, Request::Map { known: 0 }) else { panic!() };
+    let Ok(Answer::Map(map)) = world.ask(Identity::Guest, Request::Map { known: 0 }) else {
+        panic!()
+    };
     assert_eq!(map.shards.len(), 6);
 
     world.stalled.clear();
@@ -212,7 +214,7 @@ fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
     let mut world = World::formed(3);
     let records = world.records;
     for _ in 0..20_000 {
-        world.send(Asker::Guest, Request::OpenSession { host: "c".into() });
+        world.send(Identity::Guest, Request::OpenSession { host: "c".into() });
     }
     world.step();
     let ids = world.replies.drain(..).map(|reply| match reply {
@@ -236,14 +238,17 @@ fn a_silent_session_is_evicted_and_settles_only_when_every_shard_has_logged_it()
     world.stalled.insert(5);
     world.run(29);
     assert!(world.fences().ended.is_empty());
-    world.ask(Asker::Session(direct), Request::KeepAlive).unwrap();
+    world.ask(Identity::Session(direct), Request::KeepAlive).unwrap();
 
     world.run(10);
     assert_eq!(
         [relayed, direct, silent].map(|id| world.fences().has_ended(id)),
         [false, false, true]
     );
-    assert_eq!(world.ask(Asker::Session(silent), Request::KeepAlive), Err(Refusal::NoSuchSession));
+    assert_eq!(
+        world.ask(Identity::Session(silent), Request::KeepAlive),
+        Err(Refusal::NoSuchSession)
+    );
     assert!(!world.fences().has_settled(silent));
 
     world.stalled.clear();
@@ -335,11 +340,11 @@ fn a_client_may_end_only_its_own_session_and_operate_on_nothing() {
     let mut world = World::formed(3);
     let (mine, theirs) = (world.open(), world.open());
     let drain = Request::Operate { server: "meta0".into(), verb: Verb::Drain };
-    for asker in [Asker::Guest, Asker::Session(mine)] {
+    for asker in [Identity::Guest, Identity::Session(mine)] {
         assert_eq!(world.ask(asker, Request::EndSession(theirs)), Err(Refusal::Denied));
         assert_eq!(world.ask(asker, drain.clone()), Err(Refusal::Denied));
     }
-    assert_eq!(world.ask(Asker::Session(mine), Request::EndSession(mine)), Ok(Answer::Done));
+    assert_eq!(world.ask(Identity::Session(mine), Request::EndSession(mine)), Ok(Answer::Done));
 }
 
 #[test]

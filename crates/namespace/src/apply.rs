@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_machine::{Read, Store};
-use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, SEGMENT_BYTES, Source};
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, SEGMENT_BYTES};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, CommitMode, Committed, SetTime};
 use shoal_proto::{
@@ -13,7 +13,7 @@ use shoal_proto::{
 
 use crate::content::{self, Editor};
 use crate::replies::Replies;
-use crate::step::{Obstacle, newborn, without_privileges};
+use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
 use crate::{
     Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId,
@@ -178,7 +178,7 @@ impl Writer<'_> {
     fn format(&mut self) {
         if self.shard.shard == FileId::ROOT.shard() && self.view().inode(FileId::ROOT).is_none() {
             let root = Entry { file: FileId::ROOT, kind: Kind::Directory };
-            let attr = newborn(root, Access { uid: 0, gid: 0, mode: 0o755 }, root.file, self.now);
+            let attr = Attr::new(root, Access { uid: 0, gid: 0, mode: 0o755 }, root.file, self.now);
             self.make(Inode::new(attr, Bytes::new()));
         }
     }
@@ -343,9 +343,8 @@ impl Writer<'_> {
         }
         attr.version += u64::from(alters);
 
-        let is_in_head = |extent: &Extent| {
-            matches!(extent.source, Source::Inline(_)) && base + extent.end() <= SEGMENT_BYTES
-        };
+        let is_in_head =
+            |extent: &Extent| extent.is_inline() && base + extent.end() <= SEGMENT_BYTES;
         *has_extras |= commit.abandon_below > 0 || !commit.extents.iter().all(is_in_head);
         let mut editor = Editor::new(self.store, attr);
         for hole in commit.holes {

@@ -208,7 +208,9 @@ impl<'a> Editor<'a> {
 
     /// Takes `range` out of one segment, and puts `new` in its place.
     fn replace(&mut self, index: u64, range: Range<u64>, new: Option<Extent>) {
-        new.iter().for_each(|extent| self.count(extent, 1));
+        if let Some(extent) = &new {
+            self.count(extent, 1);
+        }
         let extents = self.segments.entry(index).or_insert_with(|| {
             let stored =
                 (!self.was_empty).then(|| SEGMENTS.get(self.store, &(self.attr.file, index)));

@@ -6,7 +6,7 @@ use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{HeldLock, LockKey, LockMode};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
-use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
 use crate::file_locks::{self, MAX_LOCKS};
 use crate::{Fact, Probe, View, content};
@@ -104,28 +104,6 @@ impl From<Errno> for Obstacle {
 impl Inode {
     pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
         Self { attr, target, has_extras: false }
-    }
-}
-
-/// The attributes of an inode that is made at `now`.
-pub(crate) fn newborn(entry: Entry, access: Access, parent: FileId, now: Timestamp) -> Attr {
-    let is_directory = entry.kind == shoal_proto::Kind::Directory;
-    Attr {
-        file: entry.file,
-        kind: entry.kind,
-        access,
-        links: if is_directory { 2 } else { 1 },
-        size: 0,
-        stored: 0,
-        device: 0,
-        xattrs: 0,
-        accessed: now,
-        modified: now,
-        changed: now,
-        version: 0,
-        layout: Layout::default(),
-        stripes: Stripes::ONE,
-        parent: is_directory.then_some(parent),
     }
 }
 

@@ -119,7 +119,9 @@ async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig) {
             if let (None, Some(formed)) = (formation, orders.seen.formation) {
                 formation = server.store.set_formation(formed).await;
             }
-            orders.map.into_iter().for_each(|map| server.duties.lock().learn(map));
+            if let Some(map) = orders.map {
+                server.duties.lock().learn(map);
+            }
         }
         reporter.pause().await;
     }

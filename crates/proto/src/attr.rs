@@ -58,6 +58,33 @@ pub struct Attr {
 }
 
 impl Attr {
+    /// Those of an inode that is made at `now`, in the directory `parent`.
+    pub fn new(
+        Entry { file, kind }: Entry,
+        access: Access,
+        parent: FileId,
+        now: Timestamp,
+    ) -> Self {
+        let is_directory = kind == Kind::Directory;
+        Self {
+            file,
+            kind,
+            access,
+            links: if is_directory { 2 } else { 1 },
+            size: 0,
+            stored: 0,
+            device: 0,
+            xattrs: 0,
+            accessed: now,
+            modified: now,
+            changed: now,
+            version: 0,
+            layout: Layout::default(),
+            stripes: Stripes::ONE,
+            parent: is_directory.then_some(parent),
+        }
+    }
+
     pub fn entry(&self) -> Entry {
         Entry { file: self.file, kind: self.kind }
     }
@@ -134,6 +161,9 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// The user and the group that own nothing.
+    pub const NOBODY: u32 = 65_534;
+
     pub fn new(uid: u32, gid: u32) -> Self {
         Self { uid, gid, groups: SmallVec::new(), job: bytes::Bytes::new() }
     }

@@ -96,7 +96,7 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub id: NodeId,
-    pub identity: Identity,
+    pub profile: Profile,
     /// Copied from the last [`Orders`] that the server had acted on when it looked at `report`.
     /// The default, until it has had some.
     pub seen: Seen,
@@ -106,7 +106,7 @@ pub struct Heartbeat {
 
 /// What a server's configuration says of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
+pub struct Profile {
     pub name: String,
     pub role: Role,
     pub address: String,

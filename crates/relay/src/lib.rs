@@ -36,7 +36,6 @@ pub trait Shards: Send + Sync + 'static {
 }
 
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 pub enum Inbound {
     Client(SessionId, ToShard),
     /// From this other shard.
@@ -44,7 +43,6 @@ pub enum Inbound {
 }
 
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 pub enum Outbound {
     Client(SessionId, FromShard),
     /// To the leader of this other shard.

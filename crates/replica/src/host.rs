@@ -8,7 +8,8 @@ use std::vec::Drain;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_machine::Machine;
-use shoal_proto::{NodeId, Time, Timestamp};
+use shoal_proto::{NodeId, Time};
+use shoal_rpc::Env;
 
 use crate::disk::Disk;
 use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
@@ -43,11 +44,7 @@ pub type Work = Box<dyn FnMut(&Waker) -> Option<Time> + Send>;
 
 /// The clocks, the disk and the scheduler of a real machine or a simulated one.
 pub trait Platform: Send + Sync {
-    fn now(&self) -> Time;
-
-    fn wall(&self) -> Timestamp;
-
-    fn random(&self) -> u64;
+    fn env(&self) -> &Env;
 
     fn disk(&self) -> Arc<dyn Disk>;
 
@@ -255,7 +252,12 @@ impl<M: Machine> Worker<M> {
         let replica = self.replica.get_or_insert_with(|| {
             let (disk, limits) = (platform.disk(), platform.limits());
             let setup = Setup { group, node: self.node, disk, waker: waker.clone(), limits };
-            Replica::open(platform.now(), setup, platform.random(), self.owner.machine(group))
+            Replica::open(
+                platform.env().now(),
+                setup,
+                platform.env().random(),
+                self.owner.machine(group),
+            )
         });
 
         let mut mailbox = self.mailbox.lock();
@@ -271,7 +273,7 @@ impl<M: Machine> Worker<M> {
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
-        let now = platform.now();
+        let now = platform.env().now();
         placement.into_iter().for_each(|placement| replica.place(placement));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
         if is_vouched {
@@ -283,7 +285,9 @@ impl<M: Machine> Worker<M> {
         let inputs = std::iter::from_fn(|| {
             let has_normal = has_room && !normal.is_empty();
             let is_idle = urgent.is_empty() && reads.is_empty() && !has_normal;
-            if is_idle || platform.now() >= *end.get_or_insert_with(|| platform.now() + TURN) {
+            if is_idle
+                || platform.env().now() >= *end.get_or_insert_with(|| platform.env().now() + TURN)
+            {
                 return None;
             }
             is_reads_turn = !(reads.is_empty() || is_reads_turn && has_normal);
@@ -291,7 +295,7 @@ impl<M: Machine> Worker<M> {
                 .pop_front()
                 .or_else(|| if is_reads_turn { reads.pop_front() } else { normal.pop_front() })
         });
-        let deadline = replica.turn(now, platform.wall(), inputs);
+        let deadline = replica.turn(now, platform.env().wall(), inputs);
 
         replica.drain_messages().for_each(|(to, message)| self.owner.send(to, message));
         let has_leader_changed =

@@ -45,7 +45,8 @@ impl Keyring {
         };
         match new {
             Ok(new) if new.fingerprints() != old.fingerprints() => {
-                tracing::info!(keys = ?new.fingerprints(), "took up changed keys");
+                let keys = Vec::from_iter(new.fingerprints().iter().map(Fingerprint::to_string));
+                tracing::info!(?keys, "took up changed keys");
                 *self.current.lock() = Arc::new(new);
             }
             Ok(_) => {}

@@ -20,12 +20,10 @@ const BACKLOG: u32 = 65_535;
 impl Env {
     /// Connections are made from `source`, if there is one.
     pub fn system(source: Option<IpAddr>) -> Self {
-        let mut seed = [0; 32];
-        getrandom::fill(&mut seed).expect("the kernel gives random bytes");
         let files = allowed_files();
         let connection_limit = (files - RESERVED_FILES.min(files / 2)) as usize;
         let net = Tcp { source, connection_limit };
-        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), seed)
+        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), shoal_config::random_bytes())
     }
 }
 

@@ -6,7 +6,7 @@ use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
 use shoal_proto::manager::{
-    Answer, Heartbeat, Identity, Orders, REPORT_PERIOD, Report, Request, Seen, Space,
+    Answer, Heartbeat, Orders, Profile, REPORT_PERIOD, Report, Request, Seen, Space,
 };
 use shoal_rpc::{Endpoint, Lane};
 use tokio::time::sleep;
@@ -26,7 +26,7 @@ pub struct Reporter {
     /// The same managers, by way of other servers.
     detour: Option<Managers>,
     id: NodeId,
-    identity: Identity,
+    profile: Profile,
     seen: Seen,
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
@@ -41,7 +41,7 @@ impl Reporter {
             managers: Managers::new(endpoint, &config.managers),
             detour: None,
             id: config.id,
-            identity: Identity { name, role: config.role, address: config.address(), domain },
+            profile: Profile { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
             complaint: None,
         }
@@ -61,8 +61,8 @@ impl Reporter {
     pub async fn report(&mut self, space: Space, report: Report) -> Option<Orders> {
         gauge!("shoal_disk_total_bytes").set(space.total_bytes as f64);
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
-        let (id, identity, seen) = (self.id, self.identity.clone(), self.seen);
-        let request = Request::Heartbeat(Box::new(Heartbeat { id, identity, seen, space, report }));
+        let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
+        let request = Request::Heartbeat(Box::new(Heartbeat { id, profile, seen, space, report }));
         let error = match self.call(&request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {

@@ -33,7 +33,6 @@ use crate::{Config, Output};
 const MAX_OPS: usize = 1 << 18;
 /// The most operations that one turn wakes, so that a crowd does not hold up Raft's heartbeats.
 const WAKES_PER_TURN: usize = 8192;
-const NOBODY: u32 = 65_534;
 
 pub enum Op {
     Query(QueryOp),
@@ -136,7 +135,7 @@ impl Turn<'_, '_> {
     /// Picks up what the last leader left in the store.
     pub fn take_over(&mut self) {
         if !self.namespace.is_formatted() {
-            self.leader.log.push(Record::Format, None, 0);
+            self.leader.log.note(Record::Format);
         }
         for prepared in self.view().prepared() {
             self.resume_part(prepared);
@@ -169,7 +168,7 @@ impl Turn<'_, '_> {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
         if self.config.squash_root && caller.is_root() && !is_inspection {
-            caller = Caller { job: caller.job, ..Caller::new(NOBODY, NOBODY) };
+            caller = Caller { job: caller.job, ..Caller::new(Caller::NOBODY, Caller::NOBODY) };
         }
         let op = match body {
             Body::Query(query) => Op::Query(self.new_query(asker, caller, query)),
@@ -194,7 +193,7 @@ impl Turn<'_, '_> {
     pub fn on_fences(&mut self, fences: Arc<Fences>) {
         if fences.version > self.leader.fences_proposed {
             self.leader.fences_proposed = fences.version;
-            self.leader.log.push(Record::Fence(fences), None, 0);
+            self.leader.log.note(Record::Fence(fences));
         } else {
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }
@@ -246,11 +245,11 @@ impl Turn<'_, '_> {
     fn log_errands(&mut self) {
         let leader = &mut *self.leader;
         if let Some(readings) = leader.readings.take_due(self.cx.now) {
-            leader.log.push(Record::Accessed(readings), None, 0);
+            leader.log.note(Record::Accessed(readings));
         }
         let files = leader.collector.reap(self.cx.now);
         if !files.is_empty() {
-            leader.log.push(Record::Reap(files), None, 0);
+            leader.log.note(Record::Reap(files));
         }
     }
 

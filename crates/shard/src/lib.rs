@@ -36,7 +36,7 @@ use shoal_machine::{Context, Machine, MemoryStore, Read};
 use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
-use shoal_proto::{CapabilityKey, NameKey, SessionId, ShardId, Term, codec};
+use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, codec};
 
 use crate::leader::{Leader, Turn};
 
@@ -139,9 +139,7 @@ impl Machine for Shard {
     }
 }
 
-fn not_leader(session: SessionId, seq: shoal_proto::RequestSeq) -> Output {
-    Output::Client(
-        session,
-        FromShard::Reply(Reply { seq, result: Err(Refusal::NotLeader), grant: None }),
-    )
+fn not_leader(session: SessionId, seq: RequestSeq) -> Output {
+    let reply = Reply { seq, result: Err(Refusal::NotLeader), grant: None };
+    Output::Client(session, FromShard::Reply(reply))
 }

@@ -177,7 +177,9 @@ impl Turn<'_, '_> {
 
     /// The record that commits a cut has just applied, or the directory is gone.
     pub fn on_cut(&mut self, dir: FileId, cut: Result<CutId, Errno>) {
-        cut.into_iter().for_each(|cut| self.pin(cut));
+        if let Ok(cut) = cut {
+            self.pin(cut);
+        }
         let cutting = self.leader.listings.cutting.remove(&dir).expect("a cut was asked for");
         for id in cutting.serving {
             if let Some(Op::Query(lister)) = self.leader.ops.get_mut(&id).map(|op| &mut **op) {

@@ -31,7 +31,17 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn push(&mut self, record: Record, waiter: Option<OpId>, bulk_bytes: u64) {
+    /// Adds a record that nobody waits for.
+    pub fn note(&mut self, record: Record) {
+        self.add(record, None, 0);
+    }
+
+    /// Adds a record with `bulk_bytes` of file data. [`Self::pop`] will name its `waiter`.
+    pub fn push(&mut self, record: Record, waiter: OpId, bulk_bytes: u64) {
+        self.add(record, Some(waiter), bulk_bytes);
+    }
+
+    fn add(&mut self, record: Record, waiter: Option<OpId>, bulk_bytes: u64) {
         self.unproposed.push((record, bulk_bytes));
         self.unapplied.push_back((waiter, bulk_bytes));
         self.bulk_bytes += bulk_bytes;

@@ -78,8 +78,8 @@ impl Turn<'_, '_> {
             };
             self.await_outcome(id, key, op.horizon)?;
         }
-        let facts = op.probes.drain(..).map(|probe| (probe.read(self.view()), probe));
-        let facts = facts.map(|(fact, probe)| (probe, fact)).collect();
+        let facts =
+            op.probes.iter().map(|probe| (probe.clone(), probe.read(self.view()))).collect();
         self.send(op.from, Message::Facts(op.asker, facts));
         Ok(())
     }
@@ -149,11 +149,7 @@ impl Turn<'_, '_> {
             return Err(self.block_on(id, Event::Unclaimed(subject)));
         }
         part.stage = Stage::Preparing;
-        self.leader.log.push(
-            Record::Prepare { txn: age.txn, steps: part.steps.clone() },
-            Some(id),
-            0,
-        );
+        self.leader.log.push(Record::Prepare { txn: age.txn, steps: part.steps.clone() }, id, 0);
         Err(Blocked)
     }
 
@@ -223,7 +219,7 @@ impl Turn<'_, '_> {
             Stage::Resolving { .. } => {}
             Stage::Preparing | Stage::InDoubt { .. } => {
                 part.stage = Stage::Resolving { committed };
-                self.leader.log.push(Record::Resolve { txn: part.age.txn, committed }, Some(id), 0);
+                self.leader.log.push(Record::Resolve { txn: part.age.txn, committed }, id, 0);
             }
         }
         Err(Blocked)
@@ -236,7 +232,9 @@ impl Turn<'_, '_> {
             self.leader.doubts.remove(&(key, ticket));
             self.leader.waits.signal(Event::Resolved(key));
         }
-        last_word.into_iter().for_each(|word| self.send(part.age.txn.coordinator, word));
+        if let Some(word) = last_word {
+            self.send(part.age.txn.coordinator, word);
+        }
         Ok(())
     }
 }

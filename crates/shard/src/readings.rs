@@ -32,7 +32,9 @@ impl Readings {
 
     /// Brings stored attributes up to date.
     pub fn show(&self, attr: &mut Attr) {
-        self.unlogged.get(&attr.file).into_iter().for_each(|reading| reading.apply(attr));
+        if let Some(reading) = self.unlogged.get(&attr.file) {
+            reading.apply(attr);
+        }
     }
 
     pub fn take_due(&mut self, now: Time) -> Option<Vec<Reading>> {

@@ -11,7 +11,6 @@ use shoal_config::{NodeConfig, ServerKeys};
 use shoal_meta::{Home, Memo};
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
-use shoal_proto::{Time, Timestamp};
 use shoal_replica::disk::Disk;
 use shoal_replica::memory::MemoryDisk;
 use shoal_replica::{GroupId, Limits, Platform, Work};
@@ -124,16 +123,8 @@ impl Wake for Bell {
 }
 
 impl Platform for Tasks {
-    fn now(&self) -> Time {
-        self.env.now()
-    }
-
-    fn wall(&self) -> Timestamp {
-        self.env.wall()
-    }
-
-    fn random(&self) -> u64 {
-        self.env.random()
+    fn env(&self) -> &Env {
+        &self.env
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

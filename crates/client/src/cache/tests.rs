@@ -1,6 +1,5 @@
 use std::time::Duration;
 
-use shoal_proto::data::Layout;
 use shoal_proto::meta::{Change, Intent, NewNode, Node, SetAttr};
 use shoal_proto::{Attr, Entry, Kind, Stripes, Term, Timestamp};
 
@@ -29,23 +28,8 @@ fn cache() -> Cache {
 }
 
 fn found(stripes: Stripes) -> Result<Answer, Refusal> {
-    let attr = Attr {
-        file: FILE,
-        kind: Kind::File,
-        access: ACCESS,
-        links: 1,
-        size: 0,
-        stored: 0,
-        device: 0,
-        xattrs: 0,
-        accessed: Timestamp::default(),
-        modified: Timestamp::default(),
-        changed: Timestamp::default(),
-        version: 0,
-        layout: Layout::default(),
-        stripes: Stripes::ONE,
-        parent: None,
-    };
+    let entry = Entry { file: FILE, kind: Kind::File };
+    let attr = Attr::new(entry, ACCESS, FileId::ROOT, Timestamp::default());
     Ok(Answer::Found(Found {
         siblings: Vec::new(),
         dir: DirView { access: ACCESS, stripes },

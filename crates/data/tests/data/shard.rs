@@ -58,23 +58,10 @@ impl Shard {
 
 impl File {
     fn attr(&self) -> Attr {
-        Attr {
-            file: self.id,
-            kind: Kind::File,
-            access: Access { uid: 0, gid: 0, mode: 0o644 },
-            links: 1,
-            size: self.size,
-            stored: 0,
-            device: 0,
-            xattrs: 0,
-            accessed: Timestamp::default(),
-            modified: Timestamp::default(),
-            changed: Timestamp::default(),
-            version: self.version,
-            layout: self.layout,
-            stripes: Stripes::ONE,
-            parent: None,
-        }
+        let entry = Entry { file: self.id, kind: Kind::File };
+        let access = Access { uid: 0, gid: 0, mode: 0o644 };
+        let new = Attr::new(entry, access, FileId::ROOT, Timestamp::default());
+        Attr { size: self.size, version: self.version, layout: self.layout, ..new }
     }
 
     fn cut(&mut self, from: u64, to: u64) {

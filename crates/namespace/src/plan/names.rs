@@ -1,10 +1,11 @@
 //! The rules for making, removing and moving names.
 
 use shoal_proto::meta::{NewNode, RenameMode};
-use shoal_proto::{Access, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, ShardId};
+use shoal_proto::{
+    Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, ShardId,
+};
 
 use super::{Place, Planned, Planner, ask, require};
-use crate::step::newborn;
 use crate::{Fact, Inode, Outcome, Probe, Step, Summary};
 
 /// `PATH_MAX`, less its NUL.
@@ -29,7 +30,8 @@ impl Planner<'_> {
             if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
         let file = FileId::minted(home, place.shard, self.setting.serial);
         let entry = Entry { file, kind: node.kind };
-        let mut attr = newborn(entry, self.new_access(place.summary, node), dir, self.setting.now);
+        let mut attr =
+            Attr::new(entry, self.new_access(place.summary, node), dir, self.setting.now);
         (attr.size, attr.device) = (node.target.len() as u64, node.device);
         attr.layout = place.summary.layout;
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;

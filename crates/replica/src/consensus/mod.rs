@@ -210,7 +210,9 @@ impl Consensus {
     /// Takes in what the disk has synced, and acts on the time.
     pub fn tick(&mut self, now: Time) {
         while let Some(write) = self.raft.mut_store().pop_synced() {
-            write.restart.into_iter().for_each(|index| self.raft.on_persist_snap(index));
+            if let Some(index) = write.restart {
+                self.raft.on_persist_snap(index);
+            }
             if let Some(Position { term, index }) = write.last_entry {
                 self.raft.on_persist_entries(index, term);
             }

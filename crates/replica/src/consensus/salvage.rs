@@ -112,7 +112,9 @@ impl Consensus {
     }
 
     pub(super) fn handle_refusal(&mut self, from: NodeId) {
-        self.salvage.iter_mut().for_each(|salvage| _ = salvage.refusals.insert(from));
+        if let Some(salvage) = &mut self.salvage {
+            salvage.refusals.insert(from);
+        }
     }
 
     /// Who might yet lend a table.

@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use nix::time::ClockId;
-use shoal_proto::{NodeId, Time, Timestamp};
+use shoal_proto::NodeId;
 use shoal_rpc::Env;
 
 pub use self::folder::OpenError;
@@ -67,16 +67,8 @@ impl Native {
 }
 
 impl Platform for Native {
-    fn now(&self) -> Time {
-        self.env.now()
-    }
-
-    fn wall(&self) -> Timestamp {
-        self.env.wall()
-    }
-
-    fn random(&self) -> u64 {
-        self.env.random()
+    fn env(&self) -> &Env {
+        &self.env
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

@@ -108,7 +108,10 @@ impl Turn<'_, '_> {
     pub fn on_vote(&mut self, from: ShardId, txn: TxnId, ticket: Option<Ticket>) {
         let Some(&id) = self.leader.txns.get(&txn) else {
             // The transaction is over. A voter that was late must not be left in doubt.
-            return ticket.into_iter().for_each(|_| self.on_inquiry(from, txn));
+            if ticket.is_some() {
+                self.on_inquiry(from, txn);
+            }
+            return;
         };
         if let Some(Op::Change(op)) = self.leader.ops.get_mut(&id).map(|op| &mut **op)
             && let Stage::Voting(ballot) = &mut op.stage
@@ -152,11 +155,7 @@ impl Turn<'_, '_> {
         }
         deliveries.review_at = now + FORGET_PERIOD;
         if !deliveries.acknowledged.is_empty() {
-            self.leader.log.push(
-                Record::Forget(std::mem::take(&mut deliveries.acknowledged)),
-                None,
-                0,
-            );
+            self.leader.log.note(Record::Forget(std::mem::take(&mut deliveries.acknowledged)));
         }
         let overdue: Vec<_> =
             deliveries.pending.extract_if(.., |_, (due, _)| *due <= now).collect();

@@ -21,7 +21,7 @@ use coordinator::Ballot;
 pub use coordinator::Deliveries;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
-use shoal_proto::data::Source;
+use shoal_proto::data::Extent;
 use shoal_proto::meta::{Change, Refusal};
 use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp};
 use smallvec::SmallVec;
@@ -94,9 +94,7 @@ impl Task {
     /// The bytes of file data that it would put in the log.
     fn bulk_bytes(&self) -> u64 {
         let Self::Request { change: Change::Commit { commit, .. }, .. } = self else { return 0 };
-        let inline =
-            commit.extents.iter().filter(|extent| matches!(extent.source, Source::Inline(_)));
-        inline.map(|extent| extent.bytes()).sum()
+        commit.extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum()
     }
 }
 
@@ -321,7 +319,7 @@ impl Turn<'_, '_> {
         op.stage = Stage::Logging(decision.clone());
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };
-        self.leader.log.push(Record::Change(change), Some(id), op.task.bulk_bytes());
+        self.leader.log.push(Record::Change(change), id, op.task.bulk_bytes());
         Blocked
     }
 

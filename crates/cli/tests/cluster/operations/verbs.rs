@@ -5,11 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::time::SystemTime;
 
+use shoal_proto::Caller;
 use shoal_testkit::{cluster, eventually, run};
 
 use super::*;
-
-const NOBODY: u32 = 65_534;
 
 #[test]
 fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks() {
@@ -20,7 +19,11 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
     run(Command::new("install").arg(cluster.local().program()).arg(&program));
     let as_user = |arguments: &str| {
         let mut command = Command::new(&program);
-        command.args(arguments.split(' ')).current_dir(&root).uid(NOBODY).gid(NOBODY);
+        command
+            .args(arguments.split(' '))
+            .current_dir(&root)
+            .uid(Caller::NOBODY)
+            .gid(Caller::NOBODY);
         command
     };
     let json = |arguments| serde_json::from_str::<Value>(&run(&mut as_user(arguments))).unwrap();
