@@ -31,6 +31,7 @@ const FILE_BYTES: u64 = 1024;
 /// Past this, a worker's operations wait to start. Their time runs on.
 const MOST_IN_FLIGHT: usize = 50_000;
 
+/// How much analysis to run, over how large a tree.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Options {
     /// How many of the clients take part, from the first on.

@@ -9,6 +9,7 @@ use crate::batch::{Batch, Files, Verb};
 use crate::tally::Tally;
 use crate::{Crew, Error};
 
+/// What `shoal bench bandwidth` is to do. `bytes` are for each rank.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub parent: String,
@@ -25,6 +26,7 @@ pub enum Phases {
     Read(String),
 }
 
+/// The result of `shoal bench bandwidth`. `bytes` are of all ranks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub directory: String,
@@ -34,6 +36,7 @@ pub struct Report {
     pub read: Option<Phase>,
 }
 
+/// How the writing, or the reading, went.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Phase {
     /// From the barrier to the last close.

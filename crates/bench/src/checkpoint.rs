@@ -16,6 +16,7 @@ use crate::{Crew, Error, analysis};
 /// The step of [`Round::creates_over_time`].
 const SERIES_STEP: Duration = Duration::from_millis(20);
 
+/// What `shoal bench checkpoint` is to do.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Where the new directories are made.

@@ -71,6 +71,7 @@ pub trait Calls {
     }
 }
 
+/// What a file is opened for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opening {
     /// Exclusively, to write.

@@ -86,6 +86,7 @@ pub struct Seen {
     pub names: Option<Vec<String>>,
 }
 
+/// The type of an inode, in a history's words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Kind {

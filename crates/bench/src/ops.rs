@@ -10,6 +10,7 @@ use crate::servers::{Census, Meter, Work};
 use crate::tally::Percentiles;
 use crate::{Crew, Error};
 
+/// What `shoal bench ops` is to do.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub parent: String,
@@ -20,12 +21,14 @@ pub struct Options {
     pub meter: Meter,
 }
 
+/// The result of `shoal bench ops`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub errors: u64,
     pub phases: Vec<Phase>,
 }
 
+/// How one kind of operation went.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Phase {
     pub name: String,

@@ -21,6 +21,7 @@ use crate::op::{Op, Seen};
 use crate::tally::{Expected, Tally};
 use crate::{Crew, Error};
 
+/// The files of a replay, on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Paths {
     pub workload: PathBuf,
@@ -233,11 +234,13 @@ impl Player {
     }
 }
 
+/// The result of `shoal bench replay`, over all parts.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub phases: Vec<PhaseSummary>,
 }
 
+/// How one phase of a workload went.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PhaseSummary {
     pub phase: String,

@@ -14,8 +14,10 @@ pub const XATTR: &str = "shoal.bypass";
 pub const VERSION: u32 = 1;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
+/// Room for the longest path, and the rest of its request.
 pub const MESSAGE_BYTES: usize = PATH_BYTES + 64;
 
+/// Shown to the mount by a program, so that the kernel says whose its connection is.
 pub type Nonce = [u8; 16];
 
 /// The daemon's first message. The next, once the nonce is back, is [`Reply::Done`].
@@ -41,6 +43,7 @@ pub enum Request<'a> {
     Unlink { path: &'a [u8] },
 }
 
+/// Each [`Request`] says which of these it gets when it succeeds.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
@@ -54,6 +57,7 @@ pub enum Reply {
     Declined,
 }
 
+/// What a program needs to fill in a `struct stat`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stat {
     pub inode: u64,

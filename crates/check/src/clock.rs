@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub type Nanos = i64;
 pub const SECOND: Nanos = 1_000_000_000;
 
+/// Where a client gets the time from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Clock {
     /// This machine's monotonic clock, set to the wall clock once. Copies agree exactly, whatever

@@ -112,6 +112,7 @@ impl Journal {
     }
 }
 
+/// All clients' records and all faults of one run.
 #[derive(Default)]
 pub struct History {
     /// In the order of their starts.

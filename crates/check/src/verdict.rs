@@ -42,6 +42,7 @@ pub enum Promise {
     Exercised,
 }
 
+/// Which promises a history breaks, and how much it put them to the test.
 #[derive(Debug, Default, Serialize)]
 pub struct Verdict {
     /// Empty if every promise was kept.

@@ -7,6 +7,7 @@ use shoal_proto::{Attr, Caller, Errno, FileId, ShardId};
 
 use crate::Client;
 
+/// One shard's share of a directory's names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DirStripe {
     pub shard: ShardId,
@@ -15,6 +16,7 @@ pub struct DirStripe {
     pub entries: u64,
 }
 
+/// A server's disk, as it last reported it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Disk {
     pub server: String,

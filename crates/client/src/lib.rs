@@ -43,6 +43,7 @@ use tenure::Tenure;
 /// How long `statfs` waits for the managers.
 const SPACE_LIMIT: Duration = Duration::from_secs(2);
 
+/// How a [`Client`] opens each of its sessions, and keeps file data.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub session: shoal_session::Options,

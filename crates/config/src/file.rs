@@ -23,6 +23,7 @@ pub enum Error {
     Withheld { path: PathBuf },
 }
 
+/// An error quotes the line at fault, so this is not for secrets.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     parse(path, toml::de::Error::to_string)
 }
@@ -50,11 +51,12 @@ fn parse<T: DeserializeOwned>(
         .map_err(|error| Error::Invalid { path: path.into(), reason: explain(&error) })
 }
 
+/// Replaces the file whole, for anyone to read.
 pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     replace(path, value, 0o644)
 }
 
-/// As [`write`], but for its owner alone to read.
+/// As [`write()`], but for its owner alone to read.
 pub fn write_secret(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     replace(path, value, 0o600)
 }

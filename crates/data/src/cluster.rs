@@ -7,6 +7,7 @@ use shoal_proto::map::ClusterMap;
 use shoal_rpc::{BoxFuture, Endpoint};
 use shoal_session::Session;
 
+/// A [`Session`], or in tests a stand-in for one.
 pub trait Cluster: Send + Sync + 'static {
     fn session(&self) -> SessionId;
 

@@ -11,6 +11,7 @@ use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, NodeId};
 use shoal_rpc::{CallError, Endpoint, Lane, Remote, Target};
 
+/// Why a call to an object server has no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
     #[error(transparent)]

@@ -36,6 +36,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
 
+/// How a [`Mount`] is made.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The client's config. It becomes the mount's source, by which commands find the cluster.

@@ -12,6 +12,7 @@ use serde::de::{
 };
 use shoal_proto::codec;
 
+/// Lets its input make each choice that a type's decoder asks for.
 pub struct Inventor<'a> {
     choices: &'a [u8],
     /// Encoded values that could never be guessed, by the name of their type.

@@ -40,6 +40,7 @@ struct World<'a> {
     fences: Fences,
 }
 
+/// Has `input` say what happens next, until it is used up. No shard may panic.
 pub fn shards(input: &[u8]) {
     let mut world = World::new(input);
     while !world.inventor.is_exhausted() {

@@ -73,6 +73,7 @@ struct Lease {
     recall_at: Time,
 }
 
+/// Who holds which cache lock, and until when each holder may trust it.
 pub struct LockTable {
     last_stamp: Stamp,
     last_round: Round,

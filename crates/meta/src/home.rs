@@ -19,6 +19,7 @@ pub struct Memo {
     pub map: Arc<ClusterMap>,
 }
 
+/// A data directory, or in a simulation a stand-in for one.
 pub trait Home {
     fn recall(&self) -> Option<Memo>;
 

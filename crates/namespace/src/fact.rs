@@ -11,6 +11,7 @@ use crate::View;
 /// As on ext4.
 const MAX_LINKS: u32 = 65_000;
 
+/// A question about what one shard stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Probe {
     Node(FileId),

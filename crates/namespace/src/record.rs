@@ -19,6 +19,7 @@ pub struct Batch {
     pub records: Vec<Record>,
 }
 
+/// One thing that happens to a shard, on every replica alike.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
     /// A shard's first record. On the root's shard it makes the root.
@@ -110,6 +111,7 @@ impl From<TxnId> for CutId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
+/// A vote that is cast, and whose outcome is not yet known here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepared {
     pub txn: TxnId,
@@ -117,6 +119,7 @@ pub struct Prepared {
     pub steps: Vec<Step>,
 }
 
+/// A coordinator's commit, and the vote of each other shard that it counted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Decision {
     pub txn: TxnId,

@@ -14,6 +14,7 @@ use crate::{Fact, Probe, View, content};
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
 
+/// An inode as it is stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inode {
     pub attr: Attr,
@@ -24,6 +25,7 @@ pub struct Inode {
     pub(crate) has_extras: bool,
 }
 
+/// One part of a change, on one shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
     /// Writes nothing: the plan rests on this.

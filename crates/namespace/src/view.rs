@@ -14,6 +14,7 @@ use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 use crate::tables::*;
 use crate::{Decision, Inode, Prepared, TxnId, content, file_locks};
 
+/// Typed reads of a shard's rows.
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub &'a dyn Read);
 

@@ -34,6 +34,7 @@ pub fn runtime(most: usize) -> Result<Runtime, Error> {
     builder.build().map_err(Error::Threads)
 }
 
+/// Claims the server's data directory, and opens its log and its table.
 pub fn open_disk(config: &NodeConfig) -> Result<Native, Error> {
     Ok(Native::open(&config.data_dir, &config.cluster.to_string(), config.id)?)
 }

@@ -13,6 +13,7 @@ use shoal_rpc::{Endpoint, Identity, Lane, Link, Listener, Target};
 /// What may wait on one link. Raft sends again what does not fit.
 const LINK_BYTES: usize = 64 << 20;
 
+/// A server's links to the others that host replicas of its groups.
 pub struct Peers {
     endpoint: Endpoint,
     peers: RwLock<BTreeMap<NodeId, Peer>>,

@@ -3,6 +3,7 @@
 use shoal_proto::manager::ReplicaState;
 use shoal_replica::{Status, Wait};
 
+/// What keeps a replica from serving or, if nothing does, its part in its group.
 pub fn standing(status: Status) -> ReplicaState {
     let Status { term, leader, is_leading, voters, learners, caught_up, wait, .. } = status;
     match wait {

@@ -31,6 +31,7 @@ pub trait Disk: Send + Sync + 'static {
     fn space(&self) -> io::Result<Space>;
 }
 
+/// An open file of a [`Disk`].
 pub trait File: Send {
     fn size(&self) -> io::Result<u64>;
 

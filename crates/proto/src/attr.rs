@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use crate::data::Layout;
 use crate::{Errno, FileId, Stripes, Timestamp};
 
+/// The type of an inode, as in `st_mode`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
     File,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 #[error("malformed message: {0}")]
 pub struct Malformed(#[from] postcard::Error);
 
+/// The bytes that stand for `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(128);
     encode_into(value, &mut buffer);
@@ -49,6 +50,7 @@ impl Flavor for Append<'_> {
     }
 }
 
+/// Ignores any bytes that follow the value.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
 }

@@ -127,6 +127,7 @@ pub struct Extent {
     pub source: Source,
 }
 
+/// Where an extent's bytes are: in the extent itself, or `len` of them from `skip` on in an object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Inline(Bytes),

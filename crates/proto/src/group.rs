@@ -32,6 +32,7 @@ pub struct Groups {
     pub servers: BTreeMap<NodeId, Standing>,
 }
 
+/// The servers over which one object's fragments may be spread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     /// The map's epoch when an owner last changed, restarted or came back. Puts from before it

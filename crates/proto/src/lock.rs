@@ -71,6 +71,7 @@ pub enum LockFamily {
     Fcntl,
 }
 
+/// What an owner is to have of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
@@ -78,6 +79,7 @@ pub enum LockMode {
     Unlocked,
 }
 
+/// A file lock, and the session that it ends with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
     pub session: SessionId,

@@ -17,6 +17,7 @@ use crate::{NodeId, SessionId, ShardId, Term};
 /// How often a server sends its [`Heartbeat`].
 pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
 
+/// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// A repeat opens another session, which nobody keeps alive. Answer: `Session`.
@@ -53,8 +54,10 @@ pub enum Verb {
     Vouch,
 }
 
+/// What a [`Request`] gets.
 pub type Reply = Result<Answer, Refusal>;
 
+/// Each [`Request`] says which of these it gets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
@@ -66,6 +69,7 @@ pub enum Answer {
     Sessions(Vec<(SessionId, String)>),
 }
 
+/// Why the managers have not done as asked. Final, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// Not final: ask another manager.
@@ -141,6 +145,7 @@ impl Sum for Space {
     }
 }
 
+/// The part of a [`Heartbeat`] that depends on the server's role.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
     Manager(ReplicaState),
@@ -148,6 +153,7 @@ pub enum Report {
     Object(ObjectReport),
 }
 
+/// A metadata server's part of its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetaReport {
     /// The sessions heard from since the last heartbeat that was answered.
@@ -155,6 +161,7 @@ pub struct MetaReport {
     pub replicas: Vec<ReplicaReport>,
 }
 
+/// How one server's replica of one shard stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub shard: ShardId,
@@ -199,6 +206,7 @@ pub struct Orders {
     pub duties: Option<Duties>,
 }
 
+/// Where the shards should be. Each group's leader works towards it by itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duties {
     /// Who should be in each shard's group, by shard id. The first should lead.
@@ -234,6 +242,7 @@ impl Status {
     }
 }
 
+/// One server's row of a [`Status`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub id: NodeId,
@@ -247,6 +256,7 @@ pub struct ServerStatus {
     pub served_bytes: u64,
 }
 
+/// One shard's row of a [`Status`]. `members` are those that it should have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardStatus {
     pub leader: Option<NodeId>,

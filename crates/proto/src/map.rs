@@ -28,6 +28,7 @@ impl ClusterMap {
     }
 }
 
+/// A server, as the managers see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,
@@ -51,6 +52,7 @@ impl Node {
     }
 }
 
+/// The kind of a server, and the subcommand that runs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {

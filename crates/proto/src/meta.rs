@@ -17,6 +17,7 @@ use crate::{
 /// The most names in a page of a listing, and the most items in any other list of a request.
 pub const PAGE_ITEMS: usize = 1024;
 
+/// All that a session may send to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToShard {
     Request(Request),
@@ -24,6 +25,7 @@ pub enum ToShard {
     Release(Vec<Release>),
 }
 
+/// All that a shard may send to a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromShard {
     Reply(Reply),
@@ -31,6 +33,7 @@ pub enum FromShard {
     Recall(Vec<Release>),
 }
 
+/// Every copy of a request is the same to the byte, so a shard may act on whichever comes first.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     pub seq: RequestSeq,
@@ -41,6 +44,7 @@ pub struct Request {
     pub body: Body,
 }
 
+/// What a [`Request`] asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     Query(Query),
@@ -48,6 +52,7 @@ pub enum Body {
     Change(Slot, Change),
 }
 
+/// The end of the [`Request`] with the same `seq`, unless it is a refusal that is not final.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub seq: RequestSeq,
@@ -56,6 +61,7 @@ pub struct Reply {
     pub grant: Option<Grant>,
 }
 
+/// Why there is no [`Answer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Final.
@@ -159,6 +165,7 @@ pub enum Change {
     Swept(Vec<ObjectId>),
 }
 
+/// What a create is to make.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewNode {
     pub kind: Kind,
@@ -175,6 +182,7 @@ impl NewNode {
     }
 }
 
+/// What a rename does about a name that is taken, as the flags of `renameat2` say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RenameMode {
     Replace,
@@ -182,6 +190,7 @@ pub enum RenameMode {
     Exchange,
 }
 
+/// Whether the attribute may or must exist already, as the flags of `setxattr` say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum XattrMode {
     Either,
@@ -189,6 +198,7 @@ pub enum XattrMode {
     Replace,
 }
 
+/// The attributes to set, together. The others stay.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SetAttr {
     pub mode: Option<u16>,
@@ -200,6 +210,7 @@ pub struct SetAttr {
     pub layout: Option<Layout>,
 }
 
+/// `Now` is by the leader's clock, and takes less permission than naming a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SetTime {
     Now,
@@ -221,6 +232,7 @@ pub struct Commit {
     pub abandon_below: u64,
 }
 
+/// How a commit's extents relate to the file as it then is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitMode {
     Write,
@@ -234,6 +246,7 @@ pub enum CommitMode {
     },
 }
 
+/// Each [`Query`] and [`Change`] says which of these it gets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
@@ -283,6 +296,7 @@ pub struct DirView {
     pub stripes: Stripes,
 }
 
+/// An inode, with all that the [`Intent`] called for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     pub attr: Attr,
@@ -291,6 +305,7 @@ pub struct Node {
     pub opened: Option<Opened>,
 }
 
+/// What it takes to read or write a regular file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Opened {
     pub capability: Capability,
@@ -299,6 +314,7 @@ pub struct Opened {
     pub head: Option<Segment>,
 }
 
+/// The file, just after a commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
     pub attr: Attr,
@@ -308,6 +324,7 @@ pub struct Committed {
     pub scattered: Vec<Scattered>,
 }
 
+/// A segment that its writer should compact.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scattered {
     pub segment: u64,
@@ -334,6 +351,7 @@ pub struct Page {
     pub is_last: bool,
 }
 
+/// One name of a [`Page`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listed {
     pub name: Name,
@@ -342,6 +360,7 @@ pub struct Listed {
     pub attr: Option<Attr>,
 }
 
+/// What [`Query::Scan`] can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Table {
     Inodes,
@@ -349,6 +368,7 @@ pub enum Table {
     Objects,
 }
 
+/// One row of a [`Table`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Row {
     /// Also unlinked inodes in their grace period, and every stripe of a directory.

@@ -104,8 +104,10 @@ impl From<Part> for Cursor {
     }
 }
 
+/// What a [`Request`] gets.
 pub type Reply = Result<Answer, Refusal>;
 
+/// Each [`Request`] says which of these it gets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
@@ -120,6 +122,7 @@ pub enum Answer {
     },
 }
 
+/// Why an object server has not done as asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the group has changed; fetch a map of epoch {epoch} or later")]

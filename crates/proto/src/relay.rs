@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, RequestSeq, ShardId};
 
+/// From a session to the metadata server that it is connected to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
     /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
@@ -17,6 +18,7 @@ pub enum ToRelay {
     Heartbeat { epoch: u64 },
 }
 
+/// From a metadata server to a session that is connected to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromRelay {
     /// Carries a final [`Reply`](crate::meta::Reply).

@@ -35,6 +35,7 @@ pub trait Shards: Send + Sync + 'static {
     fn deliver(&self, shard: ShardId, input: Inbound) -> Result<(), Refusal>;
 }
 
+/// What a relay has for a shard on this server.
 #[derive(Debug)]
 pub enum Inbound {
     Client(SessionId, ToShard),
@@ -42,6 +43,7 @@ pub enum Inbound {
     Peer(ShardId, Bytes),
 }
 
+/// What a shard on this server has for its relay.
 #[derive(Debug)]
 pub enum Outbound {
     Client(SessionId, FromShard),

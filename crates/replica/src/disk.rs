@@ -20,6 +20,7 @@ pub use crate::group::{Membership, Position};
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
 
+/// One log and one table for each of a node's groups.
 pub trait Disk: Send + Sync {
     /// The groups that it holds anything of.
     fn groups(&self) -> Vec<GroupId>;
@@ -63,6 +64,7 @@ pub struct LogHead {
     pub base: Position,
 }
 
+/// One change to a log, which a crash leaves whole or undone.
 #[derive(Clone, Debug)]
 pub struct LogWrite {
     pub head: LogHead,

@@ -56,6 +56,7 @@ pub trait Platform: Send + Sync {
     fn spawn(&self, group: GroupId, work: Work) -> Waker;
 }
 
+/// Which of a group's queues an input waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// Goes first, and is taken even while the log is behind. For inputs that others wait on.

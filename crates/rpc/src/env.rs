@@ -13,8 +13,10 @@ use std::time::Duration;
 use shoal_proto::{Time, Timestamp};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+/// What a method of a trait object returns in place of being `async`.
 pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
+/// The kernel's clocks, or a simulator's.
 pub trait Clock: Send + Sync {
     /// Never goes back, and counts suspension.
     fn now(&self) -> Time;
@@ -27,6 +29,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+/// TCP, or a simulator's network.
 pub trait Net: Send + Sync {
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Accept>>;
 
@@ -37,6 +40,7 @@ pub trait Net: Send + Sync {
     fn connection_limit(&self) -> usize;
 }
 
+/// A socket that listens.
 pub trait Accept: Send {
     /// Dropping the future loses no connection.
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;

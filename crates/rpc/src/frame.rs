@@ -32,6 +32,7 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]);
 }
 
+/// One message, not yet decoded.
 pub struct Frame(Bytes);
 
 impl Frame {

@@ -49,6 +49,7 @@ impl DialError {
     }
 }
 
+/// Why a server has turned a dialer away, in words for the dialer's operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("it belongs to another cluster; check `cluster` and the address")]

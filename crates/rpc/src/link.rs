@@ -26,6 +26,7 @@ pub struct Link {
     _task: AbortOnDropHandle<()>,
 }
 
+/// What the owner of a two-way [`Link`] is told.
 pub enum LinkEvent {
     /// Whatever was sent before now may have been lost, and so may the answers.
     Connected,

@@ -27,6 +27,7 @@ const LANE_MEMORY_BYTES: usize = 512 << 20;
 /// Time for connections that were told to close to do so.
 const SHED_PAUSE: Duration = Duration::from_millis(5);
 
+/// A server's port could not be had.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot listen on {address}: {cause}")]
 pub struct ListenError {

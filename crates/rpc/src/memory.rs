@@ -20,6 +20,7 @@ use crate::{Accept, BoxFuture, Clock, Env, Net, Stream};
 const SOCKET_BUFFER_BYTES: usize = 256 << 10;
 const BACKLOG: usize = 1024;
 
+/// Clones are the same network.
 #[derive(Clone, Default)]
 pub struct MemoryNet(Arc<Mutex<Fabric>>);
 

@@ -16,6 +16,7 @@ use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES};
 /// A payload up to this long is cheaper to copy than to pass to the kernel apart.
 const COPIED_BYTES: usize = 2048;
 
+/// Why a frame was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsent {
     #[error("the queue to the peer is full")]

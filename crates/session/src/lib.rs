@@ -41,6 +41,7 @@ const CLOSE_LIMIT: Duration = Duration::from_secs(10);
 const MAP_POLLS: (usize, Backoff) =
     (4, Backoff::new(Duration::from_millis(150), Duration::from_millis(400)));
 
+/// Where a session is opened, and how it sends.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub managers: Vec<String>,
@@ -63,6 +64,7 @@ impl From<&NodeConfig> for Options {
     }
 }
 
+/// Why there is no session.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(transparent)]

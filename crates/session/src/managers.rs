@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 const CALL_LIMIT: Duration = Duration::from_secs(60);
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
+/// Why a call to the managers has no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ManagerError {
     #[error(transparent)]
@@ -28,6 +29,7 @@ pub enum ManagerError {
     Unexpected,
 }
 
+/// The three managers, as one. Clones share their connections.
 #[derive(Clone)]
 pub struct Managers {
     env: Env,

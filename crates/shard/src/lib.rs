@@ -1,6 +1,6 @@
 //! A metadata shard: the [`Machine`] that a metadata server hosts.
 //!
-//! Every replica applies the log to its [`Namespace`]. The leader also has a [`Leader`]: requests
+//! Every replica applies the log to its [`Namespace`]. The leader also has a `Leader`: requests
 //! under way, cache locks and transactions. None of that is logged, and a new leader rebuilds
 //! what it needs from the store.
 //!
@@ -40,6 +40,7 @@ use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, 
 
 use crate::leader::{Leader, Turn};
 
+/// What a replica is told of its shard and its file system.
 #[derive(Clone)]
 pub struct Config {
     pub id: ShardId,
@@ -53,6 +54,7 @@ pub struct Config {
     pub seed: u64,
 }
 
+/// What happens to a shard. A replica that does not lead heeds only `Shards`.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -63,6 +65,7 @@ pub enum Input {
     Shards(u16),
 }
 
+/// What a shard wants sent, or known.
 #[derive(Debug)]
 pub enum Output {
     Client(SessionId, FromShard),
@@ -73,6 +76,7 @@ pub enum Output {
     Fenced(u64),
 }
 
+/// One replica of a shard.
 pub struct Shard {
     config: Config,
     namespace: Namespace,

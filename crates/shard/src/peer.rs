@@ -11,6 +11,7 @@ use crate::waits::OpId;
 /// How long a shard waits for another's answer before it asks again.
 pub const RESEND_AFTER: Duration = Duration::from_millis(250);
 
+/// A message between shards, which their hosts carry without looking into it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
 

@@ -13,6 +13,7 @@ use crate::history::{Event, History};
 use crate::server::Drive;
 use crate::world::{Host, Millis};
 
+/// What can go wrong in a simulated run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     /// The process ends, and its connections are closed.

@@ -87,6 +87,7 @@ impl Summary {
     }
 }
 
+/// Plays one seed. The same seed always plays the same.
 pub fn run(seed: u64) -> Result<Summary, Failure> {
     panics::catch(|| simulate(seed)).map_err(Failure::Panic)?
 }

@@ -10,6 +10,7 @@ use crate::rig::Rig;
 use crate::rig::company::{Cast, Company, Preload};
 use crate::{Error, Verdict};
 
+/// Plays the scenario in `dir` for `span`.
 pub fn contention(
     dir: &Path,
     span: Duration,

@@ -29,6 +29,7 @@ const LIBRARY_CLIENTS: u8 = 4;
 /// Where, in the cluster's directory, the copies for old disks are kept.
 const BACKUPS: &str = "backup";
 
+/// Which faults to draw.
 #[derive(Clone, Copy, Debug)]
 pub struct Faults<'a> {
     /// At least this many.
@@ -46,6 +47,7 @@ struct Ordeal<'a> {
     company: Company<'a>,
 }
 
+/// Plays the scenario in `dir`.
 pub fn faults(dir: &Path, faults: Faults) -> Result<Verdict, Error> {
     let mut rig = Rig::plan(dir, SHAPE, wall_clock::wrap)?;
     rig.servers().try_for_each(|node| Disk(node.place.path()).insert())?;

@@ -24,12 +24,14 @@ const STALL_LIMIT: Duration = Duration::from_secs(5);
 /// Enough that a client sends it on as objects without waiting for the close.
 const DOOMED_WRITE_BYTES: usize = 64 << 20;
 
+/// The size of the checkpoint.
 #[derive(Clone, Copy, Debug)]
 pub struct Storm {
     pub clients: u32,
     pub ranks: u64,
 }
 
+/// Plays the scenario in `dir`.
 pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
     let victim = rig.cluster.node("meta3")?;

@@ -52,6 +52,7 @@ impl Beacon {
     }
 }
 
+/// Plays the scenario in `dir`, so many times over.
 pub fn stale_caches(dir: &Path, rounds: usize) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
     let runtime =

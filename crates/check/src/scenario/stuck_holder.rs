@@ -53,6 +53,7 @@ fn questions() -> [Op; 4] {
     ]
 }
 
+/// Plays the scenario in `dir`, with so many other clients at work.
 pub fn stuck_holder(dir: &Path, bystanders: u32) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, Shape { meta: 4, object: 6, mounts: 2 })?;
     let runtime =

@@ -18,6 +18,7 @@ const UNDISTURBED: Duration = Duration::from_secs(4);
 /// Many elections long.
 const UNVOUCHED: Duration = Duration::from_secs(10);
 
+/// Plays the scenario in `dir`.
 pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
     // With three servers, every shard has a member on each.
     let rig = Rig::start(dir, Shape { meta: 3, object: 3, mounts: 1 })?;

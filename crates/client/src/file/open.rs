@@ -11,6 +11,7 @@ use crate::Client;
 use crate::lookup::RACES;
 use crate::tenure::Tenure;
 
+/// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OpenFlags {
     pub rights: Rights,
@@ -20,6 +21,7 @@ pub struct OpenFlags {
     pub create: Option<Create>,
 }
 
+/// `O_CREAT`, and with `exclusive` also `O_EXCL`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Create {
     /// After the umask.

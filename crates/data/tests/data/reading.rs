@@ -1,3 +1,5 @@
+//! What a read fetches, and when.
+
 use std::time::Duration;
 
 use shoal_proto::object::Part;

@@ -1,3 +1,5 @@
+//! What writes become, and when others see them.
+
 use futures_util::future::join_all;
 use shoal_proto::data::{Layout, Object};
 use shoal_proto::meta::CommitMode;

@@ -22,6 +22,7 @@ use crate::{Fact, Outcome, Probe, Step, Summary, View};
 /// What other shards have said.
 pub type Heard = HashMap<(ShardId, Probe), Fact>;
 
+/// What a change does on each shard, and what its client is then told.
 #[derive(Debug)]
 pub struct Plan {
     pub steps: Vec<(ShardId, Step)>,

@@ -42,6 +42,7 @@ impl Part {
     }
 }
 
+/// Why a server cannot start on its data folder.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(transparent)]

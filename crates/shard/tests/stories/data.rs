@@ -1,3 +1,5 @@
+//! Commits, and the fate of a file's objects.
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! Locks, their leases and their recalls.
+
 use std::time::Duration;
 
 use shoal_proto::meta::*;

@@ -1,3 +1,5 @@
+//! Names, within a shard and across shards.
+
 use shoal_proto::meta::*;
 use shoal_proto::*;
 

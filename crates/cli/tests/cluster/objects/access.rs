@@ -1,3 +1,5 @@
+//! What an object server refuses.
+
 use shoal_fragment::{Failure, Servers};
 use shoal_proto::data::{GroupId, Object, ObjectId, Placement};
 use shoal_proto::meta::{Answer, Intent, Query};

@@ -1,3 +1,5 @@
+//! What `shoal fsck` finds of the objects.
+
 use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;

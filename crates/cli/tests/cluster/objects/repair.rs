@@ -1,3 +1,5 @@
+//! Lost, moved and rotten fragments are made again.
+
 use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,3 +1,5 @@
+//! Space is given back, and only when nothing needs it.
+
 use shoal_proto::time::EVICTION_TIMEOUT;
 use shoal_testkit::cluster;
 
