@@ -24,6 +24,12 @@ macro_rules! errnos {
     };
 }
 
+impl From<Errno> for std::io::Error {
+    fn from(errno: Errno) -> Self {
+        Self::from_raw_os_error(errno.code())
+    }
+}
+
 errnos! {
     NotFound = ENOENT, "no such file or directory";
     Exists = EEXIST, "the name exists";

@@ -1,24 +1,26 @@
+mod source;
+
 use std::cmp::Ordering;
-use std::ffi::OsStr;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use shoal_client::Client;
+use shoal_config::ClientConfig;
 use shoal_mounts::Located;
-use shoal_proto::meta::Listed;
-use shoal_proto::{Attr, Caller, Errno, FileId, Kind};
+use shoal_proto::Kind;
 
+use self::source::{Facts, Item, Mount, Servers, Source};
 use crate::output::{Output, printed};
 use crate::reach::{self, Place};
 
 /// Search a tree, many directories at a time, by asking the servers directly.
 ///
-/// Paths come in no particular order. It takes the client's key, which usually means root.
+/// Paths come in no particular order. For a user who may not read the client's key, it goes through
+/// the mount instead.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -89,58 +91,39 @@ fn bound(text: &str) -> anyhow::Result<Bound> {
 }
 
 impl Tests {
-    fn need_attrs(&self) -> bool {
+    fn need_facts(&self) -> bool {
         self.size.is_some() || self.mtime.is_some() || self.atime.is_some() || self.uid.is_some()
     }
 
-    fn pass_name(&self, name: &OsStr, kind: Kind) -> bool {
-        self.kind.is_none_or(|wanted| wanted == kind)
+    fn pass(&self, Item { path, entry, facts }: &Item) -> bool {
+        let name = path.file_name().unwrap_or(path.as_os_str());
+        self.kind.is_none_or(|wanted| wanted == entry.kind)
             && self.name.as_ref().is_none_or(|pattern| pattern.matches(&name.to_string_lossy()))
+            && facts.is_none_or(|facts| self.pass_facts(facts))
     }
 
-    fn pass_attr(&self, attr: &Attr) -> bool {
+    fn pass_facts(&self, facts: Facts) -> bool {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let days_since = |seconds| now.saturating_sub_signed(seconds) / DAY_S;
         let is_within = |bound: Option<Bound>, value: u64| {
             bound.is_none_or(|Bound(side, limit)| value.cmp(&limit) == side)
         };
-        is_within(self.size, attr.size)
-            && is_within(self.mtime, days_since(attr.modified.seconds))
-            && is_within(self.atime, days_since(attr.accessed.seconds))
-            && self.uid.is_none_or(|uid| uid == attr.access.uid)
+        is_within(self.size, facts.size)
+            && is_within(self.mtime, days_since(facts.modified_s))
+            && is_within(self.atime, days_since(facts.accessed_s))
+            && self.uid.is_none_or(|uid| uid == facts.uid)
     }
 }
 
-struct Search<'a> {
-    client: &'a Client,
-    caller: &'a Caller,
-    args: &'a Args,
-}
-
-struct Directory {
-    file: FileId,
-    path: PathBuf,
-    depth: u32,
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Place { path, config } = &args.place;
-    let start = match config.clone() {
-        Some(config) => Located { config, path: path.clone() },
-        None => reach::locate(path)?,
-    };
     let (mut out, mut paths) = (BufWriter::new(io::stdout().lock()), Vec::new());
-    let print = |path: PathBuf| {
+    let end = if args.print0 { b"\0" } else { b"\n" };
+    let unread = args.search(|path| {
         if args.output.json {
             paths.push(path.to_string_lossy().into_owned());
             return Ok(());
         }
-        let end = if args.print0 { b"\0" } else { b"\n" };
         printed(out.write_all(path.as_os_str().as_bytes()).and_then(|()| out.write_all(end)))
-    };
-    let unread = reach::with_client(&start.config, async |client, caller| {
-        let file = reach::directory(client, caller, &start.path).await?;
-        Search { client, caller, args: &args }.run(file, print).await
     })?;
     printed(out.flush())?;
     if args.output.json {
@@ -150,77 +133,56 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Search<'_> {
+impl Args {
     /// Returns how many directories could not be read.
-    async fn run(
+    fn search(&self, print: impl FnMut(&Path) -> anyhow::Result<()>) -> anyhow::Result<usize> {
+        let Place { path: shown, config } = &self.place;
+        let start = match config.clone() {
+            Some(config) => Located { config, path: shown.clone() },
+            None => reach::locate(shown)?,
+        };
+        let has_key = || ClientConfig::load(&start.config).is_ok_and(|it| it.keys().is_ok());
+        if config.is_none() && !has_key() {
+            return reach::block_on(self.walk(&Mount, Mount::item(shown)?, print));
+        }
+        reach::with_client(&start.config, async |client, caller| {
+            let servers = Servers { client, caller };
+            let top = servers.item(&start.path, shown).await;
+            self.walk(&servers, top.with_context(|| shown.display().to_string())?, print).await
+        })
+    }
+
+    async fn walk(
         &self,
-        file: FileId,
-        mut print: impl FnMut(PathBuf) -> anyhow::Result<()>,
+        source: &impl Source,
+        top: Item,
+        mut print: impl FnMut(&Path) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
-        let path = self.args.place.path.clone();
-        let name = path.file_name().unwrap_or(path.as_os_str());
-        if self.passes(name, Kind::Directory, file, None).await? {
-            print(path.clone())?;
-        }
-        let mut waiting = vec![Directory { file, path, depth: 0 }];
-        let (mut reading, mut unread) = (FuturesUnordered::new(), 0);
+        let read = async |dir: Item, depth: u32| {
+            (source.children(&dir, self.tests.need_facts()).await, dir.path, depth + 1)
+        };
+        let (mut met, mut depth, mut unread) = (vec![top], 0, 0);
+        let (mut waiting, mut reading) = (Vec::new(), FuturesUnordered::new());
         loop {
+            for item in met {
+                if self.tests.pass(&item) {
+                    print(&item.path)?;
+                }
+                if item.entry.kind == Kind::Directory && depth < self.maxdepth {
+                    waiting.push((item, depth));
+                }
+            }
             while reading.len() < DIRECTORIES_AT_ONCE
-                && let Some(dir) = waiting.pop()
+                && let Some((dir, depth)) = waiting.pop()
             {
-                if dir.depth < self.args.maxdepth {
-                    reading.push(async move { (self.read(&dir).await, dir.path) });
-                }
+                reading.push(read(dir, depth));
             }
-            match reading.next().await {
-                Some((Ok((found, children)), _)) => {
-                    found.into_iter().try_for_each(&mut print)?;
-                    waiting.extend(children);
-                }
-                // It has been removed since its parent was read.
-                Some((Err(Errno::NotFound), _)) => {}
-                Some((Err(errno), path)) => {
-                    eprintln!("shoal: {}: {errno}", path.display());
-                    unread += 1;
-                }
-                None => return Ok(unread),
+            let Some((children, dir, below)) = reading.next().await else { return Ok(unread) };
+            if let Err(error) = &children {
+                eprintln!("shoal: {}: {error}", dir.display());
+                unread += 1;
             }
-        }
-    }
-
-    /// The paths in `dir` that pass, and its subdirectories.
-    async fn read(&self, dir: &Directory) -> Result<(Vec<PathBuf>, Vec<Directory>), Errno> {
-        let names = self.client.list_all(self.caller, dir.file, self.args.tests.need_attrs());
-        let (mut found, mut children) = (Vec::new(), Vec::new());
-        for Listed { name, entry, attr } in names.await? {
-            let name = OsStr::from_bytes(name.as_bytes());
-            if self.passes(name, entry.kind, entry.file, attr).await? {
-                found.push(dir.path.join(name));
-            }
-            if entry.kind == Kind::Directory {
-                let (path, depth) = (dir.path.join(name), dir.depth + 1);
-                children.push(Directory { file: entry.file, path, depth });
-            }
-        }
-        Ok((found, children))
-    }
-
-    async fn passes(
-        &self,
-        name: &OsStr,
-        kind: Kind,
-        file: FileId,
-        listed: Option<Attr>,
-    ) -> Result<bool, Errno> {
-        let tests = &self.args.tests;
-        match (tests.pass_name(name, kind), listed) {
-            (false, _) => Ok(false),
-            _ if !tests.need_attrs() => Ok(true),
-            (true, Some(attr)) => Ok(tests.pass_attr(&attr)),
-            (true, None) => match self.client.stat(self.caller, file).await {
-                Err(Errno::Stale | Errno::NotFound) => Ok(false),
-                attr => Ok(tests.pass_attr(&attr?)),
-            },
+            (met, depth) = (children.unwrap_or_default(), below);
         }
     }
 }

@@ -10,22 +10,25 @@ use shoal_testkit::{cluster, eventually, run};
 
 use super::*;
 
+/// `shoal ARGUMENTS` in mount 0, by a user who can read no key.
+fn as_nobody(cluster: &TestCluster, arguments: &str) -> Command {
+    // The build directory may be closed to other users.
+    let program = cluster.scratch("shoal");
+    if !program.exists() {
+        run(Command::new("install").arg(cluster.local().program()).arg(&program));
+    }
+    let mut command = Command::new(program);
+    command.args(arguments.split(' ')).current_dir(cluster.mount(0));
+    command.uid(Caller::NOBODY).gid(Caller::NOBODY);
+    command
+}
+
 #[test]
 fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks() {
     let cluster = cluster!(meta: 4, mounts: 1);
-    let (root, program) = (cluster.mount(0), cluster.scratch("shoal"));
+    let root = cluster.mount(0);
     fs::set_permissions(&root, fs::Permissions::from_mode(0o1777)).unwrap();
-    // The build directory may be closed to other users.
-    run(Command::new("install").arg(cluster.local().program()).arg(&program));
-    let as_user = |arguments: &str| {
-        let mut command = Command::new(&program);
-        command
-            .args(arguments.split(' '))
-            .current_dir(&root)
-            .uid(Caller::NOBODY)
-            .gid(Caller::NOBODY);
-        command
-    };
+    let as_user = |arguments: &str| as_nobody(&cluster, arguments);
     let json = |arguments| serde_json::from_str::<Value>(&run(&mut as_user(arguments))).unwrap();
 
     run(&mut as_user("setdirstripe -c 4 mine"));
@@ -40,7 +43,10 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
     fs::create_dir(root.join("theirs")).unwrap();
     assert!(complaint(&mut as_user("setdirstripe theirs")).contains("your own"));
     assert!(complaint(&mut as_user("getdirstripe /etc")).contains("Shoal mount"));
-    assert!(complaint(&mut as_user("find .")).contains("run it as root"));
+    assert!(
+        complaint(&mut as_user(&format!("status --config {}", cluster.config().display())))
+            .contains("run it as root")
+    );
     for verb in ["setstripe", "setdirstripe"] {
         let outside = cluster.scratch("outside");
         assert!(complaint(shoal(&cluster, verb).arg(&outside)).contains("not on a Shoal mount"));
@@ -55,7 +61,7 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
 }
 
 #[test]
-fn find_agrees_with_the_systems_own() {
+fn find_agrees_with_the_systems_own_with_a_key_and_without() {
     let cluster = cluster!(mounts: 1);
     let root = cluster.mount(0).join("tree");
     let last_month = SystemTime::now() - Duration::from_secs(30 * 86_400);
@@ -89,6 +95,7 @@ fn find_agrees_with_the_systems_own() {
         let expected = found(Command::new("find"), theirs);
         assert!(!expected.is_empty());
         assert_eq!(found(shoal(&cluster, "find"), ours), expected, "{ours}");
+        assert_eq!(found(as_nobody(&cluster, "find"), ours), expected, "{ours}");
     }
     assert_eq!(cluster.json("find /tree --type l")["paths"], Value::from(["/tree/link"]));
 }
