@@ -137,6 +137,11 @@ impl Connection {
         &self.outbox
     }
 
+    /// Changes how much silence a dialer bears from now on.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.liveness.set_patience(patience);
+    }
+
     /// Waits for frames. There may turn out to be none, if the peer only showed that it lives.
     pub async fn receive(&mut self) -> Result<Frames, Closed> {
         poll_fn(|cx| {

@@ -65,6 +65,12 @@ impl Liveness {
         Self::Acceptor { unheard: 0, unanswered: None }
     }
 
+    pub fn set_patience(&mut self, span: Duration) {
+        if let Self::Dialer { patience, .. } = self {
+            *patience = ticks(span);
+        }
+    }
+
     pub fn heard(&mut self) {
         match self {
             Self::Dialer { unheard, has_spoken, .. } => (*unheard, *has_spoken) = (0, false),

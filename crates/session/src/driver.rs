@@ -15,7 +15,7 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::{NodeId, SessionId, ShardId, Time};
-use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
+use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, PATIENCE, Target};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Managers;
 use crate::courier::{Courier, Wires};
+use crate::links::SETTLED;
 
 /// Recalls beyond this are dropped. Shards repeat them.
 const QUEUED_RECALLS: usize = 1024;
@@ -140,8 +141,13 @@ impl Shared {
         server: NodeId,
         mut connection: Connection,
     ) -> Result<Infallible, Closed> {
+        let settled = self.endpoint.env().now() + SETTLED;
         loop {
             connection.receive().await?.try_for_each(|frame| self.take(server, frame))?;
+            // Extra patience is for a storm. Kept for life, it would lengthen every later stall.
+            if self.endpoint.env().now() >= settled {
+                connection.set_patience(PATIENCE);
+            }
         }
     }
 

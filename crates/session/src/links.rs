@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 /// The pause before dialling after a loss, and how often it doubles while losses go on.
 const REDIAL: (Duration, u32) = (Duration::from_millis(10), 7);
 /// A relay that has served for this long wipes out the memory of earlier losses.
-const SETTLED: Duration = Duration::from_secs(10);
+pub const SETTLED: Duration = Duration::from_secs(10);
 /// Longer than any lease, so that no recall is still to come over a connection this idle.
 const IDLE: Duration = Duration::from_secs(10);
 

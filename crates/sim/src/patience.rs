@@ -74,7 +74,7 @@ fn a_listing_that_is_read_slowly_keeps_its_snapshot() {
                 (Name::new(number.to_string()).unwrap(), NewNode::new(Kind::File, 0));
             client.make(root, FileId::ROOT, &name, node).await.unwrap();
         };
-        // Over three pages on each stripe, which is more than is read ahead.
+        // Over three pages on each stripe.
         join_all((0..7000).map(create)).await;
 
         let (mut listing, mut count) = (client.list(root, FileId::ROOT, false).await.unwrap(), 0);

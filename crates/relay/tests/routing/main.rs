@@ -137,6 +137,24 @@ async fn a_client_whose_relay_dies_silently_repeats_through_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_once_met_silence_everywhere_is_later_as_quick_as_any() {
+    let (mut world, session) = start().await;
+    world.net.cut(ip(CLIENTS), None);
+    let call = change(&session, SHARD);
+    sleep(5 * PATIENCE).await;
+    world.net.heal();
+    world.answer_next().await;
+    call.await;
+    sleep(Duration::from_secs(60)).await;
+    while world.deliveries.try_recv().is_ok() {}
+
+    world.net.cut(ip(0), Some(ip(CLIENTS)));
+    let (died, _call) = (Instant::now(), change(&session, SHARD));
+    world.answer_next().await;
+    assert!(died.elapsed() <= PATIENCE + Duration::from_secs(1), "{:?}", died.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_copy_from_the_old_relay_does_not_steal_the_reply() {
     let (mut world, session) = start().await;
     world.net.cut(ip(0), Some(ip(CLIENTS)));
