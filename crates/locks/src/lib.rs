@@ -161,6 +161,13 @@ impl LockTable {
         }
     }
 
+    /// Whether a session other than `session` holds `key`, and would have to be asked for it.
+    pub fn is_shared(&self, now: Time, key: LockKey, session: SessionId) -> bool {
+        self.holders(Scope::One(key)).any(|(_, holder, serial)| {
+            holder != session && self.is_valid(holder, serial) && now < self.leases[&holder].ends
+        })
+    }
+
     /// Stops grants in `scope` until as many calls of [`Self::allow`].
     pub fn withhold(&mut self, scope: Scope) {
         *self.withheld.entry(scope).or_default() += 1;

@@ -257,7 +257,17 @@ impl Turn<'_, '_> {
             return Ok(Node { attr, target, opened: None });
         }
 
-        if rights.is_some_and(|rights| rights.contains(Rights::WRITE)) {
+        let is_shared = |key| self.leader.locks.is_shared(self.cx.now, key, session);
+        let is_writer = match rights {
+            Some(Rights::WRITE) => true,
+            // Many programs open to read and write, and only read. So the readers of a file that
+            // nobody writes keep their caches until the first write, which asks for the lock itself.
+            Some(rights) if rights.contains(Rights::WRITE) => {
+                !is_shared(LockKey::Inode(file)) || is_shared(LockKey::Write(file))
+            }
+            _ => false,
+        };
+        if is_writer {
             self.begin_writing(id, reader, file)?;
         } else {
             self.await_writers(id, &mut reader.holdings, file, session)?;

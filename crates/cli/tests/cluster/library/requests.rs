@@ -138,3 +138,30 @@ async fn an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_requ
     let leases = 1 + 2 * started.elapsed().as_secs();
     assert!((1..=leases).contains(&Counts::take(&observer).await.since(&before).total()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn opening_to_read_and_write_leaves_other_readers_their_caches_until_the_first_write() {
+    let cluster = cluster!();
+    let pair = clients(&cluster).await;
+    let [client, other] = &pair;
+    let size = async |dir: &str| root(other).stat(format!("{dir}/file")).await.unwrap().size;
+    let open = async |dir: &str| {
+        root(client).open(format!("{dir}/file"), OpenFlags::READ_WRITE).await.unwrap()
+    };
+    let cached = async |dir: &str| {
+        write_new(client, &format!("{dir}/file"), b"old").await;
+        assert_eq!(size(dir).await, 3);
+    };
+    let only_read = async |dir: &str| {
+        assert_eq!(open(dir).await.read(0, 10).await.unwrap(), "old");
+        assert_eq!(size(dir).await, 3);
+    };
+    assert_eq!(cost(&pair, cached, only_read).await, Counts::of([("open", 1)]));
+
+    let write = async |dir: &str| {
+        let file = open(dir).await;
+        file.write(0, b"longer").await.unwrap();
+        assert_eq!(size(dir).await, 6);
+    };
+    cost(&pair, cached, write).await;
+}
