@@ -54,6 +54,7 @@ impl Volume {
     ) -> Result<(Inode, Opened), Errno> {
         let create = Some(Create { mode, exclusive: flags & libc::O_EXCL != 0 });
         let open = OpenFlags { create, ..convert::open_flags(flags) };
+        self.look_ahead(caller, dir);
         match self.client.open_at(caller, dir, name, open).await {
             Ok(file) => Ok((self.inode(file.attr()), self.keep(file, flags))),
             // It is a symlink or a special file by now. This has the kernel walk the path again.

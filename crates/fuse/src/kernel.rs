@@ -235,7 +235,7 @@ impl Filesystem for Kernel {
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.0.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.unlink(&caller, volume.file(dir), &name?).await
+            volume.unlink(&caller, volume.file(dir), &name?).await
         });
     }
 

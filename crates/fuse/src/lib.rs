@@ -5,8 +5,8 @@
 //! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it. `bypass` serves
-//! programs that have the preload library.
+//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it. `queue` works ahead
+//! for threads that wait in the kernel. `bypass` serves programs that have the preload library.
 
 mod bypass;
 mod caller;
@@ -18,6 +18,7 @@ mod kernel;
 mod listing;
 mod locks;
 mod names;
+mod queue;
 mod volume;
 mod walks;
 mod xattrs;

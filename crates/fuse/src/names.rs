@@ -103,8 +103,15 @@ impl Volume {
     }
 
     pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
-        let attr = self.client.make(caller, self.file(place.0), &place.1, node).await?;
+        let dir = self.file(place.0);
+        self.look_ahead(caller, dir);
+        let attr = self.client.make(caller, dir, &place.1, node).await?;
         Ok(self.placed(self.inode(&attr), place))
+    }
+
+    pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
+        self.look_ahead(caller, dir);
+        self.client.unlink(caller, dir, name).await
     }
 
     pub async fn rename(

@@ -4,18 +4,18 @@
 //! them. With other clients about, that is not so. A thread's last lookups are all that ties a
 //! request to the one before it.
 
-use std::time::{Duration, Instant};
-
+use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use shoal_proto::{FileId, HashMap, Name};
+use shoal_proto::{FileId, Name};
 
-/// Above this many, the trails of threads that have presumably exited are dropped.
-const MANY_THREADS: usize = 16_384;
-/// No request takes this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(300);
+/// Above this many, the oldest trail is dropped. Its thread has presumably exited.
+const MOST_TRAILS: usize = 1 << 16;
+/// How many of the latest trails may be of threads that queue for a directory.
+const LONGEST_QUEUE: usize = 256;
 
+/// By thread, oldest first.
 #[derive(Default)]
-pub struct Walks(Mutex<HashMap<u32, (Trail, Instant)>>);
+pub struct Walks(Mutex<LinkedHashMap<u32, Trail>>);
 
 /// A lookup that found something.
 pub struct Step {
@@ -30,20 +30,32 @@ pub struct Trail {
     last: Option<(FileId, Name, Option<FileId>)>,
     /// What the name before that stood for.
     earlier: Option<FileId>,
+    /// [`Walks::notice_arrivals`] has told of `last`.
+    is_noticed: bool,
 }
 
 impl Walks {
     pub fn take(&self, thread: u32) -> Trail {
-        self.0.lock().remove(&thread).map(|(trail, _)| trail).unwrap_or_default()
+        self.0.lock().remove(&thread).unwrap_or_default()
     }
 
     pub fn record(&self, thread: u32, trail: Trail) {
         let mut trails = self.0.lock();
-        // Only when the table is about to grow, which keeps the cost of a lookup constant.
-        if trails.len() >= MANY_THREADS && trails.len() == trails.capacity() {
-            trails.retain(|_, (_, left)| left.elapsed() < ABANDONED_AFTER);
+        trails.insert(thread, Trail { is_noticed: false, ..trail });
+        if trails.len() > MOST_TRAILS {
+            trails.pop_front();
         }
-        trails.insert(thread, (trail, Instant::now()));
+    }
+
+    /// The threads that have walked into `dir`, and done nothing since. Each is told of once.
+    pub fn notice_arrivals(&self, dir: FileId) -> Vec<u32> {
+        let mut trails = self.0.lock();
+        let latest = trails.iter_mut().rev().take(LONGEST_QUEUE);
+        let new = latest.filter_map(|(thread, trail)| {
+            let has_arrived = trail.last.as_ref()?.2 == Some(dir);
+            (has_arrived && !std::mem::replace(&mut trail.is_noticed, true)).then_some(*thread)
+        });
+        new.collect()
     }
 }
 

@@ -4,6 +4,7 @@ mod calls;
 mod coherence;
 mod locks;
 pub mod programs;
+mod queue;
 pub mod suites;
 
 use std::ffi::OsStr;

@@ -1,0 +1,34 @@
+//! Threads of one mount that wait their turn to change one directory.
+
+use std::fs::{self, File};
+use std::thread;
+
+use shoal_testkit::cluster;
+
+use crate::library::Counts;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
+    let cluster = cluster!(mounts: 1);
+    let observer = cluster.client().await;
+    // A machine too busy to let us count in the middle of a round gets another.
+    for round in 0..100 {
+        let dir = cluster.mount(0).join(round.to_string());
+        fs::create_dir(&dir).unwrap();
+        let before = Counts::take(&observer).await;
+        let count = async |verb| Counts::take(&observer).await.since(&before).0.remove(verb);
+        let paths = (0..100).map(|rank| dir.join(rank.to_string()));
+        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| File::create_new(path))).collect();
+        let mut lead = 0;
+        while !ranks.iter().all(|rank| rank.is_finished()) {
+            // Creates are counted later, so the difference is never too large.
+            let (lookups, creates) = (count("lookup").await, count("create").await);
+            lead = lead.max(lookups.unwrap_or(0).saturating_sub(creates.unwrap_or(0)));
+        }
+        assert!(ranks.into_iter().all(|rank| rank.join().unwrap().is_ok()));
+        if lead >= 50 {
+            return;
+        }
+    }
+    panic!("each lookup waited for the create before it");
+}
