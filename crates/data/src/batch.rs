@@ -94,8 +94,11 @@ impl Batch {
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let data = &self.0.data;
-        if self.0.state.lock().dirty.logged_bytes() > data.0.settings.inline_bytes {
+        let logged = self.0.state.lock().dirty.logged_bytes();
+        if logged > data.0.settings.inline_bytes {
             self.send().await;
+        } else if logged > 0 {
+            data.0.objects.await_turn(logged).await;
         }
         self.settle().await;
         let mut state = self.0.state.lock();

@@ -21,6 +21,9 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
+
+    /// See [`Session::await_turn`].
+    fn await_turn(&self, inline_bytes: usize) -> BoxFuture<'_, ()>;
 }
 
 impl Cluster for Session {
@@ -42,5 +45,9 @@ impl Cluster for Session {
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move { drop(self.refresh_map(epoch).await) })
+    }
+
+    fn await_turn(&self, inline_bytes: usize) -> BoxFuture<'_, ()> {
+        Box::pin(self.await_turn(inline_bytes))
     }
 }

@@ -62,6 +62,10 @@ impl Objects {
         self.cluster.endpoint().env()
     }
 
+    pub async fn await_turn(&self, inline_bytes: usize) {
+        self.cluster.await_turn(inline_bytes).await;
+    }
+
     /// Above the serial of every object that has been begun.
     pub fn next_serial(&self) -> u64 {
         self.next_serial.load(Relaxed)

@@ -16,13 +16,18 @@ pub enum ToRelay {
     Release { shard: ShardId },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
     Heartbeat { epoch: u64 },
+    /// File data is waiting, so much of it to come this way. Answered with an `Invitation`.
+    Offer { bytes: u64 },
 }
 
 /// From a metadata server to a session that is connected to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromRelay {
-    /// Carries a final [`Reply`](crate::meta::Reply).
-    Reply { leader: NodeId },
+    /// Carries a final [`Reply`](crate::meta::Reply). With `is_stormy`, the request was one of a
+    /// burst among many, and the file data that follows should be offered first.
+    Reply { leader: NodeId, is_stormy: bool },
+    /// What was offered may be sent.
+    Invitation,
     /// The request was turned away for now: back off, then send it again.
     Overloaded { seq: RequestSeq },
     /// Carries a list of [`Release`](crate::lock::Release)s that the shard wants.

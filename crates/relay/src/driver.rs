@@ -4,6 +4,7 @@
 //! does the waking, decoding and delivering after it has let go.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ use crate::{Inbound, Shards};
 
 /// What may wait on one link. Large requests are shared with the copy that the relay holds anyway.
 const LINK_BYTES: usize = 256 << 20;
+const REMINDER: Duration = Duration::from_millis(10);
 
 pub struct Driver {
     me: NodeId,
@@ -36,6 +38,7 @@ pub struct Driver {
     shards: Arc<dyn Shards>,
     router: Mutex<Router<Wiring>>,
     linger_begun: [Notify; Linger::ALL.len()],
+    reminder_wanted: Notify,
 }
 
 impl Driver {
@@ -48,6 +51,7 @@ impl Driver {
             shards,
             router: Mutex::new(Router::new(me, Wiring::default())),
             linger_begun: Default::default(),
+            reminder_wanted: Notify::new(),
         })
     }
 
@@ -60,6 +64,7 @@ impl Driver {
         for linger in Linger::ALL {
             tasks.spawn(self.clone().pace(linger));
         }
+        tasks.spawn(self.clone().remind());
         async move {
             let _tasks = tasks;
             loop {
@@ -79,6 +84,9 @@ impl Driver {
         leftovers.flushes.iter().for_each(Outbox::flush);
         for linger in leftovers.begun {
             self.linger_begun[linger as usize].notify_one();
+        }
+        if leftovers.wants_reminder {
+            self.reminder_wanted.notify_one();
         }
         let mut refusals = Vec::new();
         for (shard, sender, payload) in leftovers.deliveries {
@@ -186,6 +194,14 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    async fn remind(self: Arc<Self>) {
+        loop {
+            self.reminder_wanted.notified().await;
+            sleep(REMINDER).await;
+            self.turn(Router::invite);
+        }
     }
 
     async fn pace(self: Arc<Self>, linger: Linger) {

@@ -1,16 +1,16 @@
 //! The requests of this relay's sessions, held until they are answered.
 //!
 //! Holding them is what makes a failover cheap: the relay repeats them to the new leader in a few
-//! packets, and their clients need not even hear of it. It also lets a checkpoint's commits wait
-//! here, where they cost nothing, until its creates are through.
+//! packets, and their clients need not even hear of it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{Histogram, histogram};
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
+
+use crate::pacer::Linger;
 
 /// The most that is held, for one session and for all. Anything more is refused as an overload.
 const SESSION_REQUESTS: usize = 4096;
@@ -25,9 +25,10 @@ const SMALL_BYTES: usize = 1024;
 /// busy clients make none, however hard they try.
 const STORM_BURSTS: usize = 32;
 const STORM_BURST_SIZE: usize = 8;
-/// In a storm, only so many large requests are passed on at a time, but none yields for longer.
-const STORM_WINDOW: usize = 32;
-const LONGEST_YIELD: Duration = Duration::from_secs(1);
+/// It is over once there have been fewer for this long.
+const STORM_LULL: Duration = Duration::from_millis(50);
+/// A session with so many small requests under way is not held up by waiting for any one.
+const DEEP: usize = 8;
 
 pub type Key = (SessionId, RequestSeq);
 
@@ -56,21 +57,29 @@ pub struct Held {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
-    /// Waits for [`Front::next_due`] to name it.
-    InLine,
     AwaitingLeader,
     With(NodeId),
 }
 
 /// Requests of one size that came in one read. Their replies should go back in one packet.
+#[derive(Clone, Copy)]
 struct Burst {
     unanswered: usize,
     is_stormy: bool,
 }
 
+/// A request that has left, and what its reply might wait for.
+#[derive(Default)]
+pub struct Answered {
+    pub bulk_bytes: usize,
+    pub is_of_stormy_burst: bool,
+    pub company: Option<Linger>,
+}
+
 #[derive(Default)]
 struct Tally {
     requests: usize,
+    small_requests: usize,
     bytes: usize,
 }
 
@@ -81,11 +90,7 @@ pub struct Front {
     bursts: HashMap<u64, Burst>,
     last_burst: u64,
     stormy_bursts: usize,
-    /// Those in line that go at once, and those that yield to a storm.
-    prompt: VecDeque<Key>,
-    yielding: VecDeque<Key>,
-    /// How many large requests have left the line, and are not answered.
-    large_under_way: usize,
+    stormy_until: Time,
     latency: Histogram,
 }
 
@@ -98,9 +103,7 @@ impl Front {
             bursts: HashMap::default(),
             last_burst: 0,
             stormy_bursts: 0,
-            prompt: VecDeque::new(),
-            yielding: VecDeque::new(),
-            large_under_way: 0,
+            stormy_until: Time::default(),
             latency: histogram!("shoal_request_seconds", "kind" => "metadata"),
         }
     }
@@ -109,9 +112,19 @@ impl Front {
         self.held.len()
     }
 
-    /// Puts a burst in line. Returns the requests for which there was no room.
-    pub fn hold(&mut self, now: Time, session: SessionId, burst: Vec<Arrival>) -> Vec<RequestSeq> {
-        let (size, mut refused) = (burst.len(), Vec::new());
+    pub fn is_stormy(&self, now: Time) -> bool {
+        self.stormy_bursts >= STORM_BURSTS || now < self.stormy_until
+    }
+
+    /// Returns the requests that it now holds, and those for which there was no room.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        burst: Vec<Arrival>,
+    ) -> (Vec<RequestSeq>, Vec<RequestSeq>) {
+        let size = burst.len();
+        let (mut taken, mut refused) = (Vec::with_capacity(size), Vec::new());
         self.last_burst += 1;
         for arrival in burst {
             let (key, is_large) = ((session, arrival.seq), arrival.is_large());
@@ -126,49 +139,37 @@ impl Front {
                 Burst { unanswered: 0, is_stormy }
             });
             burst.unanswered += 1;
+            taken.push(arrival.seq);
             let held = Held {
                 shard: arrival.shard,
                 request: arrival.request,
                 lane: if is_large { Lane::Bulk } else { Lane::Forward },
-                place: Place::InLine,
-                is_lone: size == 1,
+                place: Place::AwaitingLeader,
+                is_lone: size == 1 && !self.is_deep(session),
                 burst: self.last_burst,
                 since: now,
             };
-            let line =
-                if is_large && !held.is_lone { &mut self.yielding } else { &mut self.prompt };
-            line.push_back(key);
             self.held.insert(key, held);
         }
-        refused
-    }
-
-    /// The next request to pass on, which from now on awaits its leader.
-    pub fn next_due(&mut self, now: Time) -> Option<Key> {
-        let has_room = self.stormy_bursts < STORM_BURSTS || self.large_under_way < STORM_WINDOW;
-        loop {
-            let is_due = |key: &mut Key| {
-                has_room || self.held.get(key).is_none_or(|held| now - held.since >= LONGEST_YIELD)
-            };
-            let key = self.prompt.pop_front().or_else(|| self.yielding.pop_front_if(is_due))?;
-            // It may have been dropped since, or be in line twice.
-            if let Some(held) = self.held.get_mut(&key).filter(|held| held.place == Place::InLine) {
-                held.place = Place::AwaitingLeader;
-                self.large_under_way += usize::from(held.lane == Lane::Bulk);
-                return Some(key);
-            }
-        }
+        (taken, refused)
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Held> {
         self.held.get_mut(&key)
     }
 
-    /// Returns whether others of its burst are still unanswered.
-    pub fn answered(&mut self, now: Time, key: Key) -> bool {
-        let Some(held) = self.remove(key) else { return false };
+    pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
+        if self.stormy_bursts >= STORM_BURSTS {
+            self.stormy_until = now + STORM_LULL;
+        }
+        let (held, burst) = self.remove(key)?;
         self.latency.record(now - held.since);
-        self.bursts.contains_key(&held.burst)
+        let company = match burst.unanswered {
+            0 => self.is_deep(session).then_some(Linger::Company),
+            _ => Some(Linger::Gather),
+        };
+        let bulk_bytes = if held.lane == Lane::Bulk { held.request.len() } else { 0 };
+        Some(Answered { bulk_bytes, is_of_stormy_burst: burst.is_stormy, company })
     }
 
     /// Oldest first.
@@ -187,6 +188,10 @@ impl Front {
         }
     }
 
+    fn is_deep(&self, session: SessionId) -> bool {
+        self.clients.get(&session).is_some_and(|tally| tally.small_requests >= DEEP)
+    }
+
     fn take_room(&mut self, session: SessionId, arrival: &Arrival) -> bool {
         // The last of the room is kept for small requests.
         let all_bytes = if arrival.is_large() { ALL_BYTES / 2 } else { ALL_BYTES };
@@ -198,15 +203,18 @@ impl Front {
             return false;
         }
         tally.requests += 1;
+        tally.small_requests += usize::from(!arrival.is_large());
         tally.bytes += arrival.request.len();
         self.bytes += arrival.request.len();
         true
     }
 
-    fn remove(&mut self, key @ (session, _): Key) -> Option<Held> {
+    /// Also returns what is left of its burst.
+    fn remove(&mut self, key @ (session, _): Key) -> Option<(Held, Burst)> {
         let held = self.held.remove(&key)?;
         let tally = self.clients.get_mut(&session).expect("every held request is counted");
         tally.requests -= 1;
+        tally.small_requests -= usize::from(held.lane != Lane::Bulk);
         tally.bytes -= held.request.len();
         self.bytes -= held.request.len();
         if tally.requests == 0 {
@@ -214,11 +222,11 @@ impl Front {
         }
         let burst = self.bursts.get_mut(&held.burst).expect("every held request is of a burst");
         burst.unanswered -= 1;
+        let burst = *burst;
         if burst.unanswered == 0 {
             self.stormy_bursts -= usize::from(burst.is_stormy);
             self.bursts.remove(&held.burst);
         }
-        self.large_under_way -= usize::from(held.lane == Lane::Bulk && held.place != Place::InLine);
-        Some(held)
+        Some((held, burst))
     }
 }

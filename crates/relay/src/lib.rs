@@ -10,6 +10,7 @@
 mod back;
 mod driver;
 mod front;
+mod gate;
 mod hop;
 mod leaders;
 mod pacer;

@@ -11,6 +11,8 @@ const BUSY: usize = 128;
 const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
 const SHORTEST: Duration = Duration::from_millis(1);
 const LONGEST: Duration = Duration::from_millis(10);
+/// How much longer a reply waits for others to a client that has many requests under way.
+const COMPANY_FACTOR: u32 = 6;
 /// How much longer a part of a client's replies waits for the rest.
 const GATHER_FACTOR: u32 = 16;
 
@@ -26,12 +28,14 @@ pub enum Linger {
     Brief,
     /// Part of a burst, between servers.
     Batch,
+    /// To a client that has plenty else to wait for.
+    Company,
     /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
 }
 
 impl Linger {
-    pub const ALL: [Self; 3] = [Self::Brief, Self::Batch, Self::Gather];
+    pub const ALL: [Self; 4] = [Self::Brief, Self::Batch, Self::Company, Self::Gather];
 
     pub fn between_servers(is_lone: bool) -> Self {
         if is_lone { Self::Brief } else { Self::Batch }
@@ -42,10 +46,12 @@ impl Linger {
     }
 
     pub fn span(self, load: usize) -> Duration {
-        let batch = (LINGER_PER_REQUEST * load as u32).clamp(SHORTEST, LONGEST);
+        let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
+        let batch = proportional.max(SHORTEST);
         match self {
             Self::Brief => SHORTEST,
             Self::Batch => batch,
+            Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,
         }
     }

@@ -13,7 +13,8 @@ use shoal_rpc::Lane;
 
 use crate::Outbound;
 use crate::back::{Back, Origin};
-use crate::front::{Arrival, Front, Held, Key, Place};
+use crate::front::{Answered, Arrival, Front, Held, Key, Place};
+use crate::gate::Gate;
 use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
 use crate::pacer::{Linger, Urgency};
@@ -53,6 +54,9 @@ pub trait Wires {
     fn tell_servers(&mut self, head: &Hop);
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
+
+    /// Has [`Router::invite`] called again within milliseconds.
+    fn remind(&mut self);
 }
 
 /// Who sent a shard a payload, which also says what the payload is.
@@ -101,6 +105,7 @@ pub struct Router<W> {
     pub wires: W,
     me: NodeId,
     front: Front,
+    gate: Gate,
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
@@ -119,6 +124,7 @@ impl<W: Wires> Router<W> {
             wires,
             me,
             front: Front::new(),
+            gate: Gate::default(),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
@@ -165,6 +171,10 @@ impl<W: Wires> Router<W> {
                         urgency,
                     );
                 }
+                ToRelay::Offer { bytes } => {
+                    self.gate.offer(now, session, bytes as usize);
+                    self.invite(now);
+                }
                 ToRelay::Heartbeat { epoch } => {
                     if let Some((_, map)) = self.map.as_ref().filter(|(ours, _)| *ours > epoch) {
                         self.wires.send_client(session, FromRelay::Map, map, Urgency::Now);
@@ -175,11 +185,20 @@ impl<W: Wires> Router<W> {
             }
         }
         for burst in [small, large] {
-            for seq in self.front.hold(now, session, burst) {
-                self.tell(session, FromRelay::Overloaded { seq });
-            }
+            let (taken, refused) = self.front.hold(now, session, burst);
+            taken.into_iter().for_each(|seq| self.forward(now, (session, seq)));
+            refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
         }
-        self.forward_due(now);
+    }
+
+    /// Lets in the data whose turn has come.
+    pub fn invite(&mut self, now: Time) {
+        while let Some(session) = self.gate.next_to_invite(now, self.front.is_stormy(now)) {
+            self.tell(session, FromRelay::Invitation);
+        }
+        if self.gate.has_line() {
+            self.wires.remind();
+        }
     }
 
     /// `lane` is the one it came by.
@@ -264,7 +283,6 @@ impl<W: Wires> Router<W> {
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
         self.forward_all(now, |held| held.place == Place::AwaitingLeader);
-        self.forward_due(now);
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
         }
@@ -308,13 +326,7 @@ impl<W: Wires> Router<W> {
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {
         if self.leaders.claim(now, shard, leader, term) {
-            self.forward_all(now, |held| held.shard == shard && held.place != Place::InLine);
-        }
-    }
-
-    fn forward_due(&mut self, now: Time) {
-        while let Some(key) = self.front.next_due(now) {
-            self.forward(now, key);
+            self.forward_all(now, |held| held.shard == shard);
         }
     }
 
@@ -326,7 +338,7 @@ impl<W: Wires> Router<W> {
 
     fn forward(&mut self, now: Time, key @ (session, seq): Key) {
         let load = self.load();
-        let held = self.front.get_mut(key).expect("only held requests are forwarded");
+        let Some(held) = self.front.get_mut(key) else { return };
         let Held { shard, lane, is_lone, .. } = *held;
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
@@ -339,20 +351,28 @@ impl<W: Wires> Router<W> {
     fn settle(&mut self, now: Time, server: NodeId, key: Key, fate: Fate, payload: &Bytes) {
         let held = self.front.get_mut(key).filter(|held| held.place == Place::With(server));
         let (session, seq) = key;
-        let head = match (fate, held) {
-            (Fate::Answered, _) => FromRelay::Reply { leader: server },
-            (Fate::Overloaded, Some(_)) => FromRelay::Overloaded { seq },
+        match (fate, held) {
+            (Fate::Answered, _) | (Fate::Overloaded, Some(_)) => {}
             (Fate::NotLeader, Some(held)) => {
                 held.place = Place::AwaitingLeader;
                 return;
             }
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
+        }
+        let Answered { bulk_bytes, is_of_stormy_burst, company } =
+            self.front.answered(now, key).unwrap_or_default();
+        let is_stormy = is_of_stormy_burst && (self.front.is_stormy(now) || self.gate.has_line());
+        let head = match fate {
+            Fate::Answered => FromRelay::Reply { leader: server, is_stormy },
+            _ => FromRelay::Overloaded { seq },
         };
-        let has_company = self.front.answered(now, key);
-        let urgency = if has_company { Linger::Gather.urgency(self.load()) } else { Urgency::Now };
+        let urgency = company.map_or(Urgency::Now, |linger| linger.urgency(self.load()));
         self.wires.send_client(session, head, payload, urgency);
-        self.forward_due(now);
+        if bulk_bytes > 0 {
+            self.gate.answered(session, bulk_bytes);
+            self.invite(now);
+        }
     }
 
     fn pass_to_leader(

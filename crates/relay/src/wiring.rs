@@ -37,6 +37,7 @@ pub struct Leftovers {
     pub deliveries: Vec<(ShardId, Sender, Bytes)>,
     /// The kinds of linger whose first message has been queued.
     pub begun: Vec<Linger>,
+    pub wants_reminder: bool,
 }
 
 impl Wiring {
@@ -135,6 +136,10 @@ impl Wires for Wiring {
 
     fn tell_servers(&mut self, head: &Hop) {
         self.queue_all(|port| matches!(port, Port::Server(Wire::Dialled(_, Lane::Control))), head);
+    }
+
+    fn remind(&mut self) {
+        self.leftovers.wants_reminder = true;
     }
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes) {

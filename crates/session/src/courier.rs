@@ -11,8 +11,10 @@ use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::ToRelay;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
+use tokio::sync::oneshot;
 
 use crate::Outcome;
+use crate::bulk::Bulk;
 use crate::calls::{Calls, Errand, Waiter};
 use crate::links::Links;
 use crate::routes::{self, Routes};
@@ -48,6 +50,7 @@ pub struct Courier<W> {
     session: SessionId,
     map: Arc<ClusterMap>,
     calls: Calls,
+    bulk: Bulk,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -71,8 +74,8 @@ impl<W: Wires> Courier<W> {
         let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
-        let skew = 0.5 + chance.f64();
-        let mut courier = Self { wires, session, map, calls, links, routes, chance, skew };
+        let (bulk, skew) = (Bulk::FREE, 0.5 + chance.f64());
+        let mut courier = Self { wires, session, map, calls, bulk, links, routes, chance, skew };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)
@@ -105,6 +108,27 @@ impl<W: Wires> Courier<W> {
             self.connect(now, leader, Duration::ZERO);
         }
         self.finish(now, reply);
+    }
+
+    pub fn hush(&mut self, now: Time) {
+        self.bulk.hush(now);
+    }
+
+    /// `None` if the data may be sent now.
+    pub fn hold_bulk(&mut self, now: Time, bytes: usize) -> Option<oneshot::Receiver<()>> {
+        let is_first = self.bulk.deadline().is_none();
+        let released = self.bulk.hold(now, bytes)?;
+        if is_first {
+            self.count_debt(now, self.links.relay, 1);
+            self.wires.reschedule();
+        }
+        Some(released)
+    }
+
+    pub fn release_bulk(&mut self, now: Time) {
+        if std::mem::replace(&mut self.bulk, Bulk::FREE).deadline().is_some() {
+            self.count_debt(now, self.links.relay, -1);
+        }
     }
 
     pub fn refused(&mut self, now: Time, seq: RequestSeq) {
@@ -156,8 +180,18 @@ impl<W: Wires> Courier<W> {
         }
     }
 
-    /// Returns when the next is due.
+    /// Also offers the data that has gathered since it was called for. Returns when it is next due.
     pub fn repeat_due_calls(&mut self, now: Time) -> Option<Time> {
+        if let Some(bytes) = self.bulk.take_offer() {
+            self.wires.send(
+                self.links.relay,
+                ToRelay::Offer { bytes: bytes as u64 },
+                &Bytes::new(),
+            );
+        }
+        if self.bulk.deadline().is_some_and(|deadline| deadline <= now) {
+            self.release_bulk(now);
+        }
         for seq in self.calls.select(|call| call.due <= now) {
             if self.calls.get_mut(seq).is_some_and(|call| call.is_hopeless(now)) {
                 self.fail(now, seq, Errno::TimedOut);
@@ -165,7 +199,7 @@ impl<W: Wires> Courier<W> {
                 self.send(now, seq, self.links.relay);
             }
         }
-        self.calls.next_due()
+        self.calls.next_due().into_iter().chain(self.bulk.deadline()).min()
     }
 
     /// Returns whether it was news.
@@ -228,12 +262,17 @@ impl<W: Wires> Courier<W> {
     fn carry(&mut self, now: Time, seq: RequestSeq, via: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(seq) else { return };
         for (server, step) in [(std::mem::replace(&mut call.via, via), -1), (via, 1)] {
-            let Some(link) = server.and_then(|server| self.links.get_mut(server)) else { continue };
-            let was_expecting = link.waiting > 0;
-            (link.waiting, link.last_used) = (link.waiting.strict_add_signed(step), now);
-            if was_expecting != (link.waiting > 0) {
-                self.wires.set_expecting(link.node, !was_expecting);
-            }
+            server.into_iter().for_each(|server| self.count_debt(now, server, step));
+        }
+    }
+
+    /// A server that owes any answer is watched for silence.
+    fn count_debt(&mut self, now: Time, server: NodeId, step: i32) {
+        let Some(link) = self.links.get_mut(server) else { return };
+        let was_expecting = link.waiting > 0;
+        (link.waiting, link.last_used) = (link.waiting.strict_add_signed(step), now);
+        if was_expecting != (link.waiting > 0) {
+            self.wires.set_expecting(server, !was_expecting);
         }
     }
 
@@ -252,6 +291,7 @@ impl<W: Wires> Courier<W> {
     }
 
     fn adopt_relay(&mut self, now: Time, relay: NodeId, pause: Duration) {
+        self.release_bulk(now);
         (self.links.relay, self.links.relay_since) = (relay, now);
         self.connect(now, relay, pause);
         self.send_heartbeat();

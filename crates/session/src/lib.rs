@@ -4,6 +4,7 @@
 //! The `courier` decides, with the help of `calls`, `links` and `routes`. The `driver` and the
 //! `keeper` give it connections and time.
 
+mod bulk;
 mod calls;
 mod courier;
 mod driver;
@@ -161,6 +162,15 @@ impl Session {
         let ended =
             |_| Outcome { result: Err(Refusal::Evicted), grant: None, sent: Time::default() };
         async move { outcome.await.unwrap_or_else(ended) }
+    }
+
+    /// To be awaited before file data is sent, of which `inline_bytes` will be in requests. It waits
+    /// only if this session has just had a part in a storm of creates, which data would hold up.
+    pub async fn await_turn(&self, inline_bytes: usize) {
+        let held = self.0.shared.with(|courier, now| courier.hold_bulk(now, inline_bytes));
+        if let Some(released) = held.flatten() {
+            let _ = released.await;
+        }
     }
 
     /// Gives locks back. If this is lost, the shard calls for them again.

@@ -33,6 +33,7 @@ impl Objects {
         layout: Layout,
         bytes: Bytes,
     ) -> Result<Object, Errno> {
+        self.await_turn(0).await;
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
         let (mut backoff, mut troubled_since, mut was_refused) = (BACKOFF, None, false);
         loop {

@@ -195,6 +195,10 @@ impl Cluster for Session {
         self.map.borrow().clone()
     }
 
+    fn await_turn(&self, _: usize) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         let mut map = self.map.clone();
         Box::pin(async move {

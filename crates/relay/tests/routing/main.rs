@@ -307,8 +307,9 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     assert_eq!(world.deliveries.len(), 4);
 }
 
-#[tokio::test(start_paused = true)]
-async fn commits_yield_to_a_storm_of_creates_but_not_for_ever_nor_when_alone() {
+/// Forty sessions of one relay, each with a burst of creates under way. The first twenty have had
+/// one of them answered. Also returns the other creates.
+async fn storm() -> (World, Vec<Session>, Vec<Delivery>) {
     let mut world = World::start().await;
     // Every fourth has server 0 for its relay.
     let mut sessions = Vec::new();
@@ -316,27 +317,66 @@ async fn commits_yield_to_a_storm_of_creates_but_not_for_ever_nor_when_alone() {
         let session = world.open(RoutePolicy::Relay).await.0;
         sessions.extend((number % SERVERS == 0).then_some(session));
     }
-    let commit = |session: &Session| {
-        drop(session.change(ShardId(2), Caller::root(), Vec::new(), change_of(4096)))
-    };
-    let arrivals = async |world: &mut World, within| {
-        sleep(within).await;
-        Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()))
-    };
     sessions.iter().for_each(|session| (0..21).for_each(|_| drop(change(session, SHARD))));
-    let creates = arrivals(&mut world, 5 * MOMENT).await;
-    assert_eq!(creates.len(), 40 * 21);
+    sleep(5 * MOMENT).await;
+    let mut creates = Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()));
+    for session in &sessions[..20] {
+        let at = creates.iter().position(|create| create.request().0 == session.id()).unwrap();
+        world.reply(&creates.remove(at), Ok(Answer::Done));
+    }
+    sleep(20 * MOMENT).await;
+    (world, sessions, creates)
+}
 
-    sessions.iter().for_each(|session| (0..5).for_each(|_| commit(session)));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 32);
-    commit(&sessions[0]);
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
-    assert_eq!(arrivals(&mut world, Duration::from_millis(1500)).await.len(), 200 - 32);
+/// Has each session send a mebibyte in its turn.
+fn write_in_turn(sessions: &[Session]) {
+    for session in sessions.iter().cloned() {
+        tokio::spawn(async move {
+            session.await_turn(1 << 20).await;
+            session.change(ShardId(2), Caller::root(), Vec::new(), change_of(1 << 20)).await
+        });
+    }
+}
 
-    sessions.iter().for_each(|session| (0..5).for_each(|_| commit(session)));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 0);
+async fn arrivals(world: &mut World, within: Duration) -> Vec<Delivery> {
+    sleep(within).await;
+    Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_follows_a_storm_of_creates_a_window_at_a_time() {
+    let (mut world, sessions, creates) = storm().await;
+    write_in_turn(&sessions[..20]);
+    assert_eq!(arrivals(&mut world, 10 * MOMENT).await.len(), 0);
+
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 200);
+    let window = arrivals(&mut world, 10 * MOMENT).await;
+    assert!((2..10).contains(&window.len()), "{}", window.len());
+    world.reply(&window[0], Ok(Answer::Done));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+
+    // Those that are never answered make room all the same.
+    assert_eq!(arrivals(&mut world, Duration::from_millis(1500)).await.len(), 19 - window.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_in_it() {
+    let (mut world, sessions, _unanswered) = storm().await;
+    write_in_turn(&[sessions[0].clone(), world.open(RoutePolicy::Relay).await.0]);
+    assert_eq!(arrivals(&mut world, 10 * MOMENT).await.len(), 1);
+    assert_eq!(arrivals(&mut world, Duration::from_secs(1)).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_waits_for_a_dead_relay_goes_by_another() {
+    let (mut world, sessions, creates) = storm().await;
+    let its_own = creates.iter().filter(|create| create.request().0 == sessions[0].id());
+    its_own.for_each(|create| world.reply(create, Ok(Answer::Done)));
+    sleep(20 * MOMENT).await;
+    world.net.cut(ip(0), None);
+    write_in_turn(&sessions[..1]);
+    let is_data = |delivery: &Delivery| delivery.server == 2;
+    assert!(arrivals(&mut world, Duration::from_millis(2500)).await.iter().any(is_data));
 }
 
 #[tokio::test(start_paused = true)]
