@@ -40,6 +40,8 @@ impl Flavor for Append<'_> {
         if bytes.len() <= LONGEST_NUMBER {
             bytes.iter().for_each(|byte| self.0.push(*byte));
         } else {
+            // Else the few fields after a file's bytes would double the buffer.
+            self.0.reserve(bytes.len() + 64);
             self.0.extend_from_slice(bytes);
         }
         Ok(())

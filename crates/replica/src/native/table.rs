@@ -179,10 +179,16 @@ impl SharedTable {
         record.unwrap_or_else(|error| self.folder.condemn(Part::Table, error))
     }
 
-    fn write(&self, batch: &WriteBatch) {
+    /// RocksDB consumes a batch even if it refuses it, so `fill` may be called again.
+    fn write(&self, bytes: usize, fill: impl Fn(&mut WriteBatch)) {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
-        while !self.succeeded(self.db.write_opt(WriteBatch::from_data(batch.data()), &options)) {
+        loop {
+            let mut batch = WriteBatch::with_capacity_bytes(bytes);
+            fill(&mut batch);
+            if self.succeeded(self.db.write_opt(batch, &options)) {
+                return;
+            }
             self.folder.wait_for_space("the table is stalled");
         }
     }
@@ -295,17 +301,18 @@ impl GroupTable {
         let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
         let layers = self.view.overlay.seal().to_vec();
         let count = layers.len();
-        let mut batch = WriteBatch::with_capacity_bytes(layers.iter().map(|it| it.bytes()).sum());
-        self.put_record(&mut batch);
+        let (record_key, record) = self.record();
         let save = move || {
-            for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
-                let key = Key::from_iter(prefix.iter().chain(key).copied());
-                match value {
-                    Some(value) => batch.put(key, value),
-                    None => batch.delete(key),
+            shared.write(layers.iter().map(|layer| layer.bytes()).sum(), |batch| {
+                batch.put(&record_key, &record);
+                for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
+                    let key = Key::from_iter(prefix.iter().chain(key).copied());
+                    match value {
+                        Some(value) => batch.put(key, value),
+                        None => batch.delete(key),
+                    }
                 }
-            }
-            shared.write(&batch);
+            });
         };
         self.saving = Some((super::spawn("save".into(), save), count));
     }
@@ -323,9 +330,9 @@ impl GroupTable {
         }
     }
 
-    fn put_record(&self, batch: &mut WriteBatch) {
+    fn record(&self) -> (Key, Vec<u8>) {
         let record = Record { side: self.view.side, applied: self.applied.clone() };
-        batch.put(key(self.view.group, RECORD, &[]), codec::encode(&record));
+        (key(self.view.group, RECORD, &[]), codec::encode(&record))
     }
 
     fn staged_key(&self, rest: &[u8]) -> Key {
@@ -421,26 +428,24 @@ impl Table for GroupTable {
     }
 
     fn stage(&mut self, rows: &[Row]) {
-        let mut batch = WriteBatch::default();
-        rows.iter().for_each(|(key, value)| batch.put(self.staged_key(key), value));
-        self.view.shared.write(&batch);
+        self.view.shared.write(0, |batch| {
+            rows.iter().for_each(|(key, value)| batch.put(self.staged_key(key), value));
+        });
     }
 
     fn unstage(&mut self) {
-        let mut batch = WriteBatch::default();
-        self.delete_staged(&mut batch);
-        self.view.shared.write(&batch);
+        self.view.shared.write(0, |batch| self.delete_staged(batch));
     }
 
     fn install(&mut self, applied: &Applied) {
         self.finish_saving();
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
         (self.applied, self.unsaved) = (applied.clone(), None);
-        let mut batch = WriteBatch::default();
-        self.delete_staged(&mut batch);
-        self.put_record(&mut batch);
-        let shared = &self.view.shared;
-        shared.write(&batch);
+        let (shared, (record_key, record)) = (&self.view.shared, self.record());
+        shared.write(0, |batch| {
+            self.delete_staged(batch);
+            batch.put(&record_key, &record);
+        });
         while !shared.succeeded(shared.db.flush()) {
             shared.folder.wait_for_space("the table cannot be flushed");
         }
