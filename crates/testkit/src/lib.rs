@@ -8,6 +8,7 @@
 
 mod cluster;
 mod room;
+mod squatter;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 pub use cluster::TestCluster;
 pub use room::Room;
 pub use shoal_local::{Node, Role, Shape};
+pub use squatter::with_squatter;
 
 /// Starts a healthy cluster, given any of `meta`, `object` and `mounts`. Only the tests of the
 /// `shoal` program's own package can use this, since cargo tells only them where the program is.

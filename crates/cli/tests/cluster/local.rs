@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::Command;
 
 use serde_json::Value;
-use shoal_testkit::{TestCluster, cluster, run};
+use shoal_testkit::{TestCluster, cluster, run, with_squatter};
 
 fn local(cluster: &TestCluster, arguments: &str) -> Command {
     let mut command = Command::new(cluster.local().program());
@@ -27,7 +27,7 @@ fn down(cluster: &TestCluster) -> Vec<Value> {
 /// What a command that must fail says.
 fn refusal(mut command: Command) -> String {
     let output = command.output().unwrap();
-    assert!(!output.status.success() && output.stdout.is_empty());
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
     String::from_utf8(output.stderr).unwrap()
 }
 
@@ -88,10 +88,8 @@ fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
     let node = cluster.node("object1");
     cluster.kill("object1");
 
-    let squatter = TcpListener::bind(node.address).unwrap();
-    let said = refusal(local(&cluster, "up"));
+    let said = with_squatter(node.address, || refusal(local(&cluster, "up")));
     assert!(said.contains(&format!("object1 cannot listen on {}", node.address)), "{said}");
-    drop(squatter);
 
     let config = fs::read_to_string(&node.config).unwrap();
     fs::write(&node.config, format!("colour = 3\n{config}")).unwrap();

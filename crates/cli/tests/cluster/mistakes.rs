@@ -1,14 +1,12 @@
 //! An operator's or a user's mistake gets a clear error, and harms nothing.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
 use shoal_config::{ClientConfig, ClusterId, ServerKeys};
 use shoal_proto::Errno;
-use shoal_testkit::{TestCluster, cluster, eventually};
+use shoal_testkit::{TestCluster, cluster, with_squatter};
 
 use crate::library::{read, root, write_new};
 
@@ -51,13 +49,8 @@ async fn a_bad_config_or_a_port_in_use_stops_only_the_server_that_has_it() {
         expect_complaint(role, &node.config, "in use");
 
         cluster.kill(&node.name);
-        let squatter = TcpListener::bind(node.address).unwrap();
         let complaint = format!("cannot listen on {}: Address already in use", node.address);
-        expect_complaint(role, &node.config, &complaint);
-        drop(squatter);
-        // Another test's child may have inherited it for a moment.
-        let is_free = || TcpStream::connect(node.address).is_err();
-        eventually("the port is free", Duration::from_secs(60), is_free);
+        with_squatter(node.address, || expect_complaint(role, &node.config, &complaint));
     }
     expect_unharmed(&cluster).await;
 }
