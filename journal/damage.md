@@ -23,8 +23,8 @@ Two things were not in the first sketch:
 
 The mirror image looked free: keep the table when the *log* is damaged, as that is just an old disk.
 But a lone replica has nobody to correct it, and would serve the old state without a word. A damaged
-log still takes the table with it. The folder's identity is now stored twice, since damage to those
-forty bytes cost both.
+log still takes the table with it. Damage to the forty bytes that said whose the folder is cost both, so
+that is now in a file's name (`operations.md`).
 
 **Checked** by `nothing_is_lost_with_a_table_while_another_disk_is_old`, which plays the lost run at
 random: 1,000 seeds of five episodes each pass. With the log thrown away as before, seed 0 reads stale.
