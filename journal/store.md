@@ -78,3 +78,9 @@ measured. The real cure was to [keep the log](damage.md).
 **A full disk.** At first a leader that was short of space refused creates, though the other two had
 room. The fault harness showed that as `ENOSPC` from one full disk of three. Now it hands over, and
 space is short only when a majority lacks it.
+
+Later a server that was being refilled met a full disk, and never came back though there was room again
+(`check faults --wide --seed 2`). Installing a snapshot waits for a flush, and asked for another every
+250 ms. RocksDB resumes only once no flush is under way, and sleeps for a second in each that fails: our
+retries kept it from ever recovering. The next flush now waits until a write has gone through
+(`a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room`).

@@ -448,6 +448,9 @@ impl Table for GroupTable {
         });
         while !shared.succeeded(shared.db.flush()) {
             shared.folder.wait_for_space("the table cannot be flushed");
+            // RocksDB recovers only when no flush is under way, and one that fails takes a second.
+            // So the next waits until a write, which is harmless to repeat, shows that it has.
+            shared.write(0, |batch| batch.put(&record_key, &record));
         }
     }
 }

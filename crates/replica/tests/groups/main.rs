@@ -2,6 +2,7 @@
 
 mod cluster;
 mod damage;
+mod full;
 mod ledger;
 mod native;
 mod seeded;
