@@ -56,7 +56,7 @@ pub fn port(input: &[u8]) {
         let mut stream = server.env().net().connect(SERVER).await.expect("it listens");
         let mut bytes = Vec::new();
         match door % 5 {
-            0 => bytes.extend(b"Shoal\x01\0"),
+            0 => bytes.extend(shoal_rpc::lead_in()),
             1 => introduce(&mut stream, &session(1), Lane::Session).await,
             2 => introduce(&mut stream, &peer, Lane::Control).await,
             3 => introduce(&mut stream, &peer, Lane::Forward).await,

@@ -23,7 +23,7 @@ use crate::{Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
 /// Of all that is sent on any lane. It rises whenever an encoded type changes.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]
@@ -239,11 +239,16 @@ fn shared_key(generation: &Key, dialer: Identity) -> Key {
     }
 }
 
+/// How every message of a handshake begins.
+pub fn lead_in() -> Vec<u8> {
+    [&MAGIC[..], &VERSION.to_le_bytes()].concat()
+}
+
 /// A length of one byte bounds what a stranger can make us hold.
 pub(crate) async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
     let body = codec::encode(message);
     let length = u8::try_from(body.len()).expect("handshake messages are short");
-    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), &[length], &body].concat()).await?;
+    stream.write_all(&[lead_in(), vec![length], body].concat()).await?;
     stream.flush().await
 }
 

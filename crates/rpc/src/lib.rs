@@ -30,7 +30,7 @@ pub use connection::{Closed, Connection};
 pub use endpoint::{Endpoint, Identity, Lane, Target};
 pub use env::{Accept, Backoff, BoxFuture, Clock, Env, Net, Stream};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
-pub use handshake::{DialError, Rejection};
+pub use handshake::{DialError, Rejection, lead_in};
 pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};
 pub use liveness::PATIENCE;

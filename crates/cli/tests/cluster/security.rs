@@ -49,9 +49,9 @@ async fn garbage_idle_connections_and_malformed_frames_do_not_stop_service() {
     for node in cluster.local().nodes() {
         for seed in 0..300 {
             let mut stream = TcpStream::connect(node.address).unwrap();
-            let lead_in = [&b""[..], b"Shoal\x01\0"][seed as usize % 2];
+            let lead_in = if seed % 2 == 0 { Vec::new() } else { shoal_rpc::lead_in() };
             if seed % 3 > 0 {
-                let _ = stream.write_all(&[lead_in, &noise(seed, 1000)].concat());
+                let _ = stream.write_all(&[lead_in, noise(seed, 1000)].concat());
             }
             idle.push(stream);
         }
