@@ -330,7 +330,8 @@ async fn storm() -> (World, Vec<Session>, Vec<Delivery>) {
 
 /// Has each session send a mebibyte in its turn.
 fn write_in_turn(sessions: &[Session]) {
-    for session in sessions.iter().cloned() {
+    for session in sessions {
+        let session = session.clone();
         tokio::spawn(async move {
             session.await_turn(1 << 20).await;
             session.change(ShardId(2), Caller::root(), Vec::new(), change_of(1 << 20)).await
