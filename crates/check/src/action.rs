@@ -217,7 +217,10 @@ impl Action {
                     got.number = Some(count);
                     calls.write(file, at, &count.wrapping_add(1).to_le_bytes()).await?;
                     sleep(BETWEEN_WRITES);
-                    calls.lock_range(file, at..at + COUNTER_BYTES, false).await
+                    calls.lock_range(file, at..at + COUNTER_BYTES, false).await?;
+                    // Until the next holder has read, so that the close cannot make up for the unlock.
+                    sleep(LOCK_HELD);
+                    Ok(())
                 };
                 calls.with_file(path, Opening::Update, raise).await
             }

@@ -1,15 +1,15 @@
 //! One of eight metadata servers dies without a sound in the middle of a checkpoint, and with it
 //! some writers whose objects are stored and not yet committed.
 
-use std::io::Write;
-use std::path::Path;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_bench::checkpoint;
 use shoal_bench::door::{Calls, Library};
-use shoal_bench::servers::Census;
 use shoal_local::{Node, Role, Shape};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 
@@ -21,8 +21,12 @@ use crate::{Error, Promise, Verdict};
 
 const SHAPE: Shape = Shape { meta: 8, object: 6, mounts: 2 };
 const STALL_LIMIT: Duration = Duration::from_secs(5);
+/// No silent death is got over sooner.
+const FAILOVER: Duration = Duration::from_secs(2);
 /// Enough that a client sends it on as objects without waiting for the close.
 const DOOMED_WRITE_BYTES: usize = 64 << 20;
+/// About what one server logs for each create of the job: three eighths of the records.
+const LOG_BYTES_A_CREATE: u64 = 70;
 
 /// The size of the checkpoint.
 #[derive(Clone, Copy, Debug)]
@@ -51,15 +55,22 @@ pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
         is_exact,
         format!("{} verified, {:?}", report.verified, round.failed),
     );
-    let steps_before =
-        ((died_unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
-    let unanswered: u64 = round.creates_over_time.iter().skip(steps_before as usize).sum();
+    let answered_after = |unix_s: f64| -> u64 {
+        let steps = ((unix_s - round.barrier_unix_s) * 1e3) as u64 / round.series_step_ms + 1;
+        round.creates_over_time.iter().skip(steps as usize).sum()
+    };
+    let unanswered = answered_after(died_unix_s);
     rig.count(
         "creates unanswered when the server died, its even share",
         unanswered / SHAPE.meta as u64,
     );
     // With 403,200 ranks, this is 30,000 creates for each server.
     rig.require(Promise::Exercised, unanswered * 10 >= ranks * 6, "the server died too late");
+    // Had the directory not yet split, all creates would have waited for the failover.
+    let unhindered = ranks.saturating_sub(answered_after(died_unix_s + FAILOVER.as_secs_f64()));
+    rig.count("creates answered before any failover", unhindered);
+    let is_under_way = died_unix_s > round.barrier_unix_s && unhindered >= ranks / 50;
+    rig.require(Promise::Exercised, is_under_way, "the server died too soon");
     rig.count("files verified", report.verified);
     for (what, time) in [("slowest create", round.create_s), ("slowest close", round.total_s)] {
         rig.time(what, Duration::from_secs_f64(time), Promise::Prompt, STALL_LIMIT);
@@ -88,7 +99,7 @@ struct Death {
     unix_s: f64,
 }
 
-/// Waits until this many creates are done. Then it silences the victim and kills the mounts.
+/// Waits until about this many creates are logged. Then it silences the victim and kills the mounts.
 fn strike(
     rig: &Rig,
     victim: &Node,
@@ -99,15 +110,20 @@ fn strike(
     let watcher = runtime.block_on(Library::connect(&rig.cluster.client_config()))?;
     let wait_until = |condition: &dyn Fn() -> bool| {
         while !condition() && !is_over() {
-            sleep(Duration::from_millis(5));
+            sleep(Duration::from_millis(1));
         }
     };
     // The job makes its directory once all its clients are connected, and then pauses.
     wait_until(&|| runtime.block_on(watcher.list("/")).is_ok_and(|names| !names.is_empty()));
     let mounts: Vec<_> = rig.cluster.of_role(Role::Mount).collect();
     let writers = mounts.iter().map(|mount| begin_writing(mount)).collect::<Result<Vec<_>, _>>()?;
-    let census = || runtime.block_on(Census::take(&watcher));
-    wait_until(&|| census().reports().map(|(_, report)| report.creates).sum::<u64>() >= creates);
+    // A question to the servers would queue behind the storm, and might be answered after it.
+    let pids = rig.cluster.of_role(Role::Meta).filter_map(|node| rig.cluster.pid(node));
+    let logs = pids.map(Scribe::of).collect::<Result<Vec<_>, _>>()?;
+    let enough =
+        Vec::from_iter(logs.iter().map(|log| log.written() + creates * LOG_BYTES_A_CREATE));
+    // Until the directory has split, only three of the logs grow much.
+    wait_until(&|| logs.iter().zip(&enough).all(|(log, enough)| log.written() >= *enough));
 
     rig.disturb("meta: silent death", &victim.name, Excuse::Nothing, || {
         // Stopping it is instant. Only behind the cut is it killed, so that no reset gets out.
@@ -118,6 +134,23 @@ fn strike(
         writers.into_iter().try_for_each(|mut writer| writer.wait().map(drop))?;
         Ok(Death { cut, at, unix_s })
     })
+}
+
+/// The thread that writes a server's log, as the kernel accounts for it.
+struct Scribe(PathBuf);
+
+impl Scribe {
+    fn of(pid: u32) -> io::Result<Self> {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten().map(|it| it.path());
+        let is_scribe =
+            |thread: &PathBuf| fs::read(thread.join("comm")).is_ok_and(|it| it == b"log\n");
+        threads.find(is_scribe).map(Self).ok_or(io::Error::other("the server has no log thread"))
+    }
+
+    fn written(&self) -> u64 {
+        let counts = fs::read_to_string(self.0.join("io")).unwrap_or_default();
+        counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap_or(0)
+    }
 }
 
 /// A process that has written much to a file on this mount, and keeps it open.
