@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use shoal_proto::codec::Malformed;
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
@@ -41,8 +43,14 @@ pub enum Closed {
 /// Nothing is written, and no sign of life given, except while [`Self::receive`] or
 /// [`Self::meanwhile`] is awaited. Both may be cancelled.
 pub struct Connection {
-    stream: Box<dyn Stream>,
     peer: Identity,
+    outbox: Outbox,
+    wire: Arc<Mutex<Wire>>,
+}
+
+/// A connection's state. It is its task's, but for [`Self::write_at_once`].
+pub(crate) struct Wire {
+    stream: Box<dyn Stream>,
     inbox: Inbox,
     outbox: Outbox,
     /// Taken from the outbox, and not yet written.
@@ -92,30 +100,18 @@ impl Endpoint {
         let (stream, server) =
             liveness::within(patience, attempts).await.ok_or(DialError::Silent)??;
         let peer = Identity::Server(server);
-        let mut connection = Connection::new(stream, peer, outbox.clone(), counted);
-        connection.liveness = Liveness::dialer(patience);
-        if lane == Lane::Session {
-            connection.gathering = Gathering::Next;
-        }
-        Ok(connection)
+        let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
+        let liveness = Liveness::dialer(patience);
+        let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted) };
+        Ok(Connection::new(peer, wire))
     }
 }
 
 impl Connection {
-    fn new(stream: Box<dyn Stream>, peer: Identity, outbox: Outbox, counted: Counted) -> Self {
-        Self {
-            stream,
-            peer,
-            inbox: Inbox::new(None),
-            outbox,
-            writing: VecDeque::new(),
-            gathering: Gathering::Never,
-            liveness: Liveness::acceptor(),
-            tick: Box::pin(sleep(TICK)),
-            is_ticking: false,
-            seat: None,
-            _counted: counted,
-        }
+    fn new(peer: Identity, wire: Wire) -> Self {
+        let (outbox, wire) = (wire.outbox.clone(), Arc::new(Mutex::new(wire)));
+        outbox.attach(Arc::downgrade(&wire));
+        Self { peer, outbox, wire }
     }
 
     pub(crate) fn accepted(
@@ -126,7 +122,7 @@ impl Connection {
         counted: Counted,
     ) -> Self {
         let outbox = seat.outbox().clone();
-        Self { inbox, seat: Some(seat), ..Self::new(stream, peer, outbox, counted) }
+        Self::new(peer, Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted) })
     }
 
     pub fn peer(&self) -> Identity {
@@ -139,15 +135,17 @@ impl Connection {
 
     /// Changes how much silence a dialer bears from now on.
     pub fn set_patience(&mut self, patience: Duration) {
-        self.liveness.set_patience(patience);
+        self.wire.lock().liveness.set_patience(patience);
     }
 
     /// Waits for frames. There may turn out to be none, if the peer only showed that it lives.
     pub async fn receive(&mut self) -> Result<Frames, Closed> {
         poll_fn(|cx| {
+            let mut wire = self.wire.lock();
             // Reading comes first: what has already arrived must count before silence is judged.
-            let frames = self.poll_frames(cx)?;
-            self.poll_duties(cx, self.inbox.is_awaiting_memory())?;
+            let frames = wire.poll_frames(cx)?;
+            let is_blocked = wire.inbox.is_awaiting_memory();
+            wire.poll_duties(cx, is_blocked)?;
             frames.map(Ok)
         })
         .await
@@ -159,7 +157,7 @@ impl Connection {
         poll_fn(|cx| {
             let done = work.as_mut().poll(cx);
             if done.is_pending() {
-                self.poll_duties(cx, true)?;
+                self.wire.lock().poll_duties(cx, true)?;
             }
             done.map(Ok)
         })
@@ -168,7 +166,36 @@ impl Connection {
 
     /// Has the next [`Self::receive`] find out whether the acceptor is still there.
     pub(crate) fn ping(&mut self) {
-        self.signal(PING);
+        self.wire.lock().signal(PING);
+    }
+}
+
+impl Wire {
+    fn new(stream: Box<dyn Stream>, outbox: Outbox, counted: Counted) -> Self {
+        Self {
+            stream,
+            inbox: Inbox::new(None),
+            outbox,
+            writing: VecDeque::new(),
+            gathering: Gathering::Never,
+            liveness: Liveness::acceptor(),
+            tick: Box::pin(sleep(TICK)),
+            is_ticking: false,
+            seat: None,
+            _counted: counted,
+        }
+    }
+
+    /// Writes the outbox on the caller's thread. Unless this returns true, the task must be woken:
+    /// it then goes on where this stopped, or meets the same error.
+    ///
+    /// Only while a tick is due, since that is what has the task judge the silence that follows.
+    pub(crate) fn write_at_once(&mut self) -> bool {
+        if !self.is_ticking || !self.writing.is_empty() || self.gathering != Gathering::Never {
+            return false;
+        }
+        self.writing = self.outbox.take();
+        matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
     }
 
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
@@ -207,7 +234,7 @@ impl Connection {
             }
             match self.liveness.tick(activity) {
                 Verdict::Wait => {}
-                Verdict::Ping => self.ping(),
+                Verdict::Ping => self.signal(PING),
                 Verdict::ShowLife => self.signal(ALIVE),
                 Verdict::Dead => return Err(Closed::Silent),
             }

@@ -2,19 +2,23 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Waker;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use shoal_proto::codec;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::connection::Wire;
 use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES};
 
 /// A payload up to this long is cheaper to copy than to pass to the kernel apart.
 const COPIED_BYTES: usize = 2048;
+/// More than this is a batch, whose sender is busy and has better things to do than write it.
+const AT_ONCE_BYTES: usize = 6 << 10;
 
 /// Why a frame was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +53,7 @@ struct Queue {
     is_expecting: bool,
     is_closed: bool,
     connection: Option<Waker>,
+    wire: Weak<Mutex<Wire>>,
 }
 
 impl Queue {
@@ -132,7 +137,26 @@ impl Outbox {
     }
 
     pub fn flush(&self) {
-        self.tell_connection(|queue| queue.is_due = queue.bytes > 0);
+        if !self.write_at_once() {
+            self.tell_connection(|queue| queue.is_due = queue.bytes > 0);
+        }
+    }
+
+    /// For a thread outside the runtime, such as a replica's, waking the connection's task costs
+    /// about as much as a small write, and delays it by more.
+    fn write_at_once(&self) -> bool {
+        if Handle::try_current().is_ok() {
+            return false;
+        }
+        let queue = self.0.queue.lock();
+        let is_small = (1..=AT_ONCE_BYTES).contains(&queue.bytes) && !queue.is_due;
+        let Some(wire) = is_small.then(|| queue.wire.upgrade()).flatten() else { return false };
+        drop(queue);
+        wire.try_lock().is_some_and(|mut wire| wire.write_at_once())
+    }
+
+    pub(crate) fn attach(&self, wire: Weak<Mutex<Wire>>) {
+        self.0.queue.lock().wire = wire;
     }
 
     /// Says whether the peer owes us something. While it does, its silence is probed.
