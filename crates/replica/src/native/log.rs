@@ -11,6 +11,7 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_proto::codec;
 
 use super::folder::{Folder, OpenError, Part};
+use super::zeroed::ZeroedFiles;
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
 
@@ -25,7 +26,7 @@ pub struct SharedLog {
 }
 
 struct Files {
-    engine: Engine,
+    engine: Engine<ZeroedFiles>,
     bytes_written: AtomicU64,
     folder: Arc<Folder>,
 }
@@ -58,10 +59,13 @@ impl SharedLog {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let engine = Engine::open(config).map_err(|error| match error {
-            Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
-            other => OpenError::Damaged(other.to_string()),
-        })?;
+        let engine =
+            Engine::open_with_file_system(config, Arc::new(ZeroedFiles)).map_err(|error| {
+                match error {
+                    Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
+                    other => OpenError::Damaged(other.to_string()),
+                }
+            })?;
         let files = Arc::new(Files { engine, bytes_written: 0.into(), folder });
         let (queue, writes) = mpsc::channel();
         let syncer = files.clone();

@@ -7,6 +7,7 @@ mod layer;
 mod log;
 mod overlay;
 mod table;
+mod zeroed;
 
 use std::collections::BTreeSet;
 use std::path::Path;
