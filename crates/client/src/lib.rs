@@ -30,6 +30,7 @@ use shoal_proto::{Caller, Errno, FileId, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
 use shoal_session::Session;
+use tokio::runtime::Handle;
 
 use cache::Cache;
 pub use file::{Create, File, OpenFlags};
@@ -48,11 +49,13 @@ const SPACE_LIMIT: Duration = Duration::from_secs(2);
 pub struct Options {
     pub session: shoal_session::Options,
     pub data: shoal_data::Settings,
+    /// Where objects are encoded and moved, if not in the runtime that the client starts in.
+    pub pool: Option<Handle>,
 }
 
 impl<T: Into<shoal_session::Options>> From<T> for Options {
     fn from(session: T) -> Self {
-        Self { session: session.into(), data: shoal_data::Settings::default() }
+        Self { session: session.into(), data: shoal_data::Settings::default(), pool: None }
     }
 }
 
@@ -64,7 +67,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     endpoint: Endpoint,
     options: Options,
-    runtime: tokio::runtime::Handle,
+    runtime: Handle,
     tenure: RwLock<Arc<Tenure>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
@@ -77,13 +80,18 @@ struct Shared {
 
 impl Client {
     pub async fn connect(config: &ClientConfig) -> Result<Self, OpenError> {
-        let options = Options { data: config.data, ..config.into() };
+        Self::connect_with_pool(config, Handle::current()).await
+    }
+
+    /// As [`Self::connect`], with objects encoded and moved by tasks of `pool`.
+    pub async fn connect_with_pool(config: &ClientConfig, pool: Handle) -> Result<Self, OpenError> {
+        let options = Options { data: config.data, pool: Some(pool), ..config.into() };
         Self::start(Endpoint::for_client(config)?, options).await
     }
 
     /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.
     pub async fn start(endpoint: Endpoint, options: Options) -> Result<Self, OpenError> {
-        let runtime = tokio::runtime::Handle::current();
+        let runtime = Handle::current();
         let tenure = Tenure::begin(&runtime, &endpoint, options.clone()).await?;
         Ok(Self(Arc::new(Shared {
             endpoint,

@@ -37,7 +37,7 @@ impl Tenure {
         let (session, recalls) = Session::open(endpoint, options.session).await?;
         let tenure = Arc::new(Self {
             runtime: runtime.clone(),
-            data: Data::new(session.clone(), options.data),
+            data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
             files: OpenFiles::default(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,

@@ -160,7 +160,7 @@ impl Batch {
         let Some((pack, bytes)) = state.dirty.seal() else { return };
         let Self(batch) = self.clone();
         state.uploads.retain(|upload| !upload.is_finished());
-        state.uploads.push(tokio::spawn(async move {
+        state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;
             let stored = objects.put(batch.capability, batch.layout, bytes).await;
             let mut state = batch.state.lock();

@@ -23,6 +23,7 @@ mod streams;
 use std::sync::Arc;
 
 use shoal_proto::data::INLINE_BYTES;
+use tokio::runtime::Handle;
 
 pub use cluster::Cluster;
 pub use file::{FileData, Link};
@@ -43,15 +44,17 @@ struct Shared {
     memory: Memory,
     objects: Arc<Objects>,
     reader: Reader,
+    pool: Handle,
 }
 
 impl Data {
-    /// There must be only one for a session, since it numbers the session's objects.
-    pub fn new(cluster: impl Cluster, mut settings: Settings) -> Self {
+    /// There must be only one for a session, since it numbers the session's objects. They are
+    /// encoded, stored and read ahead by tasks of `pool`.
+    pub fn new(cluster: impl Cluster, mut settings: Settings, pool: Handle) -> Self {
         settings.inline_bytes = settings.inline_bytes.min(INLINE_BYTES as usize);
         let objects = Arc::new(Objects::new(Box::new(cluster)));
-        let reader = Reader::new(objects.clone(), settings.read_memory_bytes);
+        let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
-        Self(Arc::new(Shared { settings, memory, objects, reader }))
+        Self(Arc::new(Shared { settings, memory, objects, reader, pool }))
     }
 }

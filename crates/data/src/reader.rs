@@ -14,6 +14,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_proto::data::{BLOCK_BYTES, Extent, Object, ObjectId, Source};
 use shoal_proto::{Capability, Errno, FileId, HashMap};
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,6 +33,7 @@ type Fetch = Shared<BoxFuture<'static, Result<Arc<[Bytes]>, Errno>>>;
 pub struct Reader {
     objects: Arc<Objects>,
     limit_bytes: usize,
+    pool: Handle,
     ahead: Mutex<BTreeMap<ObjectId, Ahead>>,
 }
 
@@ -49,8 +51,8 @@ struct Fetched {
 }
 
 impl Reader {
-    pub fn new(objects: Arc<Objects>, limit_bytes: usize) -> Self {
-        Self { objects, limit_bytes, ahead: Mutex::default() }
+    pub fn new(objects: Arc<Objects>, limit_bytes: usize, pool: Handle) -> Self {
+        Self { objects, limit_bytes, pool, ahead: Mutex::default() }
     }
 
     /// The bytes of a `range` of a file that has these `extents` there, and holes between them.
@@ -130,7 +132,7 @@ impl Reader {
             }
             let objects = self.objects.clone();
             let task = async move { objects.get(capability, object, 0..object.len).await };
-            let task = AbortOnDropHandle::new(tokio::spawn(task));
+            let task = AbortOnDropHandle::new(self.pool.spawn(task));
             let fetch = task.map(|ended| Ok(ended.or(Err(Errno::Io))??.into()));
             let (fetch, len) = (fetch.boxed().shared(), object.len);
             ahead.insert(object.id, Ahead { fetch, len, unread: len, expires: now + UNREAD_LIFE });

@@ -17,14 +17,13 @@ use fuser::{
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Errno, Kind, Rights};
-use tokio::runtime::Handle;
 
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::files::Pages;
 use crate::listing::OpenDirectory;
 use crate::volume::Volume;
-use crate::{locks, xattrs};
+use crate::{Runtimes, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
@@ -43,11 +42,15 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 /// How many requests that no thread waits for, such as releases, may be unanswered at once.
 const BACKGROUND_REQUESTS: u16 = 1024;
 
-pub struct Kernel(Dispatcher);
+pub struct Kernel {
+    names: Dispatcher,
+    bytes: Dispatcher,
+}
 
 impl Kernel {
-    pub fn new(volume: Arc<Volume>, runtime: Handle) -> Self {
-        Self(Dispatcher { volume, runtime })
+    pub fn new(volume: Arc<Volume>, runtimes: Runtimes) -> Self {
+        let dispatcher = |runtime| Dispatcher { volume: volume.clone(), runtime };
+        Self { names: dispatcher(runtimes.names), bytes: dispatcher(runtimes.bytes) }
     }
 
     fn make(
@@ -59,7 +62,7 @@ impl Kernel {
         reply: ReplyEntry,
     ) {
         let name = convert::name(name);
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.make(&caller, (dir, name?), node?).await
         });
     }
@@ -75,7 +78,7 @@ impl Kernel {
     ) {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
         let thread = request.pid();
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?).await
         });
     }
@@ -88,8 +91,8 @@ impl Kernel {
         blocks: bool,
         reply: ReplyEmpty,
     ) {
-        let wait = blocks.then(|| self.0.volume.waits.begin(request.request_id()));
-        self.0
+        let wait = blocks.then(|| self.names.volume.waits.begin(request.request_id()));
+        self.names
             .serve(reply, |volume| async move { volume.files.get(handle)?.lock(lock, wait).await });
     }
 }
@@ -107,32 +110,32 @@ impl Filesystem for Kernel {
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
         let is_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
-            && self.0.volume.kernel_cache.is_zero();
+            && self.names.volume.kernel_cache.is_zero();
         let pages = if is_direct { Pages::Bypassed } else { Pages::Revalidated };
-        self.0.volume.pages.get_or_init(|| pages);
+        self.names.volume.pages.get_or_init(|| pages);
         Ok(())
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), fuser::Errno> {
-        self.0.volume.waits.interrupt(request);
+        self.names.volume.waits.interrupt(request);
         Ok(())
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = convert::name(name);
-        let walk = (request.pid(), self.0.volume.walks.take(request.pid()));
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        let walk = (request.pid(), self.names.volume.walks.take(request.pid()));
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.lookup(&caller, walk, (dir, name?)).await
         });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, replies: u64) {
-        self.0.volume.inodes.lock().forget(inode, replies);
+        self.names.volume.inodes.lock().forget(inode, replies);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let trail = self.0.volume.walks.take(request.pid());
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        let trail = self.names.volume.walks.take(request.pid());
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.stat(&caller, trail, inode).await
         });
     }
@@ -159,19 +162,19 @@ impl Filesystem for Kernel {
         let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.set_attr(&caller, volume.file(inode), handle, set).await
         });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.client.access(&caller, volume.file(inode), Rights(wanted.bits() as u8)).await
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.client.read_link(&caller, volume.file(inode)).await
         });
     }
@@ -227,21 +230,21 @@ impl Filesystem for Kernel {
         reply: ReplyEntry,
     ) {
         let name = convert::name(name);
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.link(&caller, volume.file(inode), volume.file(dir), &name?).await
         });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.unlink(&caller, volume.file(dir), &name?).await
         });
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.client.remove_dir(&caller, volume.file(dir), &name?).await
         });
     }
@@ -258,7 +261,7 @@ impl Filesystem for Kernel {
         reply: ReplyEmpty,
     ) {
         let (name, to_name) = (convert::name(name), convert::name(to_name));
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             let mode = convert::rename_mode(flags)?;
             volume.rename(&caller, (dir, name?), (to_dir, to_name?), mode).await
         });
@@ -266,7 +269,7 @@ impl Filesystem for Kernel {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let thread = request.pid();
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.open(&caller, thread, volume.file(inode), flags.0).await
         });
     }
@@ -284,7 +287,7 @@ impl Filesystem for Kernel {
         reply: ReplyCreate,
     ) {
         let name = convert::name(name);
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.create(&caller, volume.file(dir), &name?, permissions(mode), flags).await
         });
     }
@@ -300,7 +303,7 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.0.serve(reply, |volume| async move {
+        self.bytes.serve(reply, |volume| async move {
             volume.files.get(handle)?.file.read(offset, size as usize).await
         });
     }
@@ -320,7 +323,7 @@ impl Filesystem for Kernel {
         // A mapping's page is written back through any handle, whose flags are not about it.
         let flags = if origin.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
         let bytes = Bytes::copy_from_slice(bytes);
-        self.0.serve(reply, |volume| async move {
+        self.bytes.serve(reply, |volume| async move {
             volume.files.get(handle)?.write(offset, &bytes, flags).await
         });
     }
@@ -335,17 +338,18 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
-        self.0.serve(reply, |volume| async move {
+        self.names.serve(reply, |volume| async move {
             volume.files.get(handle)?.allocate(offset, length, mode).await
         });
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.0.serve(reply, |volume| async move { volume.files.get(handle)?.file.sync().await });
+        self.names
+            .serve(reply, |volume| async move { volume.files.get(handle)?.file.sync().await });
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {
-        self.0.serve(reply, |volume| async move { volume.flush(handle, by.0).await });
+        self.names.serve(reply, |volume| async move { volume.flush(handle, by.0).await });
     }
 
     fn release(
@@ -358,11 +362,11 @@ impl Filesystem for Kernel {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.serve(reply, |volume| async move { volume.release(handle).await });
+        self.names.serve(reply, |volume| async move { volume.release(handle).await });
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             let directory = OpenDirectory::open(&volume.client, caller, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
@@ -377,8 +381,8 @@ impl Filesystem for Kernel {
         position: u64,
         mut page: ReplyDirectory,
     ) {
-        let volume = self.0.volume.clone();
-        self.0.run(async move {
+        let volume = self.names.volume.clone();
+        self.names.run(async move {
             let filled = async {
                 let directory = volume.directories.get(handle)?;
                 directory.lock().await.read(&volume.client, position, &mut page).await
@@ -396,11 +400,11 @@ impl Filesystem for Kernel {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, it: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        reply.send(self.0.volume.directories.remove(it).map(drop));
+        reply.send(self.names.volume.directories.remove(it).map(drop));
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.0.serve(reply, |volume| async move { volume.client.space().await });
+        self.names.serve(reply, |volume| async move { volume.client.space().await });
     }
 
     fn getxattr(
@@ -412,7 +416,7 @@ impl Filesystem for Kernel {
         reply: ReplyXattr,
     ) {
         match xattrs::name(name) {
-            Ok(name) => self.0.serve_caller(request, reply, move |volume, caller| async move {
+            Ok(name) => self.names.serve_caller(request, reply, move |volume, caller| async move {
                 volume.xattr(&caller, volume.file(inode), &name, room).await
             }),
             Err(error) => reply.send(Err(error)),
@@ -420,7 +424,7 @@ impl Filesystem for Kernel {
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
-        self.0.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_caller(request, reply, move |volume, caller| async move {
             volume.xattr_names(&caller, volume.file(inode), room).await
         });
     }
@@ -455,7 +459,7 @@ impl Filesystem for Kernel {
         reply: ReplyLock,
     ) {
         let lock = range_lock(owner, first, last, lock_type, pid);
-        self.0.serve(reply, |volume| async move {
+        self.names.serve(reply, |volume| async move {
             let conflict = volume.files.get(handle)?.file.test_lock(lock).await?;
             Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
         });

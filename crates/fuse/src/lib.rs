@@ -52,6 +52,14 @@ pub struct Options {
     pub flags: Vec<MountOption>,
 }
 
+/// Where requests that must wait for a server go on.
+pub struct Runtimes {
+    /// The client's own. It should have one thread: with more, each small message wakes two.
+    pub names: Handle,
+    /// For reads and writes.
+    pub bytes: Handle,
+}
+
 /// A mounted file system, served by threads of its own.
 pub struct Mount {
     mountpoint: PathBuf,
@@ -60,10 +68,9 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Requests that must wait for a server go on as tasks of `runtime`.
     pub fn new(
         client: Client,
-        runtime: Handle,
+        runtimes: Runtimes,
         mountpoint: &Path,
         options: Options,
     ) -> io::Result<Self> {
@@ -84,8 +91,9 @@ impl Mount {
         ]);
         let volume = Arc::new(volume::Volume::new(client, options.kernel_cache));
         // A kernel that keeps names would not hear of what is done behind its back.
-        let bypass = options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtime));
-        let kernel = kernel::Kernel::new(volume, runtime);
+        let bypass =
+            options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtimes.names));
+        let kernel = kernel::Kernel::new(volume, runtimes);
         let session = Session::new(kernel, &mountpoint, &config)?;
         let (end, ended) = oneshot::channel();
         std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;

@@ -111,6 +111,7 @@ impl Cluster {
             session: shoal_session::Options { managers: self.roster.managers(), route, name },
             // One small block lives with the inode, and more go to the object servers.
             data: shoal_data::Settings { inline_bytes: SMALL_BLOCK_BYTES, ..Default::default() },
+            pool: None,
         };
         let (id, keys) = (self.roster.cluster, self.keys.client());
         self.world.start(host, |env| async move {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use shoal_client::Client;
 use shoal_config::ClientConfig;
-use shoal_fuse::{Mount, MountOption, Options};
+use shoal_fuse::{Mount, MountOption, Options, Runtimes};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Mount the file system, and serve it until it is unmounted or this process is told to stop.
@@ -87,25 +88,33 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, options) = (ClientConfig::load(&args.config)?, args.mount_options());
     config.metrics.map_or(Ok(()), crate::metrics::serve)?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(options.threads).enable_all().build()?;
+    let start = |name, threads| {
+        Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+    };
+    let (runtime, pool) = (start("names", 1)?, start("bytes", options.threads)?);
     let result = runtime.block_on(async {
-        let client = Client::connect(&config).await?;
-        let served = serve(client.clone(), &args, options).await;
+        let client = Client::connect_with_pool(&config, pool.handle().clone()).await?;
+        let runtimes = Runtimes { names: runtime.handle().clone(), bytes: pool.handle().clone() };
+        let served = serve(client.clone(), runtimes, &args, options).await;
         client.close().await;
         served
     });
     // A thread may be reading `/proc` for a process that waits for us to be gone.
     runtime.shutdown_background();
+    pool.shutdown_background();
     result
 }
 
-async fn serve(client: Client, args: &Args, options: Options) -> anyhow::Result<()> {
+async fn serve(
+    client: Client,
+    runtimes: Runtimes,
+    args: &Args,
+    options: Options,
+) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mountpoint = args.mountpoint.display();
-    let runtime = tokio::runtime::Handle::current();
-    let mount = Mount::new(client, runtime, &args.mountpoint, options).with_context(|| {
+    let mount = Mount::new(client, runtimes, &args.mountpoint, options).with_context(|| {
         format!(
             "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
              `umount -l` clears a dead mount)"

@@ -91,7 +91,11 @@ impl Servers {
     pub fn client(&self, settings: Settings) -> Data {
         let id = SessionId(self.sessions.replace(self.sessions.get() + 1));
         let endpoint = self.guest.with_session(id, self.keys.session_secret(id));
-        Data::new(Session { id, endpoint, map: self.map.subscribe() }, settings)
+        Data::new(
+            Session { id, endpoint, map: self.map.subscribe() },
+            settings,
+            tokio::runtime::Handle::current(),
+        )
     }
 
     pub fn disk(&self, server: usize) -> MutexGuard<'_, Disk> {
