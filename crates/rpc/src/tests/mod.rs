@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::{ClusterId, ServerKeys};
 use shoal_proto::{NodeId, SessionId};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::*;
@@ -77,6 +78,16 @@ impl World {
             }));
         }
         listener
+    }
+
+    fn collect_numbers(&self) -> (Listener, mpsc::Receiver<u32>) {
+        let listener = self.server(SERVER).listen(address(SERVER)).unwrap();
+        let (arrived, arrivals) = mpsc::channel(1);
+        tokio::spawn(listener.open(Lane::Consensus).receive(move |_, number: u32, _| {
+            let arrived = arrived.clone();
+            async move { arrived.send(number).await.unwrap() }
+        }));
+        (listener, arrivals)
     }
 
     fn served(&self) -> Vec<Identity> {

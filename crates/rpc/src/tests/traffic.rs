@@ -1,6 +1,5 @@
 //! What honest peers can count on.
 
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -81,12 +80,7 @@ async fn a_server_that_falls_silent_during_a_call_is_noticed_and_dialled_again()
 #[tokio::test(start_paused = true)]
 async fn a_link_knows_when_it_is_down_and_mends_itself() {
     let world = World::new();
-    let listener = world.server(SERVER).listen(address(SERVER)).unwrap();
-    let (arrived, mut arrivals) = mpsc::channel(1);
-    tokio::spawn(listener.open(Lane::Consensus).receive(move |_, number: u32, _| {
-        let arrived = arrived.clone();
-        async move { arrived.send(number).await.unwrap() }
-    }));
+    let (_server, mut arrivals) = world.collect_numbers();
     let link = Link::new(&world.server(2), target(SERVER), Lane::Consensus, 1000);
     link.send(&1_u32, Bytes::new()).unwrap();
     assert_eq!(arrivals.recv().await, Some(1));
@@ -125,4 +119,26 @@ async fn another_server_at_the_same_address_is_not_mistaken_for_the_first() {
 
     let error = ping(&Echo::new(&world.guest(2), target, Lane::Object)).await.unwrap_err();
     assert_eq!(error.to_string(), "the address now belongs to server 1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order() {
+    let world = World::new();
+    let (_server, mut arrivals) = world.collect_numbers();
+    let outbox = Outbox::new(64 << 20);
+    let (dialer, server) = (world.server(2), target(SERVER));
+    let mut near = dialer.dial(&server, Lane::Consensus, &outbox, PATIENCE).await.unwrap();
+    outbox.set_expecting(true);
+    tokio::spawn(async move { while near.receive().await.is_ok() {} });
+    sleep(Duration::from_millis(1)).await;
+
+    // The runtime stands still meanwhile, and the peer's buffer fills.
+    let before = world.net.packets_from(ip(2));
+    let send = move |number: u32| outbox.send(&number, &vec![0; 3000].into()).unwrap();
+    std::thread::spawn(move || (0..5000).for_each(send)).join().unwrap();
+    assert!((1..5000).contains(&(world.net.packets_from(ip(2)) - before)));
+
+    for number in 0..5000 {
+        assert_eq!(arrivals.recv().await, Some(number));
+    }
 }
