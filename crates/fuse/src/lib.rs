@@ -19,6 +19,7 @@ mod listing;
 mod locks;
 mod names;
 mod queue;
+mod shifts;
 mod volume;
 mod walks;
 mod xattrs;
@@ -89,7 +90,7 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache));
+        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache, options.threads));
         // A kernel that keeps names would not hear of what is done behind its back.
         let bypass =
             options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtimes.names));
