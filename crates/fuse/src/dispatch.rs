@@ -31,7 +31,6 @@ impl Dispatcher {
     /// Runs `task` on this thread until it first has to wait, and from then on in the runtime. So
     /// what the cache can answer wakes no other thread, and what it cannot holds none.
     pub fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.volume.shifts.note(0);
         let _within = self.runtime.enter();
         let mut task = Box::pin(task);
         if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
@@ -69,7 +68,6 @@ impl Dispatcher {
             let caller = volume.callers.identify(thread).await;
             work(volume, caller).await
         });
-        self.volume.shifts.rest();
     }
 }
 

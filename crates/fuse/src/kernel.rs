@@ -303,7 +303,6 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.bytes.volume.shifts.note(size as usize);
         self.bytes.serve(reply, |volume| async move {
             volume.files.get(handle)?.file.read(offset, size as usize).await
         });
@@ -324,7 +323,6 @@ impl Filesystem for Kernel {
         // A mapping's page is written back through any handle, whose flags are not about it.
         let flags = if origin.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
         let bytes = Bytes::copy_from_slice(bytes);
-        self.bytes.volume.shifts.note(bytes.len());
         self.bytes.serve(reply, |volume| async move {
             volume.files.get(handle)?.write(offset, &bytes, flags).await
         });

@@ -19,7 +19,6 @@ mod listing;
 mod locks;
 mod names;
 mod queue;
-mod shifts;
 mod volume;
 mod walks;
 mod xattrs;
@@ -90,7 +89,7 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache, options.threads));
+        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache));
         // A kernel that keeps names would not hear of what is done behind its back.
         let bypass =
             options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtimes.names));

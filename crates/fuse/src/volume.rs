@@ -15,7 +15,6 @@ use crate::files::{OpenFile, Pages};
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
-use crate::shifts::Shifts;
 use crate::walks::Walks;
 
 pub struct Volume {
@@ -29,13 +28,12 @@ pub struct Volume {
     pub files: Handles<OpenFile>,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
-    pub shifts: Shifts,
     pub door: Door,
     pub handoffs: Handoffs,
 }
 
 impl Volume {
-    pub fn new(client: Client, kernel_cache: Duration, threads: usize) -> Self {
+    pub fn new(client: Client, kernel_cache: Duration) -> Self {
         Self {
             client,
             kernel_cache,
@@ -46,7 +44,6 @@ impl Volume {
             files: Handles::default(),
             directories: Handles::default(),
             waits: Waits::default(),
-            shifts: Shifts::new(threads),
             door: Door::default(),
             handoffs: Handoffs::default(),
         }
