@@ -27,8 +27,8 @@ of writers each make an object server hold a fragment at once.
 - **A full server turned every newcomer away.** Short of files, it closed the connections of least
   standing, and one that has not yet proved itself has the least. A test with more clients than files
   found it. Strangers now have a small share of their own.
-- **The extra patience never wore off.** Timing 16 silent deaths 9 s apart, the slowest calls took
-  1.8 s in the first five and waited for the server's return in the rest. A client that had once lost
+- **The extra patience never wore off.** Timing 16 silent deaths 9 s apart, no call took 3 s in the
+  first five, and in the rest some took nearly 4 or waited for the server's return. A client that had once lost
   two relays in a row kept 3.6 to 7.2 s of patience for good. A connection now has it for 10 s.
 - **Idle links were pinged every 600 ms**, which seemed cheap until it was multiplied by 31 peers and
   five lanes. We tried every 10 s. With 32 metadata servers and 19,200 idle clients on one machine

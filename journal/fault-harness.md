@@ -37,13 +37,21 @@ call. That is exact, and leaves no more calls overlapping than there are threads
 |---|---|---|
 | a restarted replica votes at once | missed | Caught by an *ambush*: one server falls behind, and of the two ahead one pauses and one loses its disk. |
 | uncommitted objects are collected | missed | No writer kept its file open as long as the collector's pause. One now waits 10 s before its close. |
-| a deposed leader answers reads | missed | Still missed. |
-| a new leader does not wait out old leases | missed | Still missed. |
+| a deposed leader answers reads | missed | Caught by `stale-caches`: 3,096 stale answers in 8 rounds. |
+| a new leader does not wait out old leases | missed | The same: 2,432. |
 
-Our guess for the last two is that an election takes longer than a lease, which leaves them a window
-only in a planned handover or just after a pause. The simulator's patches are aimed at those.
+Our guess for the last two was that an election takes longer than a lease, and so leaves them no window.
+That was wrong: a parted leader renews leases for 0.8 s more, so the window is half a second wide in any
+partition. What random faults lack is somebody to look through it. It takes a reader that still reaches
+the old leader, keeps its lease fresh, is not itself blocked, and holds a lock on just what a writer on
+the other side then changes. Clients that fight over names hold no locks, and wait in a fault like all
+others. `stale-caches` stages all that, with the renewing and the looking in separate threads.
 
-The additions come on top of a seed's faults, which stayed as they were.
+The additions come on top of a seed's faults, which stayed as they were. For the same reason the wider
+load is a mode of its own (`--wide`). Its second run found a bug that hundreds of plain faults had not:
+only a server that is being refilled installs snapshots for long enough to meet a full disk. Its counters
+at first missed a planted unlock that does not commit, as the close made up for it a millisecond later.
+The file now stays open until the next holder has read.
 
 ## Means
 
@@ -58,6 +66,12 @@ The additions come on top of a seed's faults, which stayed as they were.
 
 Each repair was checked by somebody else, but for the last, which changes no check.
 
+- It excused a background job that could not connect, at any time. A client tries for 60 s, and no fault
+  takes the managers away for so long, so the excuse is gone.
+- The storm's victim was struck when the servers said that a fiftieth of the creates were done. Once
+  creates got faster, that answer could come after half of them, and the run rightly called itself no test.
+  The harness now watches the bytes that the servers log. Watching the victim's alone struck during the
+  split in five runs of eight, which is a different and easier case, so that is now checked for too.
 - It forbade `ENOSPC` to the background checkpoints, which a full disk is documented to give. The first
   replacement matched refusals to missing files by count; the reviewer showed that a lost file could
   hide there. It now matches them rank by rank.

@@ -38,12 +38,13 @@ reports, and in one run of four a wait until every orphan is gone.
 Programs also spend most of a fault blocked, so nobody was reading the cache when it mattered. Each
 client now has one that only asks the same question again and again.
 
-All nine that it can express are caught (`crates/sim/bugs/plant`, at 55064cb; any change to the
+All ten that it can express are caught (`crates/sim/bugs/plant`, at 55064cb; any change to the
 workload deals the seeds afresh).
 
 | planted bug | first seed that fails |
 |---|---|
 | no recall of conflicting locks | 2 |
+| a truncation that leaves the bytes (added later; at 42500ed) | 2 |
 | reading past a prepared change | 3 |
 | forgetting a stored reply | 4 |
 | voting straight after a restart | 49 |
@@ -70,6 +71,9 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 | 484eaa1 | 0 to 9,999 | 13.6 million | 132,000 | 116 hours | none |
 | 55064cb | 10,000 to 19,999 | 13.7 million | 132,000 | 117 hours | 13636, above |
 | 9826343 | 20,000 to 29,999 | 13.5 million | 133,000 | 117 hours | none |
+| bbc6350 | 1,000,000 to 1,001,999 | 2.8 million | 23,000, of which 1,993 lost tables | 23 hours | none |
+
+A new kind of fault would deal every seed afresh, so tables are lost only from seed 1,000,000 on.
 
 A seed takes 0.4 s of one core. Each of the thirteen faults that destroy nothing struck about 8,800 times in each
 10,000, besides 2,300 old disks, 5,000 empty ones, 3,800 flipped bits, 4,000 new servers and 2,700
