@@ -63,7 +63,7 @@ Other bugs that tests found: an unflushed `fallocate` or write did not move its 
 for ever, where Linux drops the old lock first; and a listing failed with `ESTALE` at any change of
 leader (4 times in 200 faults), so all but a huge one is now read whole before any of it is shown.
 
-## Why a mount creates only 400 files a second in one directory
+## Why a mount created only 400 files a second in one directory
 
 The kernel holds the directory's lock over a lookup and a create, so eight mounts have eight
 changes in flight, each taking 2.4 ms. We guessed at the daemon's threads, then at the disk, then at
@@ -80,6 +80,8 @@ Counted from the scheduler's statistics, one empty create is 48 context switches
 (on a busy machine): 20 in the daemon, 28 in three servers. A sync takes 0.44 ms and often queues
 behind another. By reading the code, some two dozen of the switches are in series. A create in a
 storm shares all of them with hundreds of others; a lone one pays in full.
+
+Two of these guesses were given up too soon: see [latency.md](latency.md).
 
 The way out is more in flight, which is [the preload library](preload.md). We considered getting
 that from FUSE itself, by giving each path walk its own inode number for a busy directory, so that
@@ -98,4 +100,6 @@ mdtest through 8 plain mounts, from the run whose table and conditions are in
 | times CephFS, 3,901 bytes | 2.5 | 19 | 5.3 | 3.2 |
 
 At 3,901 bytes Shoal made 3,111 files a second, MooseFS 3,523, GlusterFS 1,407 and CephFS 1,223.
-What limits it is the section above. With the preload library both aims are met.
+What limits it is the section above. With the preload library both aims were met. After the work in
+[latency.md](latency.md) the mount alone meets them too: 3.9 times CephFS, and 5,307 files against
+MooseFS's 4,686.

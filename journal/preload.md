@@ -47,7 +47,7 @@ to an attribute through the mount* closes both, since the kernel makes all its u
 the daemon hears of it. An abstract socket was ruled out by the first benchmark script that we
 read: it runs the job in a network namespace of its own.
 
-## mdtest against the peers
+## mdtest against the peers, at first
 
 Unmodified mdtest 4.1 (`-F -P -N 1`), 32 ranks in one directory, rank r on mount r mod 8, so stat,
 read and removal each come from another client than the create. Everything on cores 0-15 of one
@@ -106,3 +106,57 @@ creates only just:
 
 One thread wins because a thread that is already awake takes the next request. It is not the
 default, as it costs a mount about a fifth of its bandwidth.
+
+## mdtest against the peers, at the end
+
+The same load at `035d137`, after the work on [the latency of a lone change](latency.md), with 3
+metadata servers. All four systems were up together and took turns, three times over. Each cell has
+the three turns in order, in thousands a second. Other work shared the machine and its disk.
+
+**On all 32 cores** (Xeon virtual cores; load average 21 to 34, most of it the benchmark's own):
+
+| empty files | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 5.9, 6.3, 5.8 | 49.7, 48.1, 44.9 | 27.3, 28.9, 27.0 | 5.5, 5.8, 5.1 |
+| Shoal, preloaded | 14.5, 18.7, 20.9 | 85.2, 82.2, 107.1 | 39.6, 43.7, 46.6 | 14.2, 18.9, 20.9 |
+| MooseFS | 14.8, 14.8, 14.0 | 28.8, 26.4, 25.5 | 25.4, 25.3, 23.8 | 16.1, 16.6, 16.3 |
+| GlusterFS | 3.7, 3.7, 3.5 | 10.9, 10.8, 10.2 | 10.7, 10.4, 9.6 | 4.2, 4.1, 3.6 |
+| CephFS | 1.5, 1.5, 1.5 | 2.9, 2.9, 2.8 | 2.5, 2.9, 2.9 | 1.1, 1.0, 1.1 |
+
+| 3,901 bytes | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 5.3, 5.2, 5.9 | 55.1, 50.9, 51.5 | 30.9, 30.1, 28.5 | 5.8, 5.4, 5.1 |
+| Shoal, preloaded | 8.8, 9.8, 9.6 | 102.1, 111.6, 88.7 | 44.1, 45.5, 39.1 | 20.3, 21.9, 16.9 |
+| MooseFS | 4.7, 4.8, 4.1 | 32.2, 29.2, 23.6 | 23.1, 23.4, 18.6 | 18.9, 17.6, 14.3 |
+| GlusterFS | 2.6, 2.4, 2.2 | 9.6, 10.5, 8.3 | 9.0, 9.6, 7.9 | 3.9, 3.7, 3.4 |
+| CephFS | 1.3, 1.3, 1.2 | 1.6, 1.6, 1.4 | 2.4, 2.5, 2.6 | 1.0, 1.1, 0.9 |
+
+By the medians, every aim is met. Preloaded creates are 3.2 times the mount's, and ahead of all three
+peers in every phase. The mount alone is 3.9 times CephFS in creates and more in the rest, and leads
+in creating 3,901-byte files; that holds in each turn. **The preloaded aims do not hold in each turn:**
+the ratio was 2.5, 2.97 and 3.6, and in the first turn MooseFS was ahead in create and remove. Three
+turns just before, against MooseFS alone, gave 3.2, 3.3 and 3.3, and the lead in every phase.
+
+**On cores 0-15**, as in the earlier runs (load average 16 to 47). This run came first:
+
+| empty files | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 5.9, 7.1, 5.8 | 38.5, 43.4, 38.2 | 22.4, 25.8, 22.2 | 5.2, 5.3, 5.0 |
+| Shoal, preloaded | 14.3, 17.3, 15.4 | 67.2, 86.1, 74.6 | 34.2, 41.6, 35.1 | 15.5, 17.6, 14.2 |
+| MooseFS | 14.2, 14.3, 13.8 | 27.5, 29.3, 29.0 | 22.7, 26.4, 23.0 | 13.6, 16.6, 15.0 |
+| GlusterFS | 2.3, 2.9, 2.8 | 8.1, 8.9, 9.0 | 5.2, 8.7, 7.5 | 2.1, 3.3, 2.8 |
+| CephFS | 0.8, 1.5, 1.2 | 2.1, 2.7, 2.4 | 1.7, 2.4, 2.4 | 0.5, 1.0, 0.9 |
+
+| 3,901 bytes | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 3.1, 5.1, 4.9 | 21.0, 38.0, 38.5 | 16.8, 15.5, 20.8 | 4.0, 4.6, 4.9 |
+| Shoal, preloaded | 7.4, 7.9, 7.9 | 70.3, 79.9, 39.4 | 26.7, 30.0, 25.1 | 12.2, 13.5, 16.9 |
+| MooseFS | 3.9, 4.0, 4.4 | 30.9, 22.9, 29.2 | 19.4, 16.2, 17.2 | 15.7, 12.5, 16.0 |
+| GlusterFS | 1.3, 1.8, 2.0 | 5.8, 7.5, 9.3 | 5.2, 6.0, 7.9 | 1.7, 2.4, 2.9 |
+| CephFS | 1.2, 1.1, 1.3 | 1.3, 1.5, 1.7 | 2.2, 2.1, 2.9 | 1.2, 1.0, 1.2 |
+
+**Here the ratio is missed: 2.4, 2.4 and 2.7.** Against MooseFS, the lead in empty creates is 1 to 21%,
+remove is level (and behind by the median at 3,901 bytes), and the mount alone lost the first turn of
+3,901-byte creates. With 32 changes in flight, 16 cores are most of the limit, while the mount alone,
+with 8, is limited by latency and gained more from the same work. Switching off the look-ahead of
+`queue.rs` should slow the mount by a sixth and about restore the ratio. We kept the faster mount.
