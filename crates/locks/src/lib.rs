@@ -86,7 +86,7 @@ pub struct LockTable {
     /// The sessions with a lock in `recalled`.
     owing: BTreeSet<SessionId>,
     /// Locks that another shard granted, and when their holders' leases are surely over.
-    inherited: BTreeMap<LockKey, Time>,
+    inherited: BTreeMap<(LockKey, SessionId), Time>,
     /// How many changes are under way in each scope.
     withheld: HashMap<Scope, u32>,
     cleared: Vec<Scope>,
@@ -208,13 +208,24 @@ impl LockTable {
         let (first, last) = scope.keys().into_inner();
         let range = (first, Round(0), SessionId(0))..=(last, round, SessionId(u64::MAX));
         self.recalled.range(range).next().is_none()
-            && self.inherited.range(scope.keys()).next().is_none()
+            && self
+                .inherited
+                .range((first, SessionId(0))..=(last, SessionId(u64::MAX)))
+                .next()
+                .is_none()
     }
 
     /// Takes over a lock that another shard has recalled. That shard renews its holder's lease no
     /// more, so it ends within one lease from now.
-    pub fn inherit(&mut self, now: Time, key: LockKey) {
-        self.inherited.insert(key, now + LEASE_WITH_DRIFT);
+    pub fn inherit(&mut self, now: Time, key: LockKey, holder: SessionId) {
+        self.inherited.insert((key, holder), now + LEASE_WITH_DRIFT);
+    }
+
+    /// Ends an inherited lock early, as its holder is known to trust it no more.
+    pub fn disinherit(&mut self, key: LockKey, holder: SessionId) {
+        if self.inherited.remove(&(key, holder)).is_some() {
+            self.cleared.extend(Scope::around(key));
+        }
     }
 
     pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
@@ -258,7 +269,7 @@ impl LockTable {
             self.sweep_at = now + SWEEP_PERIOD;
             self.sweep(now);
             let ended = self.inherited.extract_if(.., |_, ends| *ends <= now);
-            self.cleared.extend(ended.flat_map(|(key, _)| Scope::around(key)));
+            self.cleared.extend(ended.flat_map(|((key, _), _)| Scope::around(key)));
         }
         Effects { recalls, cleared: std::mem::take(&mut self.cleared) }
     }
@@ -269,10 +280,10 @@ impl LockTable {
     }
 
     /// The locks in `scope` that are recalled and not yet back.
-    pub fn owed_in(&self, scope: Scope) -> impl Iterator<Item = LockKey> {
+    pub fn owed_in(&self, scope: Scope) -> impl Iterator<Item = (LockKey, SessionId)> {
         let (first, last) = scope.keys().into_inner();
         let range = (first, Round(0), SessionId(0))..=(last, Round(u64::MAX), SessionId(u64::MAX));
-        self.recalled.range(range).map(|&(key, ..)| key)
+        self.recalled.range(range).map(|&(key, _, session)| (key, session))
     }
 
     /// The locks that are recalled and not yet back, and who has them.

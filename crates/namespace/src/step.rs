@@ -72,7 +72,7 @@ pub enum Step {
     },
     /// Writes nothing: the leader counts these cache locks, which the home of a split has recalled
     /// in vain, as held for one more lease.
-    Inherit(Vec<LockKey>),
+    Inherit(Vec<(LockKey, SessionId)>),
     RemoveStripe(FileId),
     /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
     Pin(FileId),

@@ -406,6 +406,20 @@ pub struct Report {
     pub fences: u64,
 }
 
+impl Change {
+    /// The name whose stripe takes it, unless it goes to an inode's shard.
+    pub fn name(&self) -> Option<(FileId, &Name)> {
+        match self {
+            Self::Create { dir, name, .. }
+            | Self::Link { dir, name, .. }
+            | Self::Unlink { dir, name }
+            | Self::RemoveDir { dir, name }
+            | Self::Rename { dir, name, .. } => Some((*dir, name)),
+            _ => None,
+        }
+    }
+}
+
 impl Body {
     /// What this request is counted as.
     pub fn verb(&self) -> &'static str {

@@ -167,9 +167,10 @@ impl Turn<'_, '_> {
                         Step::Bind { dir, to: Some(_), .. } => self.split_if_large(*dir),
                         Step::Pin(_) => self.pin(txn.into()),
                         // Should we be deposed, the next leader waits out a whole lease anyway.
-                        Step::Inherit(keys) => {
-                            keys.iter()
-                                .for_each(|key| self.leader.locks.inherit(self.cx.now, *key));
+                        Step::Inherit(locks) => {
+                            for &(key, holder) in locks {
+                                self.leader.locks.inherit(self.cx.now, key, holder);
+                            }
                         }
                         _ => {}
                     }

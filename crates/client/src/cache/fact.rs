@@ -98,14 +98,7 @@ impl Topic {
     }
 
     pub fn of_change(change: &Change) -> Self {
-        match change {
-            Change::Create { dir, name, .. }
-            | Change::Link { dir, name, .. }
-            | Change::Unlink { dir, name }
-            | Change::RemoveDir { dir, name }
-            | Change::Rename { dir, name, .. } => Self::Name(*dir, name.clone()),
-            _ => Self::Other,
-        }
+        change.name().map_or(Self::Other, |(dir, name)| Self::Name(dir, name.clone()))
     }
 
     pub(super) fn facts(&self, key: NameKey, answer: &Answer) -> SmallVec<[(LockKey, Fact); 3]> {

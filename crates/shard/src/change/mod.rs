@@ -109,6 +109,7 @@ impl Turn<'_, '_> {
         if let Change::Swept(objects) = &mut change {
             self.leader.collector.sweep(objects);
         }
+        self.note_arrival(asker.session, &change);
         self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now)
     }
 

@@ -9,7 +9,7 @@ use shoal_namespace::Step;
 use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
-use shoal_proto::{FileId, Kind, ShardId};
+use shoal_proto::{FileId, Kind, SessionId, ShardId};
 
 use super::{ChangeOp, Task};
 use crate::Config;
@@ -73,6 +73,16 @@ impl Turn<'_, '_> {
         if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir) {
             splitting.insert(self.cx.now + HEAD_START);
             self.start(Task::Split(dir), self.cx.now);
+        }
+    }
+
+    /// A client looks for a name's lock only at the stripe that it takes to hold the name, and never
+    /// forgets a split. So one that brings a name here is done with its lock from the home. A mount
+    /// has such a lock for every name that it creates, and must not wait a lease for itself.
+    pub(super) fn note_arrival(&mut self, session: SessionId, change: &Change) {
+        if let Some((dir, name)) = change.name() {
+            let key = LockKey::Name(dir, self.config.name_key.hash(name));
+            self.leader.locks.disinherit(key, session);
         }
     }
 

@@ -109,3 +109,22 @@ fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
     world.pass(LEASE / 2);
     assert!(conflicting.iter().all(|call| world.poll(call).is_some()));
 }
+
+#[test]
+fn a_holder_that_a_split_has_passed_does_not_wait_for_its_own_lock() {
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "run");
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    let absent: Vec<_> = (0..8).map(|n| format!("absent{n}")).collect();
+    absent.iter().for_each(|text| assert_eq!(world.lookup(dir, text), None));
+    world.session = others;
+    world.begin(Change::Split { dir, stripes: 0 });
+    world.pass(LEASE / 10);
+
+    world.session = HOLDER;
+    let mut own: Vec<_> =
+        absent.iter().map(|text| world.begin(create(dir, text, Kind::File))).collect();
+    own.retain(|call| call.shard != dir.shard());
+    world.pass(LEASE / 10);
+    assert!(!own.is_empty() && own.iter().all(|call| world.poll(call).is_some()));
+}
