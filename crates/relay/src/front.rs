@@ -11,6 +11,7 @@ use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 
 use crate::pacer::Linger;
+use crate::storm::{self, Storm};
 
 /// The most that is held, for one session and for all. Anything more is refused as an overload.
 const SESSION_REQUESTS: usize = 4096;
@@ -21,12 +22,6 @@ const ALL_BYTES: usize = 512 << 20;
 pub const HOLD: Duration = Duration::from_secs(20);
 /// A request longer than this is *large*, and travels apart so that it holds up no create.
 const SMALL_BYTES: usize = 1024;
-/// There is a *storm* while so many bursts, each of so many small requests, await answers. A few
-/// busy clients make none, however hard they try.
-const STORM_BURSTS: usize = 32;
-const STORM_BURST_SIZE: usize = 8;
-/// It is over once there have been fewer for this long.
-const STORM_LULL: Duration = Duration::from_millis(50);
 /// A session with so many small requests under way is not held up by waiting for any one.
 const DEEP: usize = 8;
 
@@ -35,6 +30,7 @@ pub type Key = (SessionId, RequestSeq);
 pub struct Arrival {
     pub seq: RequestSeq,
     pub shard: ShardId,
+    pub is_change: bool,
     pub request: Bytes,
 }
 
@@ -51,6 +47,7 @@ pub struct Held {
     pub place: Place,
     /// It came by itself, so its client probably does nothing but wait for it.
     pub is_lone: bool,
+    is_change: bool,
     burst: u64,
     since: Time,
 }
@@ -84,13 +81,12 @@ struct Tally {
 }
 
 pub struct Front {
+    pub storm: Storm,
     held: HashMap<Key, Held>,
     clients: HashMap<SessionId, Tally>,
     bytes: usize,
     bursts: HashMap<u64, Burst>,
     last_burst: u64,
-    stormy_bursts: usize,
-    stormy_until: Time,
     latency: Histogram,
 }
 
@@ -102,18 +98,13 @@ impl Front {
             bytes: 0,
             bursts: HashMap::default(),
             last_burst: 0,
-            stormy_bursts: 0,
-            stormy_until: Time::default(),
+            storm: Storm::default(),
             latency: histogram!("shoal_request_seconds", "kind" => "metadata"),
         }
     }
 
     pub fn len(&self) -> usize {
         self.held.len()
-    }
-
-    pub fn is_stormy(&self, now: Time) -> bool {
-        self.stormy_bursts >= STORM_BURSTS || now < self.stormy_until
     }
 
     /// Returns the requests that it now holds, and those for which there was no room.
@@ -134,8 +125,8 @@ impl Front {
                 continue;
             }
             let burst = self.bursts.entry(self.last_burst).or_insert_with(|| {
-                let is_stormy = !is_large && size >= STORM_BURST_SIZE;
-                self.stormy_bursts += usize::from(is_stormy);
+                let is_stormy = !is_large && size >= storm::BURST_SIZE;
+                self.storm.bursts += usize::from(is_stormy);
                 Burst { unanswered: 0, is_stormy }
             });
             burst.unanswered += 1;
@@ -146,6 +137,7 @@ impl Front {
                 lane: if is_large { Lane::Bulk } else { Lane::Forward },
                 place: Place::AwaitingLeader,
                 is_lone: size == 1 && !self.is_deep(session),
+                is_change: arrival.is_change,
                 burst: self.last_burst,
                 since: now,
             };
@@ -159,10 +151,11 @@ impl Front {
     }
 
     pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
-        if self.stormy_bursts >= STORM_BURSTS {
-            self.stormy_until = now + STORM_LULL;
-        }
+        self.storm.pass_time(now);
         let (held, burst) = self.remove(key)?;
+        if held.is_lone && held.is_change && held.lane != Lane::Bulk {
+            self.storm.note_straggler(now);
+        }
         self.latency.record(now - held.since);
         let company = match burst.unanswered {
             0 => self.is_deep(session).then_some(Linger::Company),
@@ -224,7 +217,7 @@ impl Front {
         burst.unanswered -= 1;
         let burst = *burst;
         if burst.unanswered == 0 {
-            self.stormy_bursts -= usize::from(burst.is_stormy);
+            self.storm.bursts -= usize::from(burst.is_stormy);
             self.bursts.remove(&held.burst);
         }
         Some((held, burst))

@@ -15,6 +15,7 @@ mod hop;
 mod leaders;
 mod pacer;
 mod router;
+mod storm;
 mod wiring;
 
 use std::sync::Arc;

@@ -156,8 +156,8 @@ impl<W: Wires> Router<W> {
         let (mut small, mut large) = (Vec::new(), Vec::new());
         for (head, payload) in messages {
             match head {
-                ToRelay::Request { shard, seq } => {
-                    let arrival = Arrival { seq, shard, request: payload };
+                ToRelay::Request { shard, seq, is_change } => {
+                    let arrival = Arrival { seq, shard, is_change, request: payload };
                     if arrival.is_large() { &mut large } else { &mut small }.push(arrival);
                 }
                 ToRelay::Release { shard } => {
@@ -193,7 +193,7 @@ impl<W: Wires> Router<W> {
 
     /// Lets in the data whose turn has come.
     pub fn invite(&mut self, now: Time) {
-        while let Some(session) = self.gate.next_to_invite(now, self.front.is_stormy(now)) {
+        while let Some(session) = self.gate.next_to_invite(now, self.front.storm.is_on(now)) {
             self.tell(session, FromRelay::Invitation);
         }
         if self.gate.has_line() {
@@ -362,7 +362,7 @@ impl<W: Wires> Router<W> {
         }
         let Answered { bulk_bytes, is_of_stormy_burst, company } =
             self.front.answered(now, key).unwrap_or_default();
-        let is_stormy = is_of_stormy_burst && (self.front.is_stormy(now) || self.gate.has_line());
+        let is_stormy = is_of_stormy_burst && (self.front.storm.is_on(now) || self.gate.has_line());
         let head = match fate {
             Fate::Answered => FromRelay::Reply { leader: server, is_stormy },
             _ => FromRelay::Overloaded { seq },

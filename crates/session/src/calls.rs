@@ -45,6 +45,10 @@ pub struct Call {
 }
 
 impl Call {
+    pub fn is_change(&self) -> bool {
+        self.slot.is_some()
+    }
+
     pub fn is_hopeless(&self, now: Time) -> bool {
         now - self.first_sent >= GIVE_UP
     }

@@ -361,6 +361,24 @@ async fn data_follows_a_storm_of_creates_a_window_at_a_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mount_that_creates_one_file_after_another_prolongs_a_storm_but_not_for_ever() {
+    let (mut world, sessions, creates) = storm().await;
+    write_in_turn(&sessions[..1]);
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    let mut made = 0;
+    loop {
+        let create = change(&sessions[39], SHARD);
+        sleep(MOMENT).await;
+        if world.answer_next().await.shard != SHARD {
+            break;
+        }
+        create.await;
+        made += 1;
+    }
+    assert!((21..60).contains(&made), "{made}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_in_it() {
     let (mut world, sessions, _unanswered) = storm().await;
     write_in_turn(&[sessions[0].clone(), world.open(RoutePolicy::Relay).await.0]);

@@ -1,0 +1,43 @@
+//! Whether a checkpoint's creates are under way, as far as one relay can tell.
+
+use std::time::Duration;
+
+use shoal_proto::Time;
+
+/// There is a *storm* while so many bursts, each of so many small requests, await answers. A few
+/// busy clients make none, however hard they try.
+const BURSTS: usize = 32;
+pub const BURST_SIZE: usize = 8;
+/// It is over once there has been no sign of it for this long.
+const LULL: Duration = Duration::from_millis(50);
+/// The kernel makes a mount's creates one at a time, so they trail the bursts. They keep the storm
+/// going, but only for this long, since any steady writer looks the same.
+const LONGEST_TAIL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Storm {
+    /// How many such bursts await answers.
+    pub bursts: usize,
+    last_seen_in_bursts: Time,
+    until: Time,
+}
+
+impl Storm {
+    pub fn is_on(&self, now: Time) -> bool {
+        self.bursts >= BURSTS || now < self.until
+    }
+
+    /// To be called before `bursts` falls.
+    pub fn pass_time(&mut self, now: Time) {
+        if self.bursts >= BURSTS {
+            (self.last_seen_in_bursts, self.until) = (now, now + LULL);
+        }
+    }
+
+    /// A small change that came by itself has been answered.
+    pub fn note_straggler(&mut self, now: Time) {
+        if now < self.until {
+            self.until = (now + LULL).min(self.last_seen_in_bursts + LONGEST_TAIL);
+        }
+    }
+}
