@@ -23,8 +23,9 @@ pub enum ToRelay {
 /// From a metadata server to a session that is connected to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromRelay {
-    /// Carries a final [`Reply`](crate::meta::Reply).
-    Reply { leader: NodeId, weather: Weather },
+    /// Carries a final [`Reply`](crate::meta::Reply). With `is_stormy`, the request was one of a
+    /// burst among many, and the file data that follows should be offered first.
+    Reply { leader: NodeId, is_stormy: bool },
     /// What was offered may be sent.
     Invitation,
     /// The request was turned away for now: back off, then send it again.
@@ -39,14 +40,4 @@ pub enum FromRelay {
     Stranded,
     /// The session is over.
     Ended,
-}
-
-/// A *storm* is many sessions' bursts at once, as at a checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Weather {
-    Calm,
-    /// Packets are short, so questions should share them.
-    Storm,
-    /// And the request was part of it, so the file data that follows should be offered first.
-    OwnStorm,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
-use shoal_proto::relay::{FromRelay, ToRelay, Weather};
+use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
@@ -362,13 +362,9 @@ impl<W: Wires> Router<W> {
         }
         let Answered { bulk_bytes, is_of_stormy_burst, company } =
             self.front.answered(now, key).unwrap_or_default();
-        let weather = match self.front.storm.is_on(now) || self.gate.has_line() {
-            true if is_of_stormy_burst => Weather::OwnStorm,
-            true => Weather::Storm,
-            false => Weather::Calm,
-        };
+        let is_stormy = is_of_stormy_burst && (self.front.storm.is_on(now) || self.gate.has_line());
         let head = match fate {
-            Fate::Answered => FromRelay::Reply { leader: server, weather },
+            Fate::Answered => FromRelay::Reply { leader: server, is_stormy },
             _ => FromRelay::Overloaded { seq },
         };
         let urgency = company.map_or(Urgency::Now, |linger| linger.urgency(self.load()));

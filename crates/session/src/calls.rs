@@ -49,10 +49,6 @@ impl Call {
         self.slot.is_some()
     }
 
-    pub fn is_query(&self) -> bool {
-        self.slot.is_none()
-    }
-
     pub fn is_hopeless(&self, now: Time) -> bool {
         now - self.first_sent >= GIVE_UP
     }
@@ -65,7 +61,6 @@ impl Call {
 pub struct Calls {
     last_seq: RequestSeq,
     open: BTreeMap<RequestSeq, Call>,
-    queries: usize,
     /// Only of shards with a change under way.
     slots: HashMap<ShardId, Slots>,
 }
@@ -107,7 +102,6 @@ impl Calls {
             }
         };
         self.last_seq.0 += 1;
-        self.queries += usize::from(slot.is_none());
         let Errand { shard, caller, released, .. } = errand;
         let seq = self.last_seq;
         let call = Call {
@@ -127,7 +121,6 @@ impl Calls {
     /// Returns the call, if it was still open, and another to send if its slot was waited for.
     pub fn finish(&mut self, now: Time, seq: RequestSeq) -> Option<(Call, Option<RequestSeq>)> {
         let call = self.open.remove(&seq)?;
-        self.queries -= usize::from(call.is_query());
         let Some(slot) = call.slot else { return Some((call, None)) };
         let slots = self.slots.get_mut(&call.shard).expect("a change holds a slot");
         slots.free(slot);
@@ -137,11 +130,6 @@ impl Calls {
         }
         let next = parked.and_then(|(errand, waiter)| self.begin(now, errand, waiter));
         Some((call, next))
-    }
-
-    /// How many of the open calls are queries.
-    pub fn queries(&self) -> usize {
-        self.queries
     }
 
     pub fn get_mut(&mut self, seq: RequestSeq) -> Option<&mut Call> {

@@ -8,7 +8,7 @@ use shoal_config::RoutePolicy;
 use shoal_proto::lock::Release;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
-use shoal_proto::relay::{ToRelay, Weather};
+use shoal_proto::relay::ToRelay;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 use tokio::sync::oneshot;
@@ -110,13 +110,8 @@ impl<W: Wires> Courier<W> {
         self.finish(now, reply);
     }
 
-    pub fn note_weather(&mut self, now: Time, weather: Weather) {
-        if weather != Weather::Calm {
-            self.routes.note_storm(now);
-        }
-        if weather == Weather::OwnStorm {
-            self.bulk.hush(now);
-        }
+    pub fn hush(&mut self, now: Time) {
+        self.bulk.hush(now);
     }
 
     /// `None` if the data may be sent now.
@@ -245,17 +240,9 @@ impl<W: Wires> Courier<W> {
     }
 
     fn send_first(&mut self, now: Time, seq: RequestSeq) {
-        let has_other_queries = self.calls.queries() > 1;
         let call = self.calls.get_mut(seq).expect("the call has just begun");
         if call.request.len() > MAX_REQUEST_BYTES {
             return self.fail(now, seq, Errno::TooLarge);
-        }
-        if call.is_query()
-            && has_other_queries
-            && let Some(due) = self.routes.next_shared_packet(now)
-        {
-            call.due = due;
-            return self.wires.reschedule();
         }
         let shard = call.shard;
         let server = if self.routes.called(now) { self.links.relay } else { self.route(shard) };

@@ -17,9 +17,6 @@ const STEADY_WITHIN: Duration = Duration::from_secs(2);
 /// one packet to the relay, where directly each would have its own.
 const LONE_CALLS: u32 = 4;
 const BURST_GAP: Duration = Duration::from_millis(1);
-/// For how long a word of a storm holds, and how long a steady session's queries then gather.
-const STORM_NEWS: Duration = Duration::from_millis(200);
-const STORM_LINGER: Duration = Duration::from_millis(25);
 
 pub struct Routes {
     policy: RoutePolicy,
@@ -28,8 +25,6 @@ pub struct Routes {
     streak: Streak,
     last_call: Time,
     calls_in_a_row: u32,
-    stormy_until: Time,
-    shared_packet: Time,
 }
 
 #[derive(Default)]
@@ -43,8 +38,8 @@ struct Streak {
 
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
-        let (leaders, streak, last_call, stormy_until, shared_packet) = Default::default();
-        Self { policy, leaders, streak, last_call, calls_in_a_row: 0, stormy_until, shared_packet }
+        let (leaders, streak, last_call) = Default::default();
+        Self { policy, leaders, streak, last_call, calls_in_a_row: 0 }
     }
 
     pub fn is_always_direct(&self) -> bool {
@@ -56,21 +51,6 @@ impl Routes {
         let follows_closely = now - std::mem::replace(&mut self.last_call, now) < BURST_GAP;
         self.calls_in_a_row = if follows_closely { self.calls_in_a_row + 1 } else { 1 };
         self.calls_in_a_row > LONE_CALLS && !self.is_always_direct()
-    }
-
-    pub fn note_storm(&mut self, now: Time) {
-        self.stormy_until = now + STORM_NEWS;
-    }
-
-    /// In a storm, when the next packet of gathered queries goes to the relay.
-    pub fn next_shared_packet(&mut self, now: Time) -> Option<Time> {
-        if now >= self.stormy_until || !self.streak.was_steady {
-            return None;
-        }
-        if self.shared_packet <= now {
-            self.shared_packet = now + STORM_LINGER;
-        }
-        Some(self.shared_packet)
     }
 
     /// The server to send to instead of the relay, if there is a connection to it.
