@@ -56,7 +56,5 @@ of the very commit that it made room for.
 
 ## Open
 
-- A change that was given up after 120 s may still be held by a relay for 20 s, and be applied after
-  a later one. For an unlock, that would end its owner's next lock. This is reasoned, not reproduced.
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
   bounded in number, not in bytes.

@@ -42,6 +42,9 @@ pub struct Call {
     pub refusals: u32,
     pub waiter: Waiter,
     slot: Option<Slot>,
+    /// A change that is given up may still be applied, after a later one. For a file lock that could
+    /// end its owner's next, so it is sent for as long as the session lasts.
+    may_give_up: bool,
 }
 
 impl Call {
@@ -50,7 +53,7 @@ impl Call {
     }
 
     pub fn is_hopeless(&self, now: Time) -> bool {
-        now - self.first_sent >= GIVE_UP
+        self.may_give_up && now - self.first_sent >= GIVE_UP
     }
 }
 
@@ -90,6 +93,7 @@ impl Slots {
 impl Calls {
     /// Returns the call to send now, unless it must wait for a slot.
     pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
+        let may_give_up = !matches!(errand.ask, Ask::Change(Change::Lock { .. }));
         let (slot, body) = match errand.ask {
             Ask::Query(query) => (None, Body::Query(query)),
             Ask::Change(change) => {
@@ -113,6 +117,7 @@ impl Calls {
             refusals: 0,
             waiter,
             slot,
+            may_give_up,
         };
         self.open.insert(seq, call);
         Some(seq)

@@ -87,7 +87,7 @@ impl Binding {
         }
         let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
         match result {
-            Ok(_) | Err(Errno::TimedOut) => turn.insert(range, self.handle),
+            Ok(_) => turn.insert(range, self.handle),
             // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
             // want the file alone would wait for each other for ever.
             Err(Errno::WouldBlock) if lock.family == LockFamily::Flock => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
-use shoal_proto::lock::{LockKey, Release, Stamp};
+use shoal_proto::lock::{FileLock, LockFamily, LockKey, LockMode, Release, Stamp};
 use shoal_proto::meta::{Answer, Body, Change, FromShard, Query, Refusal, ToShard, XattrMode};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, NodeId, ShardId, Slot, Term};
@@ -453,4 +453,16 @@ async fn an_eviction_ends_calls_and_recalls() {
     assert!(session.is_ended());
     assert_eq!(recalls.next().await, None);
     assert_eq!(change(&session, SHARD).await.result, Err(Refusal::Evicted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlock_is_never_given_up_lest_it_be_applied_after_the_next_lock() {
+    let (mut world, session) = start().await;
+    let (family, mode) = (LockFamily::Flock, LockMode::Unlocked);
+    let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    let unlock = Change::Lock { file: FileId::ROOT, lock };
+    let unlock = session.change(SHARD, Caller::root(), Vec::new(), unlock);
+    let copies = arrivals(&mut world, Duration::from_secs(300)).await;
+    world.reply(copies.last().unwrap(), Ok(Answer::Done));
+    assert_eq!(unlock.await.result, Ok(Answer::Done));
 }
