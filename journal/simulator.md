@@ -63,6 +63,8 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
   after 60 s, whatever the cause. Now only an eviction or an outage longer than that excuses one.
 - A client that woke after its eviction with a write to flush hung for two minutes (seed 13636). The
   object servers refused its old map, and an ended session is sent no newer one. It now fails at once.
+- A new shard was given a directory before it had heard that it was born, and refused to split it
+  (seed 1002519, which passes with the fix). Having the directory is now proof enough.
 - The search of one Raft group found a deadlock and a panic (`rejoin.md`), and damaging real files
   found an endless loop in RocksDB (`store.md`).
 
@@ -72,6 +74,7 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 | 55064cb | 10,000 to 19,999 | 13.7 million | 132,000 | 117 hours | 13636, above |
 | 9826343 | 20,000 to 29,999 | 13.5 million | 133,000 | 117 hours | none |
 | bbc6350 | 1,000,000 to 1,001,999 | 2.8 million | 23,000, of which 1,993 lost tables | 23 hours | none |
+| b4e7d4b | 1,002,000 to 1,003,999 | 2.9 million | about as many | 23 hours | 1002519, above |
 
 A new kind of fault would deal every seed afresh, so tables are lost only from seed 1,000,000 on.
 

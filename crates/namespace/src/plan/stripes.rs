@@ -15,13 +15,13 @@ impl Planner<'_> {
         let summary = self.own_node(dir)?;
         require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
         require(self.caller.owns(summary.access), Errno::NotPermitted)?;
-        let shards = self.setting.shards;
+        // A new shard may be given a directory before it hears that it is counted, which that proves.
+        let shards = self.setting.shards.max(dir.shard().0 + 1);
         let stripes = Stripes::new(if count == 0 { shards } else { count }, shards);
         if summary.stripes.count() == stripes.count() {
             return Ok(Outcome::Done);
         }
         require(!summary.stripes.is_split(), Errno::Exists)?;
-        require(dir.shard().0 < shards, Errno::Stale)?;
 
         let home = self.setting.view.attr(dir).ok_or(Errno::Stale)?;
         require(home.size <= MAX_NAMES_TO_SPLIT, Errno::NotEmpty)?;

@@ -217,3 +217,14 @@ fn a_new_leader_does_not_go_on_with_a_listing_whose_snapshot_it_lacks() {
         assert_eq!(world.query(shard, page.clone()), Err(Errno::Stale.into()));
     }
 }
+
+#[test]
+fn a_new_shard_splits_a_directory_before_it_has_heard_that_it_is_counted() {
+    let (mut world, newest) = (World::new(4, 0), ShardId(3));
+    let mut dirs = (0..).map(|number| world.mkdir(ROOT, &format!("dir{number}")));
+    let dir = dirs.find(|dir| dir.shard() == newest).unwrap();
+    world.pass(std::time::Duration::from_secs(1));
+    world.fail_over_knowing(newest, 3);
+    assert_eq!(world.change(Change::Split { dir, stripes: 0 }), Ok(Answer::Done));
+    world.assert_sound();
+}

@@ -59,17 +59,15 @@ pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
     Change::Rename { dir, name: name(from), to_dir, to_name: name(to), to_stripes, mode }
 }
 
+fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
+    let capability_key = CapabilityKey([1; 32]);
+    Shard::new(Config { id, name_key: NAME_KEY, shards, capability_key, squash_root: false, seed })
+}
+
 impl World {
     pub fn new(shards: u16, seed: u64) -> Self {
         let server = |id| Server {
-            shard: Shard::new(Config {
-                id: ShardId(id),
-                name_key: NAME_KEY,
-                shards,
-                capability_key: CapabilityKey([1; 32]),
-                squash_root: false,
-                seed,
-            }),
+            shard: new_shard(ShardId(id), shards, seed),
             store: MemoryStore::default(),
             term: Term(0),
             log: Vec::new(),
@@ -103,6 +101,12 @@ impl World {
             shard.load(cx.store);
             shard.lead(cx, term);
         });
+    }
+
+    /// The shard gets a leader that has heard of only so many shards.
+    pub fn fail_over_knowing(&mut self, id: ShardId, shards: u16) {
+        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0);
+        self.fail_over(id);
     }
 
     pub fn tick(&mut self) {
