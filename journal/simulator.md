@@ -75,6 +75,7 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 | 9826343 | 20,000 to 29,999 | 13.5 million | 133,000 | 117 hours | none |
 | bbc6350 | 1,000,000 to 1,001,999 | 2.8 million | 23,000, of which 1,993 lost tables | 23 hours | none |
 | b4e7d4b | 1,002,000 to 1,003,999 | 2.9 million | about as many | 23 hours | 1002519, above |
+| a87aaa6 | 0 to 1,999 | 2.8 million | | 23 hours | none |
 
 A new kind of fault would deal every seed afresh, so tables are lost only from seed 1,000,000 on.
 
