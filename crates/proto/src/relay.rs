@@ -11,7 +11,7 @@ use crate::{NodeId, RequestSeq, ShardId};
 pub enum ToRelay {
     /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
     /// again to each new leader of the shard, until one answers.
-    Request { shard: ShardId, seq: RequestSeq, is_change: bool },
+    Request { shard: ShardId, seq: RequestSeq, is_create: bool },
     /// Carries a list of [`Release`](crate::lock::Release)s.
     Release { shard: ShardId },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.

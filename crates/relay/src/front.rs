@@ -30,7 +30,7 @@ pub type Key = (SessionId, RequestSeq);
 pub struct Arrival {
     pub seq: RequestSeq,
     pub shard: ShardId,
-    pub is_change: bool,
+    pub is_create: bool,
     pub request: Bytes,
 }
 
@@ -47,7 +47,7 @@ pub struct Held {
     pub place: Place,
     /// It came by itself, so its client probably does nothing but wait for it.
     pub is_lone: bool,
-    is_change: bool,
+    is_create: bool,
     burst: u64,
     since: Time,
 }
@@ -137,7 +137,7 @@ impl Front {
                 lane: if is_large { Lane::Bulk } else { Lane::Forward },
                 place: Place::AwaitingLeader,
                 is_lone: size == 1 && !self.is_deep(session),
-                is_change: arrival.is_change,
+                is_create: arrival.is_create,
                 burst: self.last_burst,
                 since: now,
             };
@@ -153,7 +153,7 @@ impl Front {
     pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
         self.storm.pass_time(now);
         let (held, burst) = self.remove(key)?;
-        if held.is_lone && held.is_change && held.lane != Lane::Bulk {
+        if held.is_lone && held.is_create {
             self.storm.note_straggler(now);
         }
         self.latency.record(now - held.since);

@@ -13,6 +13,8 @@ use shoal_proto::{HashMap, SessionId, Time};
 const WINDOW_BYTES: usize = 8 << 20;
 /// No storm shuts the gate on anyone for longer.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
+/// Nor does a full window. On a starved server it is the window that limits the flow.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// An invitation counts for this long, so that a dead shard or client does not fill the window.
 const INVITATION: Duration = Duration::from_millis(250);
 /// A client that is not let in line sends when it tires of waiting.
@@ -58,8 +60,13 @@ impl Gate {
             self.invited_bytes -= self.invited.remove(&session).unwrap_or(0);
         }
         let has_room = self.invited_bytes < WINDOW_BYTES;
-        let is_due = |offer: &mut Offer| !is_stormy || now - offer.since >= LONGEST_YIELD;
-        let Offer { session, bytes, .. } = self.line.pop_front_if(|it| has_room && is_due(it))?;
+        let patience = match (has_room, is_stormy) {
+            (true, false) => Duration::ZERO,
+            (true, true) => LONGEST_YIELD,
+            (false, _) => LONGEST_WAIT,
+        };
+        let Offer { session, bytes, .. } =
+            self.line.pop_front_if(|it| now - it.since >= patience)?;
         *self.invited.entry(session).or_default() += bytes;
         self.invited_bytes += bytes;
         self.expiries.push_back((now + INVITATION, session));

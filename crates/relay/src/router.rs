@@ -156,8 +156,8 @@ impl<W: Wires> Router<W> {
         let (mut small, mut large) = (Vec::new(), Vec::new());
         for (head, payload) in messages {
             match head {
-                ToRelay::Request { shard, seq, is_change } => {
-                    let arrival = Arrival { seq, shard, is_change, request: payload };
+                ToRelay::Request { shard, seq, is_create } => {
+                    let arrival = Arrival { seq, shard, is_create, request: payload };
                     if arrival.is_large() { &mut large } else { &mut small }.push(arrival);
                 }
                 ToRelay::Release { shard } => {

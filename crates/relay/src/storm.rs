@@ -34,7 +34,7 @@ impl Storm {
         }
     }
 
-    /// A small change that came by itself has been answered.
+    /// A create that came by itself has been answered.
     pub fn note_straggler(&mut self, now: Time) {
         if now < self.until {
             self.until = (now + LULL).min(self.last_seen_in_bursts + LONGEST_TAIL);

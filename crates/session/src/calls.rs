@@ -33,6 +33,7 @@ pub struct Call {
     pub shard: ShardId,
     /// Encoded once, so that every copy is the same request.
     pub request: Bytes,
+    pub is_create: bool,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -48,10 +49,6 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn is_change(&self) -> bool {
-        self.slot.is_some()
-    }
-
     pub fn is_hopeless(&self, now: Time) -> bool {
         self.may_give_up && now - self.first_sent >= GIVE_UP
     }
@@ -93,6 +90,7 @@ impl Slots {
 impl Calls {
     /// Returns the call to send now, unless it must wait for a slot.
     pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
+        let is_create = matches!(errand.ask, Ask::Change(Change::Create { .. }));
         let may_give_up = !matches!(errand.ask, Ask::Change(Change::Lock { .. }));
         let (slot, body) = match errand.ask {
             Ask::Query(query) => (None, Body::Query(query)),
@@ -111,6 +109,7 @@ impl Calls {
         let call = Call {
             shard,
             request: codec::encode(&Request { seq, caller, released, body }).into(),
+            is_create,
             first_sent: now,
             via: None,
             due: now,

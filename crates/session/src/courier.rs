@@ -253,7 +253,7 @@ impl<W: Wires> Courier<W> {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
         call.due = now + SILENCE.mul_f64(self.skew);
-        let head = ToRelay::Request { shard: call.shard, seq, is_change: call.is_change() };
+        let head = ToRelay::Request { shard: call.shard, seq, is_create: call.is_create };
         if !self.wires.send(server, head, &call.request) {
             self.refused(now, seq);
         }

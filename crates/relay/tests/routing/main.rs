@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
 use shoal_proto::lock::{FileLock, LockFamily, LockKey, LockMode, Release, Stamp};
-use shoal_proto::meta::{Answer, Body, Change, FromShard, Query, Refusal, ToShard, XattrMode};
+use shoal_proto::meta::{
+    Answer, Body, Change, FromShard, NewNode, Query, Refusal, ToShard, XattrMode,
+};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
-use shoal_proto::{Caller, Errno, FileId, NodeId, ShardId, Slot, Term};
+use shoal_proto::{Caller, Errno, FileId, Kind, Name, NodeId, ShardId, Slot, Term};
 use shoal_relay::{Inbound, Outbound};
 use shoal_rpc::PATIENCE;
 use shoal_session::{Outcome, Session};
@@ -367,7 +369,9 @@ async fn a_mount_that_creates_one_file_after_another_prolongs_a_storm_but_not_fo
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
     let mut made = 0;
     loop {
-        let create = change(&sessions[39], SHARD);
+        let (name, node) = (Name::new(b"restart").unwrap(), NewNode::new(Kind::File, 0o644));
+        let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
+        let create = sessions[39].change(SHARD, Caller::root(), Vec::new(), create);
         sleep(MOMENT).await;
         if world.answer_next().await.shard != SHARD {
             break;
