@@ -12,6 +12,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub enum Bulk {
     HushedUntil(Time),
+    /// Heeds no storm until then.
+    HurriedUntil(Time),
     Waiting {
         /// Each goes on when it is dropped.
         senders: Vec<oneshot::Sender<()>>,
@@ -25,8 +27,10 @@ impl Bulk {
     pub const FREE: Self = Self::HushedUntil(Time(Duration::ZERO));
 
     pub fn hush(&mut self, now: Time) {
-        if let Self::HushedUntil(until) = self {
-            *until = now + HUSH;
+        match *self {
+            Self::Waiting { .. } => {}
+            Self::HurriedUntil(until) if now < until => {}
+            _ => *self = Self::HushedUntil(now + HUSH),
         }
     }
 

@@ -9,6 +9,7 @@ use shoal_proto::lock::Release;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::ToRelay;
+use shoal_proto::time::LEASE;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 use tokio::sync::oneshot;
@@ -126,9 +127,15 @@ impl<W: Wires> Courier<W> {
     }
 
     pub fn release_bulk(&mut self, now: Time) {
-        if std::mem::replace(&mut self.bulk, Bulk::FREE).deadline().is_some() {
+        if self.bulk.deadline().is_some() {
+            self.bulk = Bulk::FREE;
             self.count_debt(now, self.links.relay, -1);
         }
+    }
+
+    pub fn hurry_bulk(&mut self, now: Time) {
+        self.release_bulk(now);
+        self.bulk = Bulk::HurriedUntil(now + LEASE);
     }
 
     pub fn refused(&mut self, now: Time, seq: RequestSeq) {

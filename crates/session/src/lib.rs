@@ -173,6 +173,11 @@ impl Session {
         }
     }
 
+    /// Lets file data go at once, storm or not, because a shard waits for it for only a lease.
+    pub fn hurry(&self) {
+        self.0.shared.with(|courier, now| courier.hurry_bulk(now));
+    }
+
     /// Gives locks back. If this is lost, the shard calls for them again.
     pub fn release(&self, shard: ShardId, releases: Vec<Release>) {
         self.0.shared.with(|courier, _| courier.release(shard, &releases));

@@ -165,6 +165,7 @@ impl OpenInode {
 
     /// Answers a recall of the `Write` lock, in the background.
     pub fn commit_and_release(self: Arc<Self>, tenure: &Arc<Tenure>, recall: Release) {
+        tenure.session.hurry();
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
             return;
         }

@@ -391,6 +391,19 @@ async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_
 }
 
 #[tokio::test(start_paused = true)]
+async fn data_that_a_reader_waits_for_goes_at_once_however_the_storm_goes_on() {
+    let (mut world, sessions, creates) = storm().await;
+    write_in_turn(&sessions[..1]);
+    sleep(MOMENT).await;
+    sessions[0].hurry();
+    let its_own = creates.iter().filter(|create| create.request().0 == sessions[0].id());
+    its_own.for_each(|create| world.reply(create, Ok(Answer::Done)));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+    write_in_turn(&sessions[..1]);
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn data_that_waits_for_a_dead_relay_goes_by_another() {
     let (mut world, sessions, creates) = storm().await;
     let its_own = creates.iter().filter(|create| create.request().0 == sessions[0].id());
