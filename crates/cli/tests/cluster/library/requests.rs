@@ -165,3 +165,48 @@ async fn opening_to_read_and_write_leaves_other_readers_their_caches_until_the_f
     };
     cost(&pair, cached, write).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stat_sees_a_live_writers_bytes_in_a_storm() {
+    use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+
+    let cluster = cluster!(meta: 4);
+    let [writer, reader] = &clients(&cluster).await;
+    let gate = create(reader, "/gate").await;
+    let (family, mode) = (LockFamily::Fcntl, LockMode::Exclusive);
+    let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: 9 };
+    gate.try_lock(lock).await.unwrap();
+    let mut dirs = Vec::new();
+    for number in 0..32 {
+        let dir = root(writer).mkdir(format!("/{number}"), 0o755).await.unwrap().file;
+        dirs.extend((dir.shard() != gate.id().shard()).then_some(number));
+    }
+
+    // Each of these waits a second for its answer, so that many bursts are under way at once.
+    let storm = async {
+        loop {
+            for _ in 0..16 {
+                let query = Query::TestLock { file: gate.id(), lock, wait: true };
+                drop(writer.session().query(gate.id().shard(), ROOT.clone(), Vec::new(), query));
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let story = async {
+        tokio::time::sleep(2 * LEASE).await;
+        let mut sizes = Vec::new();
+        for (dir, pause) in dirs.iter().zip([0, 200, 400, 600, 800, 1000]) {
+            let path = format!("/{dir}/file");
+            let file = create(writer, &path).await;
+            file.write(0, b"hello").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+            sizes.push(root(reader).stat(&path).await.unwrap().size);
+            file.close().await.unwrap();
+        }
+        sizes
+    };
+    tokio::select! {
+        () = storm => {}
+        sizes = story => assert_eq!(sizes, [5; 6]),
+    }
+}
