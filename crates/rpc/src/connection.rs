@@ -82,10 +82,6 @@ impl Endpoint {
         outbox: &Outbox,
         patience: Duration,
     ) -> Result<Connection, DialError> {
-        let _turn = match lane {
-            Lane::Object => Some(self.env().await_turn_to_dial().await),
-            _ => None,
-        };
         let counted = self.env().count_connection();
         let attempt = || async {
             let stream = self.env().net().connect(&target.address).await?;

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use shoal_proto::{Time, Timestamp};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// What a method of a trait object returns in place of being `async`.
 pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
@@ -47,10 +46,6 @@ pub trait Accept: Send {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
 }
 
-/// How many connections to object servers a process makes at a time. A checkpoint needs a million.
-/// Begun all at once they time out together, are begun again, and crowd out even the heartbeats.
-const BULK_DIALS: usize = 32;
-
 /// One process's world. Clients that share a process should share one, since they share its files.
 #[derive(Clone)]
 pub struct Env(Arc<World>);
@@ -61,7 +56,6 @@ struct World {
     seed: [u8; 32],
     draws: AtomicU64,
     connections: AtomicUsize,
-    bulk_dials: Semaphore,
 }
 
 impl Env {
@@ -75,8 +69,7 @@ impl Env {
         net: Arc<dyn Net>,
         seed: [u8; 32],
     ) -> Self {
-        let (draws, connections, bulk_dials) = (0.into(), 0.into(), Semaphore::new(BULK_DIALS));
-        Self(Arc::new(World { clock, net, seed, draws, connections, bulk_dials }))
+        Self(Arc::new(World { clock, net, seed, draws: 0.into(), connections: 0.into() }))
     }
 
     pub fn now(&self) -> Time {
@@ -99,10 +92,6 @@ impl Env {
     /// Whether there is room for connections that are merely nice to have.
     pub fn has_spare_connections(&self) -> bool {
         self.0.connections.load(Relaxed) < self.0.net.connection_limit() / 2
-    }
-
-    pub(crate) async fn await_turn_to_dial(&self) -> SemaphorePermit<'_> {
-        self.0.bulk_dials.acquire().await.expect("it is never closed")
     }
 
     pub(crate) fn is_out_of_connections(&self) -> bool {
