@@ -226,7 +226,9 @@ fn a_layout_is_inherited_and_honoured() {
 
     let shown = stripe(&here.join("day/out"));
     assert_eq!([&shown["stripe_count"], &shown["stripe_size"]], [&json!(2), &json!(256 << 10)]);
-    assert_eq!(shown["codes"].as_object().unwrap().keys().next_back().unwrap(), "2+2");
+    // A commit in mid-write leaves an odd end, in a narrower code or inline.
+    let codes = shown["codes"].as_object().unwrap().keys();
+    assert_eq!(codes.filter(|code| *code != "inline").max().unwrap(), "2+2");
 
     run(&mut shoal("setstripe -c -1", &here.join("new")));
     assert_eq!(run(&mut shoal("getstripe -c", &there.join("new"))), "-1\n");
