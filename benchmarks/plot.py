@@ -10,6 +10,7 @@ The folder has `runs.json`: the `rounds` of `shoal bench checkpoint --json` unde
 import itertools
 import json
 import pathlib
+import statistics
 import sys
 
 import matplotlib.pyplot as plt
@@ -60,7 +61,7 @@ save(axes, "failover.png")
 axes = figure("Saturated creates in one directory", "metadata servers", "thousands a second")
 rates = {int(servers): rates for servers, rates in runs["scaling"].items()}
 fewest, most = min(rates), max(rates)
-for_each = sum(rates[fewest]) / len(rates[fewest]) / fewest / 1000
+for_each = statistics.median(rates[fewest]) / fewest / 1000
 axes.plot([0, most], [0, most * for_each], ":", color="grey", label="linear")
 points = [(servers, rate / 1000) for servers in rates for rate in rates[servers]]
 axes.plot(*zip(*points), "o", color=CREATES, label="each run")

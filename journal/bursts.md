@@ -45,3 +45,21 @@ would starve, and a leader with a backlog hands over: load alone would cause ele
 
 **Blob files have no cache of their own.** We once blamed that for [slow analysis](analysis.md), and
 were wrong.
+
+## Packed rows
+
+In a long run of creates, a fifth of the servers' samples were still the kernel zeroing pages, most of
+them for the hash table: a row took two allocations and its key twice. Rows now lie end to end in large
+chunks (`native::layer`), and the encoder no longer calls `memcpy` for each small number. For 2 million
+creates on a busy machine, one run each, samples fell from 117,000 to 90,000, and those in zeroing from
+18,000 to 1,900.
+
+On an idle machine the gain is small, and the ranges overlap. `benchmarks/one-machine.sh`, three runs
+each in turn:
+
+| | c4a5869 | dd7b0b6 |
+|---|---|---|
+| slowest create of nine rounds, s: median, worst | 0.97, 2.16 | 0.84, 0.88 |
+| CPU for a create, µs: median, worst | 39, 78 | 33, 37 |
+
+The old code's worst round was the first that the machine ever ran.

@@ -42,7 +42,13 @@ loss of another with a spare under a new name. It found the bug with a spare tha
 tells of. After the fix the cluster was healthy 64 s after that loss, each checkpoint verified its
 20,000 files, and `fsck` was clean.
 
-It was then followed on nine separate virtual machines, with the package of 7e1b2b4: seven servers
+At 9ef4463 it was followed on twelve fresh virtual machines, with the example's 19 servers. They had
+neither systemd nor ssh, so the package and the output of `shoal init` were copied by other means, and the
+servers started by the guide's other recipe. A checkpoint from both clients verified 20,000 files, and so
+did one after a host with a manager and a metadata server had been destroyed. Six seconds after a new
+machine took its name the cluster was healthy; sums matched, and `fsck` found nothing dangling or missing.
+
+Before that it was followed on nine separate virtual machines, with the package of 7e1b2b4: seven servers
 and two clients, `mount -t shoal`, and a checkpoint from both clients. A machine with a manager and a
 metadata server was destroyed. The checkpoint ran again without an error, and `status` named both. A
 new machine under the same name made the cluster healthy, the files had the same sums, and `fsck` was

@@ -57,6 +57,11 @@ each, from 1 to 10 ms, and a lone request about 1 ms at a hop.
   0.7 s with empty files and about 1.5 s with 4 KiB, because what the two share is CPU. So while 32 or
   more bursts are open, a relay keeps all but 32 large requests in line, for 1.5 s at most. It
   counts bursts and not requests, so that a few clients deleting old checkpoints do not slow every close.
+  That was later replaced by [holding the data in the clients](invitations.md).
+
+- **A client with many requests under way** gets its replies a little later, together, even if they came
+  apart. In a closed loop its bursts otherwise crumble into single packets. On 6 servers: 220,000 creates
+  a second against 193,000, one run each, which is within the noise.
 
 ## Overload
 

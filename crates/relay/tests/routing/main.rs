@@ -322,6 +322,7 @@ async fn storm() -> (World, Vec<Session>, Vec<Delivery>) {
     sessions.iter().for_each(|session| (0..21).for_each(|_| drop(change(session, SHARD))));
     sleep(5 * MOMENT).await;
     let mut creates = Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()));
+    assert_eq!(creates.len(), 40 * 21);
     for session in &sessions[..20] {
         let at = creates.iter().position(|create| create.request().0 == session.id()).unwrap();
         world.reply(&creates.remove(at), Ok(Answer::Done));
@@ -354,12 +355,13 @@ async fn data_follows_a_storm_of_creates_a_window_at_a_time() {
 
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
     let window = arrivals(&mut world, 10 * MOMENT).await;
-    assert!((2..10).contains(&window.len()), "{}", window.len());
+    assert_eq!(window.len(), 8);
     world.reply(&window[0], Ok(Answer::Done));
     assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
 
     // Those that are never answered make room all the same.
-    assert_eq!(arrivals(&mut world, Duration::from_millis(1500)).await.len(), 19 - window.len());
+    assert_eq!(arrivals(&mut world, 25 * MOMENT).await.len(), 8);
+    assert_eq!(arrivals(&mut world, 25 * MOMENT).await.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
