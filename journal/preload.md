@@ -160,3 +160,19 @@ remove is level (and behind by the median at 3,901 bytes), and the mount alone l
 3,901-byte creates. With 32 changes in flight, 16 cores are most of the limit, while the mount alone,
 with 8, is limited by latency and gained more from the same work. Switching off the look-ahead of
 `queue.rs` should slow the mount by a sixth and about restore the ratio. We kept the faster mount.
+
+## Once more, with the machine to itself
+
+Both runs above shared the machine, and disagreed. So we made one more, of five turns, on the final code
+(9ef4463), on all 32 cores with nothing else running. Empty files, in thousands a second:
+
+| | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 6.5, 6.0, 6.2, 6.7, 5.8 | 46 to 57 | 24 to 33 | 4.5 to 6.0 |
+| Shoal, preloaded | 21.7, 21.4, 19.4, 19.4, 18.7 | 83 to 112 | 35 to 52 | 17.5 to 22.5 |
+| MooseFS | 12.4 to 13.7 | 23 to 27 | 21 to 26 | 14.1 to 16.3 |
+| GlusterFS | 3.2 to 3.6 | 9.2 to 10.5 | 8.7 to 9.5 | 3.3 to 4.0 |
+| CephFS | 1.2 to 1.5 | 2.0 to 2.8 | 2.2 to 2.9 | 0.9 to 1.1 |
+
+Preloaded, Shoal's worst turn is ahead of every peer's best, in every phase. Its creates were 3.3, 3.6,
+3.1, 2.9 and 3.3 times the mount's.
