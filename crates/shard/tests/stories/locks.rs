@@ -86,14 +86,20 @@ fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it
     assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Subdirs(ROOT));
 }
 
-#[test]
-fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
+/// A directory, and names in it whose absence `HOLDER` has cached.
+fn holding_absent_names() -> (World, FileId, Vec<String>) {
     let mut world = World::new(4, 1);
     let dir = world.mkdir(ROOT, "run");
     let others = std::mem::replace(&mut world.session, HOLDER);
     let absent: Vec<_> = (0..8).map(|n| format!("absent{n}")).collect();
     absent.iter().for_each(|text| assert_eq!(world.lookup(dir, text), None));
     world.session = others;
+    (world, dir, absent)
+}
+
+#[test]
+fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
+    let (mut world, dir, absent) = holding_absent_names();
 
     let split = world.begin(Change::Split { dir, stripes: 0 });
     world.pass(LEASE / 10);
@@ -112,12 +118,7 @@ fn a_split_goes_ahead_of_a_silent_holder_whose_names_alone_then_wait() {
 
 #[test]
 fn a_holder_that_a_split_has_passed_does_not_wait_for_its_own_lock() {
-    let mut world = World::new(4, 1);
-    let dir = world.mkdir(ROOT, "run");
-    let others = std::mem::replace(&mut world.session, HOLDER);
-    let absent: Vec<_> = (0..8).map(|n| format!("absent{n}")).collect();
-    absent.iter().for_each(|text| assert_eq!(world.lookup(dir, text), None));
-    world.session = others;
+    let (mut world, dir, absent) = holding_absent_names();
     world.begin(Change::Split { dir, stripes: 0 });
     world.pass(LEASE / 10);
 
