@@ -40,6 +40,11 @@ turn, both gained, though that also has the [packed rows](bursts.md#packed-rows)
 | c4a5869 | 1.49 to 3.35, median 1.98 | 3.7 to 5.5, median 4.2 |
 | dd7b0b6 | 1.18 to 1.73, median 1.30 | 3.3 to 3.9, median 3.5 |
 
+**The window's size** was not settled cleanly. On 6 servers, 4 and 8 MiB could not be told apart. With 4, one
+recovery storm on a shared machine closed in 7.5 s against its limit of 5; with 8, runs on tmpfs took 4.3 to
+5.2 s. Those were of different commits and did not take turns. An offer also passes a full window after 1.5 s,
+which was meant to help a starved server and did not visibly do so.
+
 ## Mounts
 
 A mount's creates come one at a time, so they are still going when the bursts are done and the gate
@@ -76,7 +81,7 @@ that brings a name to its new stripe has shown that it is done with that lock (d
 
 With 68 KiB files and 60 object servers on the small cluster, the slowest create took 2.05 s and the
 slowest close 17.9 s. At full scale, with 300, **the run did not finish**: we stopped it after 150 s. The
-clients need 1.2 million new connections. Eight of that day's client machines had 1,476 clients each
+clients need 1.2 million new connections. Eight of the client machines had 1,476 clients each
 behind one network tunnel; they showed tens of thousands of half-made connections, and the managers logged
 some 19,000 evictions. They, all three on one machine of 2 cores, also changed leader twice. So
 **load alone caused evictions**. Before invitations, on 40 equal machines, the same run took 25.9 s with no

@@ -28,3 +28,8 @@ client that has a file's attributes cached may see an older access time than the
 
 **Write locks are shared.** They exclude nobody. They only record who must be asked to commit
 before another session's `stat` is answered.
+
+**A change to a file lock is never given up.** Any other change fails after 120 s, and may yet be applied
+later. A late unlock could end its owner's next lock, and leave two holders. Ending the session instead
+would drop every other file's unflushed writes. So the call waits for its shard, or for an eviction; the
+price is that it can hang for as long as the shard is down. This was reasoned, not reproduced.
