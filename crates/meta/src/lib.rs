@@ -14,14 +14,14 @@ mod steward;
 use std::sync::Arc;
 
 use home::Directory;
-pub use home::{Home, Memo};
+pub use home::Home;
 use host::{Host, Intake};
 use shoal_config::NodeConfig;
 use shoal_node::{Error, Peers};
 use shoal_relay::Relay;
 use shoal_replica::{Platform, Replicas};
 use shoal_rpc::{Endpoint, Lane};
-use shoal_session::Managers;
+use shoal_session::{Gossip, Managers};
 use steward::Steward;
 
 /// Each replica has a thread besides.
@@ -50,9 +50,11 @@ pub async fn serve(
     intake.connect(&replicas);
     tracing::info!(address = config.address(), "serving");
 
-    let steward = Steward::new(&endpoint, config, &host, &replicas, home);
+    let gossip = Gossip::new(&endpoint);
+    let steward = Steward::new(&endpoint, config, &host, &replicas, home, gossip.clone());
+    let maps = gossip.serve(listener.open(Lane::Gossip));
     let managers = Managers::new(&endpoint, &config.managers);
     let detours = detour::serve(listener.open(Lane::Detour), managers);
-    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), detours);
+    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), detours, maps);
     Ok(())
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use shoal_config::NodeConfig;
 use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
-use shoal_proto::map::{ClusterMap, Fences, Role};
+use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_replica::{Placement, Priority, Replicas, Status, Wait};
 use shoal_rpc::Endpoint;
-use shoal_session::Reporter;
+use shoal_session::{Edition, Gossip, Reporter};
 use shoal_shard::{Input, Shard};
 
+use crate::Home;
 use crate::host::{Host, group_of, shard_of};
-use crate::{Home, Memo};
 
 /// How many other servers are asked to pass on a heartbeat that does not get through.
 const DETOURS: usize = 3;
@@ -23,7 +23,8 @@ pub struct Steward<'a, H> {
     replicas: &'a Replicas<Shard>,
     home: H,
     reporter: Reporter,
-    kept: Option<Memo>,
+    gossip: Gossip,
+    kept: Option<Edition>,
     fences: Arc<Fences>,
     /// How many shards names may be spread over.
     shards: u16,
@@ -39,14 +40,16 @@ impl<'a, H: Home> Steward<'a, H> {
         host: &'a Host,
         replicas: &'a Replicas<Shard>,
         home: H,
+        gossip: Gossip,
     ) -> Self {
         let kept = home.recall();
-        let formation = kept.as_ref().and_then(|memo| memo.formation);
+        let formation = kept.as_ref().and_then(|kept| kept.formation);
         Self {
             host,
             replicas,
             home,
             reporter: Reporter::new(endpoint, config, formation),
+            gossip,
             kept,
             fences: Arc::default(),
             shards: 1,
@@ -58,8 +61,8 @@ impl<'a, H: Home> Steward<'a, H> {
     pub async fn run(mut self) {
         // A kept map finds peers, but places no replica: it may be from an old disk, and a leader
         // that went by it would move its group back.
-        if let Some(Memo { map, .. }) = self.kept.clone() {
-            self.learn(map);
+        if let Some(kept) = self.kept.clone() {
+            self.learn(kept);
         }
         loop {
             self.brief_replicas();
@@ -68,6 +71,8 @@ impl<'a, H: Home> Steward<'a, H> {
                 self.heard.clear();
                 self.obey(orders);
                 self.brief_replicas();
+            } else if let Some(later) = self.gossip.ask_around().await {
+                self.keep(later);
             }
             self.reporter.pause().await;
         }
@@ -85,14 +90,7 @@ impl<'a, H: Home> Steward<'a, H> {
 
     fn obey(&mut self, Orders { seen, map, fences, duties }: Orders) {
         if let Some(map) = map {
-            // Most new maps differ only in what concerns object servers.
-            let is_kept =
-                |kept: &Memo| (&kept.map.nodes, &kept.map.shards) == (&map.nodes, &map.shards);
-            if !self.kept.as_ref().is_some_and(is_kept) {
-                let memo = Memo { formation: seen.formation, map: map.clone() };
-                self.home.keep(self.kept.insert(memo).clone());
-            }
-            self.learn(map);
+            self.keep(Edition { formation: seen.formation, map });
         }
         if let Some(duties) = duties {
             self.place(duties);
@@ -104,7 +102,14 @@ impl<'a, H: Home> Steward<'a, H> {
         self.pass_on_vouchers();
     }
 
-    fn learn(&mut self, map: Arc<ClusterMap>) {
+    fn keep(&mut self, edition: Edition) {
+        self.home.keep(self.kept.insert(edition.clone()).clone());
+        self.learn(edition);
+    }
+
+    fn learn(&mut self, edition: Edition) {
+        let map = edition.map.clone();
+        self.gossip.hold(edition);
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
         let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
@@ -126,7 +131,7 @@ impl<'a, H: Home> Steward<'a, H> {
     }
 
     fn pass_on_vouchers(&self) {
-        let Some(Memo { map, .. }) = &self.kept else { return };
+        let Some(Edition { map, .. }) = &self.kept else { return };
         for Status { group, leader, voters, wait, .. } in self.replicas.statuses() {
             // A shard that is not born has nothing to lose, so it takes no operator to do without
             // a founder that is gone.

@@ -25,8 +25,6 @@ pub struct Duties {
     me: NodeId,
     incarnation: Incarnation,
     map: Option<Arc<ClusterMap>>,
-    /// The latest epoch at which another server has surveyed each group here.
-    fences: BTreeMap<GroupId, u64>,
     /// The group's epoch when this server last surveyed it.
     surveyed: BTreeMap<GroupId, u64>,
     /// The first scrub is under way, and the index may list what the disk has lost.
@@ -46,7 +44,6 @@ impl Duties {
             me,
             incarnation,
             map: None,
-            fences: BTreeMap::new(),
             surveyed: BTreeMap::new(),
             is_vetting: true,
             wanted: BTreeMap::new(),
@@ -78,14 +75,19 @@ impl Duties {
     /// Whether one who goes by the map of `epoch` knows the group's present owners, as far as this
     /// server can tell. It needs no map itself, so it can serve while the managers are down.
     pub fn admit(&self, group: GroupId, epoch: u64) -> Result<(), Refusal> {
-        let mapped = self.map.as_ref().and_then(|map| map.groups.get(group));
-        let least = mapped.map(|group| group.epoch).max(self.fences.get(&group).copied());
-        least.filter(|&least| epoch < least).map_or(Ok(()), |epoch| Err(Refusal::Stale { epoch }))
+        let later = self.least_epoch(group).filter(|&least| epoch < least);
+        later.map_or(Ok(()), |epoch| Err(Refusal::Stale { epoch }))
     }
 
-    pub fn fence(&mut self, group: GroupId, epoch: u64) {
-        let fence = self.fences.entry(group).or_default();
-        *fence = epoch.max(*fence);
+    /// Whether puts from before `epoch` are refused by now, as one who surveys the group needs.
+    /// Its word alone must not make them so: were it to die with the only copy of its map, no
+    /// writer could ever comply.
+    pub fn is_fenced(&self, group: GroupId, epoch: u64) -> bool {
+        self.least_epoch(group) >= Some(epoch)
+    }
+
+    fn least_epoch(&self, group: GroupId) -> Option<u64> {
+        Some(self.map.as_ref()?.groups.get(group)?.epoch)
     }
 
     /// What to tell a reader of a fragment that is not here.
@@ -248,12 +250,14 @@ mod tests {
     }
 
     #[test]
-    fn a_survey_fences_older_puts_before_the_map_arrives() {
+    fn a_group_may_be_surveyed_only_once_older_puts_are_refused() {
         let mut duties = Duties::new(ME, Incarnation(1));
+        assert!(!duties.is_fenced(GROUP, 3));
         duties.learn(map(5, 1, group(3, ME, 0)));
-        assert_eq!(duties.admit(GROUP, 3), Ok(()));
-        duties.fence(GROUP, 6);
-        duties.fence(GROUP, 4);
+        assert_eq!((duties.is_fenced(GROUP, 6), duties.admit(GROUP, 5)), (false, Ok(())));
+
+        duties.learn(map(7, 1, group(6, ME, 0)));
+        assert!(duties.is_fenced(GROUP, 6));
         assert_eq!(duties.admit(GROUP, 5), Err(Refusal::Stale { epoch: 6 }));
         assert_eq!(duties.admit(GROUP, 9), Ok(()));
     }

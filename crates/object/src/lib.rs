@@ -28,9 +28,9 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_fragment::Servers;
 use shoal_proto::group::Incarnation;
-use shoal_proto::manager::Report;
+use shoal_proto::manager::{Orders, Report};
 use shoal_rpc::{Endpoint, Lane, ListenError};
-use shoal_session::Reporter;
+use shoal_session::{Edition, Gossip, Reporter};
 use store::Store;
 use tokio::task::JoinSet;
 
@@ -89,7 +89,9 @@ pub async fn serve(
 
     // What others wait for has tasks of its own, so that no long survey holds it up.
     let mut tasks = JoinSet::new();
-    tasks.spawn(report(server.clone(), endpoint.clone(), config.clone()));
+    let gossip = Gossip::new(&endpoint);
+    tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
+    tasks.spawn(report(server.clone(), endpoint.clone(), config.clone(), gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
     let shared = server.clone();
@@ -109,19 +111,24 @@ pub async fn serve(
     Ok(())
 }
 
-/// Sends heartbeats, and takes in the maps that answer them.
-async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig) {
+/// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
+async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig, gossip: Gossip) {
     let mut formation = server.store.formation().await;
     let mut reporter = Reporter::new(&endpoint, &config, formation);
     loop {
         let report = Report::Object(server.report());
-        if let Some(orders) = reporter.report(server.store.space(), report).await {
-            if let (None, Some(formed)) = (formation, orders.seen.formation) {
-                formation = server.store.set_formation(formed).await;
+        let later = match reporter.report(server.store.space(), report).await {
+            Some(Orders { seen, map, .. }) => {
+                if let (None, Some(formed)) = (formation, seen.formation) {
+                    formation = server.store.set_formation(formed).await;
+                }
+                map.map(|map| Edition { formation: seen.formation, map })
             }
-            if let Some(map) = orders.map {
-                server.duties.lock().learn(map);
-            }
+            None => gossip.ask_around().await,
+        };
+        if let Some(later) = later {
+            server.duties.lock().learn(later.map.clone());
+            gossip.hold(later);
         }
         reporter.pause().await;
     }

@@ -114,7 +114,7 @@ impl Server {
             }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
             (_, Request::Ping) => Ok(Answer::Done),
-            (_, Request::Survey { group, epoch, after }) => Ok(self.survey(group, epoch, after)),
+            (_, Request::Survey { group, epoch, after }) => self.survey(group, epoch, after),
             (_, Request::Delete { epoch, objects }) => self.delete(epoch, objects).await,
             (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts),
             (_, Request::Inventory { after, depth }) => Ok(self.inventory(after, depth).await),
@@ -200,11 +200,13 @@ impl Server {
         Ok(Answer::Done)
     }
 
-    fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Answer {
-        self.duties.lock().fence(group, epoch);
+    fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Reply {
+        if !self.duties.lock().is_fenced(group, epoch) {
+            return Err(Refusal::Unsure);
+        }
         let parts: Vec<_> = self.store.index().parts_of(group, after).take(PAGE_PARTS).collect();
         let next = parts.get(PAGE_PARTS - 1).map(|&part| part.into());
-        Answer::Parts { parts, next }
+        Ok(Answer::Parts { parts, next })
     }
 
     async fn delete(&self, epoch: u64, objects: Vec<Object>) -> Reply {

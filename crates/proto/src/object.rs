@@ -58,8 +58,8 @@ pub enum Request {
     Mend { capability: Option<Capability>, parts: Vec<Part> },
     /// Touches no disk. Answer: `Done`.
     Ping,
-    /// From a server that catches up: from now on refuses the group's puts from before `epoch`,
-    /// even those under way, and lists the group. Answer: `Parts`.
+    /// From a server that catches up: lists the group. Refused until this one has the map of
+    /// `epoch`, and so refuses the group's earlier puts, even those under way. Answer: `Parts`.
     Survey { group: GroupId, epoch: u64, after: Option<Cursor> },
     /// From a server, on a shard's word. Refused if `epoch` is older than a group's.
     /// Answer: `Done`.

@@ -39,6 +39,8 @@ pub enum Lane {
     Object,
     /// From a metadata server that cannot reach the managers to one that may.
     Detour,
+    /// From a server that cannot reach the managers to one that may have a later map.
+    Gossip,
 }
 
 impl Lane {
@@ -49,7 +51,8 @@ impl Lane {
             | Self::Control
             | Self::Forward
             | Self::Bulk
-            | Self::Detour => {
+            | Self::Detour
+            | Self::Gossip => {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),

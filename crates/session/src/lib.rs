@@ -8,6 +8,7 @@ mod bulk;
 mod calls;
 mod courier;
 mod driver;
+mod gossip;
 mod inspect;
 mod keeper;
 mod links;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
 pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};

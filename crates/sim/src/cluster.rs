@@ -63,7 +63,8 @@ impl Cluster {
 
     /// Starts a server that the managers have not heard of.
     pub fn add_server(&mut self, role: Role) {
-        let host = self.world.add_host(format!("{role:?}-new").to_lowercase());
+        let number = self.hosts_of(Some(role)).len();
+        let host = self.world.add_host(format!("{role:?}{number}").to_lowercase());
         self.servers.insert(host, Server { role, drive: Drive::empty() });
         self.start(host);
     }

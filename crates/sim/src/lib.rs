@@ -3,6 +3,8 @@
 //!
 //! Only the edges are fake: the network and the clocks (`world`), and the disks (`server`).
 
+#[cfg(test)]
+mod absence;
 mod audit;
 mod cluster;
 mod faults;

@@ -8,13 +8,14 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use shoal_config::{NodeConfig, ServerKeys};
-use shoal_meta::{Home, Memo};
+use shoal_meta::Home;
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use shoal_replica::disk::Disk;
 use shoal_replica::memory::MemoryDisk;
 use shoal_replica::{GroupId, Limits, Platform, Work};
 use shoal_rpc::{Endpoint, Env};
+use shoal_session::Edition;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +27,7 @@ const SPACE: Space = Space { total_bytes: 1 << 40, free_bytes: 1 << 39 };
 #[derive(Clone)]
 pub struct Drive {
     replicas: MemoryDisk,
-    memo: Arc<Mutex<Option<Memo>>>,
+    map: Arc<Mutex<Option<Edition>>>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
 }
@@ -35,7 +36,7 @@ impl Drive {
     pub fn empty() -> Self {
         Self {
             replicas: MemoryDisk::default(),
-            memo: Arc::default(),
+            map: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
         }
@@ -45,10 +46,10 @@ impl Drive {
     pub fn after_power_loss(&self, rng: &mut Rng) -> Self {
         let fragments = Arc::new(self.fragments.snapshot());
         fragments.lose_power(|| rng.bool());
-        let memo = Arc::new(Mutex::new(self.memo.lock().clone()));
+        let map = Arc::new(Mutex::new(self.map.lock().clone()));
         Self {
             replicas: self.replicas.after_power_loss(rng),
-            memo,
+            map,
             fragments,
             sync_time: Arc::default(),
         }
@@ -78,12 +79,12 @@ impl Drive {
 }
 
 impl Home for Drive {
-    fn recall(&self) -> Option<Memo> {
-        self.memo.lock().clone()
+    fn recall(&self) -> Option<Edition> {
+        self.map.lock().clone()
     }
 
-    fn keep(&self, memo: Memo) {
-        *self.memo.lock() = Some(memo);
+    fn keep(&self, edition: Edition) {
+        *self.map.lock() = Some(edition);
     }
 
     fn space(&self) -> Space {

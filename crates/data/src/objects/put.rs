@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_fragment::Failure;
 use shoal_proto::data::{Layout, Object, ObjectId};
-use shoal_proto::map::ClusterMap;
+use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
@@ -40,7 +40,7 @@ impl Objects {
             let map = self.map();
             let turn = self.turn.fetch_add(1, Relaxed);
             let wish = Wish { file, layout, len, session, turn, was_refused };
-            match self.plan(&map, wish) {
+            match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
                     Ok(object) => return Ok(object),
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
@@ -51,9 +51,8 @@ impl Objects {
                         // Each refusal rules out one more server, so there is no reason to pause.
                         (backoff, was_refused) = (BACKOFF, true);
                     }
-                    // Only a newer map can help, and sending the bytes again meanwhile is costly.
-                    Err(Trouble::Failed(_, Failure::Refused(Refusal::Stale { epoch }))) => {
-                        self.cluster.await_map(epoch).await;
+                    Err(Trouble::Failed(server, Failure::Refused(Refusal::Stale { epoch }))) => {
+                        self.catch_up_with(server, epoch).await;
                     }
                     Err(trouble) => tracing::debug!(%file, ?trouble, "writing an object again"),
                 },
@@ -79,6 +78,32 @@ impl Objects {
             let is_short = health.is_short_of_space(map, server, now);
             if is_short { condition.max(if_short) } else { condition }
         })
+    }
+
+    /// A server that the map calls down may be back, with no managers there to say so. When nothing
+    /// else will do, such servers are tried in turn. Only one at a time, since it may yet be
+    /// replaced without a look at its disk, and the others must then make up for it.
+    fn plan_in_hope(
+        &self,
+        map: &ClusterMap,
+        wish: Wish,
+        why: Unplaceable,
+    ) -> Result<Plan, Unplaceable> {
+        let mut hopeful = map.clone();
+        let nodes = hopeful.nodes.values_mut();
+        let mut down: Vec<_> = nodes.filter(|node| node.role == Role::Object && !node.up).collect();
+        let turn = (wish.turn as usize).checked_rem(down.len());
+        down[turn.filter(|_| why == Unplaceable::TooFewServers).ok_or(why)?].up = true;
+        self.plan(&hopeful, wish).or(Err(why))
+    }
+
+    /// Waits for the map that `server` wants, since sending the bytes again meanwhile is costly. If
+    /// it does not come, perhaps no other server can get it, and this one is best gone around.
+    async fn catch_up_with(&self, server: NodeId, epoch: u64) {
+        self.cluster.await_map(epoch).await;
+        if self.map().epoch < epoch {
+            self.health.lock().failed(server, Instant::now());
+        }
     }
 
     /// Puts every fragment under the epoch of one map.

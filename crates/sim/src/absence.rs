@@ -1,0 +1,203 @@
+//! Work goes on while all managers are away, even if their last map had reached only some servers.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use shoal_client::{Client, OpenFlags};
+use shoal_proto::Caller;
+use shoal_proto::manager::Verb;
+use shoal_proto::map::Role;
+use tokio::sync::mpsc;
+
+use crate::cluster::Cluster;
+use crate::panics;
+use crate::world::{Host, Millis};
+
+/// Between them they have three to six object servers, and three or four metadata servers.
+const SEEDS: std::ops::Range<u64> = 0..6;
+/// The longest that a few saves or reads may take, with all their stalls.
+const PROMPT: Millis = 15_000;
+const FILES: u8 = 8;
+
+type Errand = Box<dyn for<'a> FnOnce(&'a Client) -> LocalBoxFuture<'a, ()>>;
+
+/// A client that does as it is told.
+struct User {
+    host: Host,
+    errands: mpsc::Sender<Errand>,
+    is_busy: Rc<Cell<bool>>,
+}
+
+impl User {
+    fn start(cluster: &mut Cluster, host: Host) -> Self {
+        let ((errands, mut inbox), is_busy) =
+            (mpsc::channel::<Errand>(1), Rc::new(Cell::new(true)));
+        let user = Self { host, errands, is_busy: is_busy.clone() };
+        cluster.start_client(host, async move |client| {
+            is_busy.set(false);
+            while let Some(errand) = inbox.recv().await {
+                errand(&client).await;
+                is_busy.set(false);
+            }
+        });
+        assert!(cluster.world.run_until(60_000, || !user.is_busy.get()));
+        user
+    }
+
+    #[track_caller]
+    fn run(&self, cluster: &mut Cluster, errand: impl AsyncFnOnce(&Client) + 'static) {
+        self.is_busy.set(true);
+        self.errands.try_send(Box::new(|client| errand(client).boxed_local())).unwrap();
+        assert!(cluster.world.run_until(PROMPT, || !self.is_busy.get()), "it has stalled");
+    }
+
+    /// The files are too large to live with their inodes, and spread over the shards.
+    #[track_caller]
+    fn save(&self, cluster: &mut Cluster) {
+        self.run(cluster, async |client| {
+            let root = Caller::root();
+            for number in 0..FILES {
+                let (paths, flags) = (client.paths(&root), OpenFlags::WRITE.create_new(0o644));
+                paths.mkdir(format!("/{number}"), 0o755).await.unwrap();
+                let file = paths.open(format!("/{number}/file"), flags).await.unwrap();
+                file.write(0, &contents(number)).await.unwrap();
+                file.close().await.unwrap();
+            }
+        });
+    }
+
+    #[track_caller]
+    fn check(&self, cluster: &mut Cluster) {
+        self.run(cluster, async |client| {
+            let root = Caller::root();
+            for number in 0..FILES {
+                let (paths, bytes) = (client.paths(&root), contents(number));
+                let file = paths.open(format!("/{number}/file"), OpenFlags::READ).await.unwrap();
+                assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
+            }
+        });
+    }
+}
+
+fn contents(number: u8) -> Vec<u8> {
+    vec![number; 100_000]
+}
+
+/// Tells `story` of several settled clusters, each with a writer and a reader.
+fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+    for seed in SEEDS {
+        let outcome = panics::catch(|| {
+            let mut cluster = Cluster::boot(seed);
+            cluster.world.run_for(15_000);
+            let [writer, reader] = [0, 1].map(|at| cluster.clients[at]);
+            let [writer, reader] = [writer, reader].map(|host| User::start(&mut cluster, host));
+            story(&mut cluster, &writer, &reader);
+        });
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+}
+
+fn part(cluster: &Cluster, these: &[Host], from: &[Host]) {
+    for (&one, &other) in these.iter().flat_map(|one| from.iter().map(move |other| (one, other))) {
+        cluster.world.network.set_cut(one, other, true);
+        cluster.world.network.set_cut(other, one, true);
+    }
+}
+
+fn part_from_managers(cluster: &Cluster, these: &[Host]) {
+    part(cluster, these, &cluster.hosts_of(Some(Role::Manager)));
+}
+
+fn kill_managers(cluster: &mut Cluster) {
+    cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+}
+
+/// Has the managers make a map under which older puts are refused, and tell only `informed`.
+fn tell_only(cluster: &mut Cluster, informed: &[Host]) {
+    let mut others = [Role::Meta, Role::Object].map(|role| cluster.hosts_of(Some(role))).concat();
+    others.retain(|host| !informed.contains(host));
+    part_from_managers(cluster, &others);
+    cluster.kill(informed[0]);
+    cluster.start(informed[0]);
+    cluster.world.run_for(1200);
+    kill_managers(cluster);
+}
+
+#[test]
+fn a_writer_gets_the_map_that_only_the_object_servers_were_told() {
+    tell(|cluster, writer, reader| {
+        tell_only(cluster, &cluster.hosts_of(Some(Role::Object)));
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn a_map_that_died_with_its_only_holder_bars_no_write() {
+    tell(|cluster, writer, reader| {
+        let holder = cluster.hosts_of(Some(Role::Object))[0];
+        tell_only(cluster, &[holder]);
+        cluster.kill(holder);
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn a_server_whose_map_nobody_can_get_is_written_around() {
+    tell(|cluster, writer, reader| {
+        let holder = cluster.hosts_of(Some(Role::Object))[0];
+        tell_only(cluster, &[holder]);
+        part(cluster, &[holder], &cluster.hosts_of(None));
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn a_server_that_the_last_map_calls_down_is_used_once_it_is_back_and_needed() {
+    tell(|cluster, writer, reader| {
+        let servers = cluster.hosts_of(Some(Role::Object));
+        cluster.kill(servers[0]);
+        cluster.world.run_for(10_000);
+        kill_managers(cluster);
+        cluster.start(servers[0]);
+        cluster.kill(servers[1]);
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn a_reader_finds_objects_on_servers_that_its_relay_was_never_told_of() {
+    tell(|cluster, writer, reader| {
+        part_from_managers(cluster, &cluster.hosts_of(Some(Role::Meta)));
+        part_from_managers(cluster, &[reader.host]);
+        let founders = cluster.hosts_of(Some(Role::Object));
+        (0..6).for_each(|_| cluster.add_server(Role::Object));
+        founders[1..].iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+        cluster.world.run_for(20_000);
+        kill_managers(cluster);
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn a_metadata_server_that_returns_finds_the_members_who_joined_meanwhile() {
+    tell(|cluster, writer, reader| {
+        let founders = cluster.hosts_of(Some(Role::Meta));
+        cluster.kill(founders[0]);
+        cluster.add_server(Role::Meta);
+        cluster.operate(founders[1], Verb::Drain);
+        cluster.world.run_for(30_000);
+        kill_managers(cluster);
+        cluster.start(founders[0]);
+        cluster.world.run_for(10_000);
+        cluster.kill(founders[2]);
+        writer.save(cluster);
+        reader.check(cluster);
+    });
+}
