@@ -3,6 +3,7 @@
 
 mod contention;
 mod faults;
+mod managers_away;
 mod recovery_storm;
 mod stale_caches;
 mod stuck_holder;
@@ -10,6 +11,7 @@ mod vouch;
 
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
+pub use self::managers_away::managers_away;
 pub use self::recovery_storm::{Storm, recovery_storm};
 pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;

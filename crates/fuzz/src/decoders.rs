@@ -31,7 +31,7 @@ const TYPES: &[fn(&[u8])] = &[
     check::<shoal_namespace::Inode>,
     check::<shoal_namespace::Prepared>,
     check::<shoal_namespace::Decision>,
-    check::<shoal_meta::Memo>,
+    check::<shoal_session::Edition>,
     configuration,
 ];
 

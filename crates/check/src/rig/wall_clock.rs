@@ -3,13 +3,16 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use shoal_local::Node;
 
+use super::run;
 use crate::Error;
 
 /// Writes a program that runs `shoal`, under libfaketime if the node has been given a clock.
 pub fn wrap(shoal: &Path, dir: &Path) -> Result<PathBuf, Error> {
+    isolate_shared_memory(dir)?;
     let script = format!(
         r#"#!/bin/sh
 clock="{dir}/clock/${{3##*/}}"
@@ -28,6 +31,13 @@ exec "{shoal}" "$@"
     fs::write(&path, script)?;
     fs::set_permissions(&path, fs::Permissions::from_mode(0o755))?;
     Ok(path)
+}
+
+/// libfaketime makes files in `/dev/shm` that a killed process leaves behind. So the sandbox gets
+/// one of its own, which ends with it. `dir` is put back, in case it lay there.
+fn isolate_shared_memory(dir: &Path) -> Result<(), Error> {
+    let script = r#"mount -t tmpfs clocks /dev/shm && mkdir -p "$0" && mount -c --bind . "$0""#;
+    run(Command::new("sh").args(["-c", script]).arg(dir).current_dir(dir))
 }
 
 fn library() -> Result<PathBuf, Error> {

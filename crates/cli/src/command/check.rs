@@ -61,6 +61,16 @@ enum Check {
         #[arg(long, value_name = "LIBRARY")]
         preload: Option<PathBuf>,
     },
+    /// All managers die with a map half given out, and servers die and restart in their absence.
+    ManagersAway {
+        #[command(flatten)]
+        stage: Stage,
+        /// How long they stay away.
+        #[arg(long, default_value_t = 80)]
+        seconds: u64,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// One of eight metadata servers dies silently in mid-checkpoint, and some writers with it.
     RecoveryStorm {
         #[command(flatten)]
@@ -170,6 +180,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let faults =
                 Faults { count, seed, is_brief: brief, repertoire, preload: preload.as_deref() };
             stage.play(|dir| scenario::faults(dir, faults))
+        }
+        Check::ManagersAway { stage, seconds, seed } => {
+            stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))
         }
         Check::RecoveryStorm { stage, clients, ranks } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))

@@ -68,6 +68,11 @@ fn a_stuck_lock_holder_is_evicted_whole_and_never_sees_a_stale_answer() {
 }
 
 #[test]
+fn no_call_waits_for_managers_that_died_with_a_map_half_given_out() {
+    check("managers-away");
+}
+
+#[test]
 fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
     check("vouch");
 }
