@@ -91,3 +91,37 @@ impl Seek for ZeroedFile {
         self.file.seek(to)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const SPACE_BYTES: usize = 1 << 20;
+
+    /// Makes `count` writes of `len` ones to a used file that is full of twos, allocates what
+    /// follows, and writes a three. Returns the file, and where the space begins.
+    fn allocate_after(count: usize, len: usize) -> (Vec<u8>, usize) {
+        let (used, start) = (tempfile::NamedTempFile::new().unwrap(), count * len);
+        fs::write(&used, vec![2; start + SPACE_BYTES]).unwrap();
+        let handle = ZeroedFiles.open(&used, Permission::ReadWrite).unwrap();
+        let mut file = ZeroedFiles.new_writer(handle.into()).unwrap();
+        (0..count).for_each(|_| file.write_all(&vec![1; len]).unwrap());
+        file.allocate(start, SPACE_BYTES).unwrap();
+        file.write_all(&[3]).unwrap();
+        (fs::read(&used).unwrap(), start)
+    }
+
+    #[test]
+    fn after_small_writes_space_is_zeroed_and_neither_records_nor_the_position_move() {
+        let (bytes, start) = allocate_after(5, SMALL_WRITE_BYTES);
+        assert!(bytes == [vec![1; start], vec![3], vec![0; SPACE_BYTES - 1]].concat());
+    }
+
+    #[test]
+    fn in_a_burst_space_is_only_allocated() {
+        let (bytes, start) = allocate_after(5, SMALL_WRITE_BYTES + 1);
+        assert!(bytes == [vec![1; start], vec![3], vec![2; SPACE_BYTES - 1]].concat());
+    }
+}
