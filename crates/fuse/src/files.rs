@@ -38,7 +38,7 @@ impl Volume {
                 file
             }
             Some(file) => file,
-            None => self.client.open(caller, file, open).await?,
+            None => self.client().open(caller, file, open).await?,
         };
         Ok(self.keep(file, flags))
     }
@@ -55,7 +55,7 @@ impl Volume {
         let create = Some(Create { mode, exclusive: flags & libc::O_EXCL != 0 });
         let open = OpenFlags { create, ..convert::open_flags(flags) };
         self.look_ahead(caller, dir);
-        match self.client.open_at(caller, dir, name, open).await {
+        match self.client().open_at(caller, dir, name, open).await {
             Ok(file) => Ok((self.inode(file.attr()), self.keep(file, flags))),
             // It is a symlink or a special file by now. This has the kernel walk the path again.
             Err(Errno::Loop | Errno::Unsupported) => Err(Errno::Stale),

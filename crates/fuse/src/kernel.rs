@@ -169,13 +169,13 @@ impl Filesystem for Kernel {
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.access(&caller, volume.file(inode), Rights(wanted.bits() as u8)).await
+            volume.client().access(&caller, volume.file(inode), Rights(wanted.bits() as u8)).await
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.read_link(&caller, volume.file(inode)).await
+            volume.client().read_link(&caller, volume.file(inode)).await
         });
     }
 
@@ -245,7 +245,7 @@ impl Filesystem for Kernel {
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client.remove_dir(&caller, volume.file(dir), &name?).await
+            volume.client().remove_dir(&caller, volume.file(dir), &name?).await
         });
     }
 
@@ -367,7 +367,7 @@ impl Filesystem for Kernel {
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            let directory = OpenDirectory::open(&volume.client, caller, volume.file(dir)).await?;
+            let directory = OpenDirectory::open(volume.client(), caller, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
         });
@@ -385,7 +385,7 @@ impl Filesystem for Kernel {
         self.names.run(async move {
             let filled = async {
                 let directory = volume.directories.get(handle)?;
-                directory.lock().await.read(&volume.client, position, &mut page).await
+                directory.lock().await.read(volume.client(), position, &mut page).await
             };
             match filled.await {
                 Ok(()) => page.ok(),
@@ -404,7 +404,7 @@ impl Filesystem for Kernel {
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.names.serve(reply, |volume| async move { volume.client.space().await });
+        self.names.serve(reply, |volume| async move { volume.client().space().await });
     }
 
     fn getxattr(

@@ -31,10 +31,11 @@ use std::time::Duration;
 pub use caller::{Callers, Thread};
 pub use fuser::MountOption;
 use fuser::{Session, SessionACL};
+use kernel::Kernel;
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio_util::task::AbortOnDropHandle;
+use volume::Volume;
 pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
 
 /// How a [`Mount`] is made.
@@ -53,6 +54,7 @@ pub struct Options {
 }
 
 /// Where requests that must wait for a server go on.
+#[derive(Clone)]
 pub struct Runtimes {
     /// The client's own. It should have one thread: with more, each small message wakes two.
     pub names: Handle,
@@ -60,20 +62,16 @@ pub struct Runtimes {
     pub bytes: Handle,
 }
 
-/// A mounted file system, served by threads of its own.
+/// A mounted file system. Calls on it wait in the kernel until it is served. Dropping it unmounts.
 pub struct Mount {
     mountpoint: PathBuf,
-    ended: oneshot::Receiver<io::Result<()>>,
-    _bypass: Option<AbortOnDropHandle<()>>,
+    volume: Arc<Volume>,
+    names: Handle,
+    session: Session<Kernel>,
 }
 
 impl Mount {
-    pub fn new(
-        client: Client,
-        runtimes: Runtimes,
-        mountpoint: &Path,
-        options: Options,
-    ) -> io::Result<Self> {
+    pub fn new(runtimes: Runtimes, mountpoint: &Path, options: Options) -> io::Result<Self> {
         let mountpoint = mountpoint.canonicalize()?;
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
@@ -89,23 +87,24 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let volume = Arc::new(volume::Volume::new(client, options.kernel_cache));
-        // A kernel that keeps names would not hear of what is done behind its back.
-        let bypass =
-            options.kernel_cache.is_zero().then(|| bypass::start(&volume, &runtimes.names));
-        let kernel = kernel::Kernel::new(volume, runtimes);
-        let session = Session::new(kernel, &mountpoint, &config)?;
-        let (end, ended) = oneshot::channel();
-        std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;
-        Ok(Self { mountpoint, ended, _bypass: bypass.flatten() })
+        let (volume, names) = (Arc::new(Volume::new(options.kernel_cache)), runtimes.names.clone());
+        let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
+        Ok(Self { mountpoint, volume, names, session })
     }
 
-    /// Serves until somebody unmounts, or until `stop`, which unmounts even if files are open.
-    pub async fn serve_until(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+    /// Serves, with threads of its own, until somebody unmounts, or until `stop`, which unmounts
+    /// even if files are open.
+    pub async fn serve(self, client: Client, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let Self { mountpoint, volume, names, session } = self;
+        volume.client.get_or_init(|| client);
+        // A kernel that keeps names would not hear of what is done behind its back.
+        let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
+        let (end, ended) = oneshot::channel();
+        std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;
         tokio::select! {
             biased;
-            ended = self.ended => ended.map_err(io::Error::other)?,
-            () = stop => shoal_mounts::detach(&self.mountpoint),
+            ended = ended => ended.map_err(io::Error::other)?,
+            () = stop => shoal_mounts::detach(&mountpoint),
         }
     }
 }

@@ -41,7 +41,7 @@ impl Volume {
     /// Every path is walked through here, so a directory's attributes are not fetched: they change
     /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
     async fn walk(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Inode, Errno> {
-        let attr = match self.client.walk(caller, dir, name).await? {
+        let attr = match self.client().walk(caller, dir, name).await? {
             (_, Some(attr)) => convert::attributes(&attr),
             (entry, None) => convert::bare_attributes(entry.file, entry.kind),
         };
@@ -67,13 +67,13 @@ impl Volume {
         let file = self.file(inode);
         let by_name = trail.step_to(file);
         let is_directory = || self.inodes.lock().is_directory(inode);
-        match (self.client.stat(caller, file).await, by_name) {
+        match (self.client().stat(caller, file).await, by_name) {
             // No path leads to a file without links, so show it as it was just before.
             (Ok(attr), Some(_)) => Ok(self.inode(&Attr { links: attr.links.max(1), ..attr })),
             // Shards keep nothing of a directory that is gone. The kernel would take ESTALE as a
             // hint to walk the path again, but only once.
             (Err(Errno::Stale), Some(Step { dir, name, .. })) if is_directory() => {
-                let successor = self.client.stat_at(caller, dir, &name).await?;
+                let successor = self.client().stat_at(caller, dir, &name).await?;
                 let inode = Inode { attr_for: Duration::ZERO, ..self.inode(&successor) };
                 (successor.kind == Kind::Directory).then_some(inode).ok_or(Errno::Stale)
             }
@@ -97,7 +97,7 @@ impl Volume {
             Some(handle) if set.size.is_some() => {
                 self.files.get(handle)?.file.set_attr(set).await?
             }
-            _ => self.client.set_attr(caller, file, set).await?,
+            _ => self.client().set_attr(caller, file, set).await?,
         };
         Ok(self.inode(&attr))
     }
@@ -105,13 +105,13 @@ impl Volume {
     pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
         let dir = self.file(place.0);
         self.look_ahead(caller, dir);
-        let attr = self.client.make(caller, dir, &place.1, node).await?;
+        let attr = self.client().make(caller, dir, &place.1, node).await?;
         Ok(self.placed(self.inode(&attr), place))
     }
 
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
         self.look_ahead(caller, dir);
-        self.client.unlink(caller, dir, name).await
+        self.client().unlink(caller, dir, name).await
     }
 
     pub async fn rename(
@@ -121,7 +121,7 @@ impl Volume {
         to: Place,
         mode: RenameMode,
     ) -> Result<(), Errno> {
-        self.client
+        self.client()
             .rename(caller, self.file(from.0), &from.1, self.file(to.0), &to.1, mode)
             .await?;
         self.inodes.lock().renamed(from, to, mode == RenameMode::Exchange);
@@ -136,8 +136,8 @@ impl Volume {
         name: &Name,
     ) -> Result<Inode, Errno> {
         // Asked first, since once the link is made no failure may be reported.
-        let mut attr = self.client.stat(caller, file).await?;
-        self.client.link(caller, file, dir, name).await?;
+        let mut attr = self.client().stat(caller, file).await?;
+        self.client().link(caller, file, dir, name).await?;
         attr.links += 1;
         Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
     }

@@ -23,7 +23,7 @@ impl Volume {
         if waiting.is_empty() {
             return;
         }
-        let (client, caller) = (self.client.clone(), caller.clone());
+        let (client, caller) = (self.client().clone(), caller.clone());
         // A process's memory cannot be read while it is in `execve`, which may be waiting for us.
         tokio::task::spawn_blocking(move || {
             let names: Vec<_> = waiting.into_iter().filter_map(wanted_name).collect();

@@ -18,7 +18,8 @@ use crate::locks::Waits;
 use crate::walks::Walks;
 
 pub struct Volume {
-    pub client: Client,
+    /// Set before the first request is taken from the kernel, which may be long after mounting.
+    pub client: OnceLock<Client>,
     pub kernel_cache: Duration,
     /// Set once the kernel has said what it can do.
     pub pages: OnceLock<Pages>,
@@ -33,9 +34,9 @@ pub struct Volume {
 }
 
 impl Volume {
-    pub fn new(client: Client, kernel_cache: Duration) -> Self {
+    pub fn new(kernel_cache: Duration) -> Self {
         Self {
-            client,
+            client: OnceLock::new(),
             kernel_cache,
             pages: OnceLock::new(),
             callers: Callers::default(),
@@ -47,6 +48,10 @@ impl Volume {
             door: Door::default(),
             handoffs: Handoffs::default(),
         }
+    }
+
+    pub fn client(&self) -> &Client {
+        self.client.get().expect("nothing is served without a client")
     }
 
     pub fn file(&self, inode: INodeNo) -> FileId {

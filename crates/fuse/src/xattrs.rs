@@ -46,18 +46,22 @@ impl Volume {
         room: u32,
     ) -> Result<Fitted, Errno> {
         if name.starts_with(USER) {
-            self.client.access(caller, file, Rights::READ).await?;
+            self.client().access(caller, file, Rights::READ).await?;
         }
         let value = match str::from_utf8(name) {
-            Ok(LAYOUT_XATTR) => self.client.stat(caller, file).await?.layout.to_string().into(),
+            Ok(LAYOUT_XATTR) => self.client().stat(caller, file).await?.layout.to_string().into(),
             Ok(STRIPES_XATTR) => {
-                codec::encode(&self.client.dir_stripes(caller, file).await?).into()
+                codec::encode(&self.client().dir_stripes(caller, file).await?).into()
             }
             Ok(BYPASS_XATTR) => self.door.address()?,
-            Ok(DISKS_XATTR) => codec::encode(&self.client.disks().await?).into(),
-            _ => {
-                self.client.xattrs(caller, file).await?.get(name).ok_or(Errno::NoAttribute)?.clone()
-            }
+            Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
+            _ => self
+                .client()
+                .xattrs(caller, file)
+                .await?
+                .get(name)
+                .ok_or(Errno::NoAttribute)?
+                .clone(),
         };
         fit(value, room)
     }
@@ -77,17 +81,17 @@ impl Volume {
                 let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
                 let set =
                     SetAttr { layout: Some(layout.ok_or(Errno::Invalid)?), ..SetAttr::default() };
-                self.client.set_attr(caller, file, set).await.map(drop)
+                self.client().set_attr(caller, file, set).await.map(drop)
             }
             Ok(STRIPES_XATTR) => {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
-                self.client.split(caller, file, count.ok_or(Errno::Invalid)?).await
+                self.client().split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
             Ok(BYPASS_XATTR) => {
                 self.door.vouch(thread, caller.clone(), file, &value.unwrap_or_default())
             }
             Ok(DISKS_XATTR) => Err(Errno::Unsupported),
-            _ => self.client.set_xattr(caller, file, name, value, mode).await,
+            _ => self.client().set_xattr(caller, file, name, value, mode).await,
         }
     }
 
@@ -97,7 +101,7 @@ impl Volume {
         file: FileId,
         room: u32,
     ) -> Result<Fitted, Errno> {
-        let all = self.client.xattrs(caller, file).await?;
+        let all = self.client().xattrs(caller, file).await?;
         let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
         fit(visible.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }

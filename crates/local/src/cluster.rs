@@ -19,7 +19,7 @@ use crate::{Error, Node, Place, Role, Shape};
 const PATIENCE: Duration = Duration::from_secs(180);
 /// How long a mount gets to flush its files and end its session before it is killed.
 const MOUNT_FAREWELL: Duration = Duration::from_secs(5);
-/// How long a server that has just been started is watched for refusing its config or its disk.
+/// How long a node that has just been started is watched for refusing its config or its disk.
 const FIRST_STEPS: Duration = Duration::from_millis(300);
 
 /// The controls of a cluster. Dropping them stops nothing.
@@ -120,7 +120,7 @@ impl Cluster {
         }
         self.launch_missing(&[node])?;
         if node.role == Role::Mount {
-            return self.wait_until_mounted(&[node]);
+            self.wait_until_mounted(&[node])?;
         }
         let started = Instant::now();
         self.wait_for(&[node], || (started.elapsed() < FIRST_STEPS).then(String::new))
@@ -192,7 +192,7 @@ impl Cluster {
         command.args([node.role.name(), "--config"]).arg(&node.config);
         if let Place::Mountpoint(mountpoint) = &node.place {
             clear(mountpoint)?;
-            command.arg(mountpoint);
+            command.args(["-o", "bg"]).arg(mountpoint);
         }
         fs::create_dir_all(node.place.path()).at(node.place.path())?;
         Daemon::spawn(command, &node.log, &self.record(node)).at(&self.program)

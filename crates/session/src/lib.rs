@@ -76,6 +76,13 @@ pub enum OpenError {
     Managers(#[from] ManagerError),
 }
 
+impl OpenError {
+    /// Whether it may be only that the managers are away.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Managers(error) if error.may_pass())
+    }
+}
+
 /// The end of a call.
 #[derive(Debug)]
 pub struct Outcome {

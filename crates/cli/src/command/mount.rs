@@ -18,9 +18,10 @@ pub struct Args {
     config: PathBuf,
     /// An existing directory.
     mountpoint: PathBuf,
-    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, and
-    /// kernel_cache=SECONDS. The last lets the kernel answer lookups and stats by itself, which is
-    /// much faster, but may hide other clients' changes for that long.
+    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, bg and
+    /// kernel_cache=SECONDS. With bg it mounts at once, and calls wait for as long as the managers
+    /// are away. The last lets the kernel answer lookups and stats by itself, which is much faster,
+    /// but may hide other clients' changes for that long.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,
 }
@@ -33,10 +34,11 @@ Examples:
 /// More threads than this only take turns at the client's cache.
 const MOST_THREADS: usize = 4;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum Setting {
     Flag(MountOption),
     AllowOther,
+    Background,
     Threads(usize),
     KernelCache(Duration),
 }
@@ -55,6 +57,7 @@ impl FromStr for Setting {
             ("noexec", "") => Self::Flag(MountOption::NoExec),
             ("sync", "") => Self::Flag(MountOption::Sync),
             ("allow_other", "") => Self::AllowOther,
+            ("bg", "") => Self::Background,
             ("threads", count) => Self::Threads(count.parse::<std::num::NonZero<usize>>()?.get()),
             ("kernel_cache", span) => {
                 Self::KernelCache(Duration::try_from_secs_f64(span.parse()?)?)
@@ -77,55 +80,68 @@ impl Args {
             match setting {
                 Setting::Flag(flag) => options.flags.push(flag),
                 Setting::AllowOther => options.allow_other = true,
+                Setting::Background => {}
                 Setting::Threads(count) => options.threads = count,
                 Setting::KernelCache(span) => options.kernel_cache = span,
             }
         }
         options
     }
+
+    fn mount(&self, runtimes: &Runtimes) -> anyhow::Result<Mount> {
+        let mountpoint = self.mountpoint.display();
+        let mount = Mount::new(runtimes.clone(), &self.mountpoint, self.mount_options());
+        let mount = mount.with_context(|| {
+            format!(
+                "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
+                 `umount -l` clears a dead mount)"
+            )
+        })?;
+        tracing::info!(%mountpoint, "mounted");
+        Ok(mount)
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (config, options) = (ClientConfig::load(&args.config)?, args.mount_options());
+    let config = ClientConfig::load(&args.config)?;
     config.metrics.map_or(Ok(()), crate::metrics::serve)?;
     let start = |name, threads| {
         Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
     };
-    let (runtime, pool) = (start("names", 1)?, start("bytes", options.threads)?);
-    let result = runtime.block_on(async {
-        let client = Client::connect_with_pool(&config, pool.handle().clone()).await?;
-        let runtimes = Runtimes { names: runtime.handle().clone(), bytes: pool.handle().clone() };
-        let served = serve(client.clone(), runtimes, &args, options).await;
-        client.close().await;
-        served
-    });
+    let (runtime, pool) = (start("names", 1)?, start("bytes", args.mount_options().threads)?);
+    let runtimes = Runtimes { names: runtime.handle().clone(), bytes: pool.handle().clone() };
+    let result = runtime.block_on(serve(&args, &config, runtimes));
     // A thread may be reading `/proc` for a process that waits for us to be gone.
     runtime.shutdown_background();
     pool.shutdown_background();
     result
 }
 
-async fn serve(
-    client: Client,
-    runtimes: Runtimes,
-    args: &Args,
-    options: Options,
-) -> anyhow::Result<()> {
+async fn serve(args: &Args, config: &ClientConfig, runtimes: Runtimes) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let mountpoint = args.mountpoint.display();
-    let mount = Mount::new(client, runtimes, &args.mountpoint, options).with_context(|| {
-        format!(
-            "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
-             `umount -l` clears a dead mount)"
-        )
-    })?;
-    tracing::info!(%mountpoint, "mounted");
-    let stop = async {
+    let mut stop = async || {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
     };
-    Ok(mount.serve_until(stop).await?)
+    let is_patient = args.options.contains(&Setting::Background);
+    let early = is_patient.then(|| args.mount(&runtimes)).transpose()?;
+    let client = loop {
+        tokio::select! {
+            connected = Client::connect_with_pool(config, runtimes.bytes.clone()) => match connected {
+                Err(error) if is_patient && error.may_pass() => tracing::warn!(%error, "waiting"),
+                connected => break connected?,
+            },
+            () = stop() => return Ok(()),
+        }
+    };
+    let served = async {
+        let mount = early.map_or_else(|| args.mount(&runtimes), Ok)?;
+        Ok(mount.serve(client.clone(), stop()).await?)
+    };
+    let served = served.await;
+    client.close().await;
+    served
 }

@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
+use std::thread;
 
 use serde_json::Value;
-use shoal_testkit::{TestCluster, cluster, run, with_squatter};
+use shoal_testkit::{Role, TestCluster, cluster, run, with_squatter};
 
 fn local(cluster: &TestCluster, arguments: &str) -> Command {
     let mut command = Command::new(cluster.local().program());
@@ -50,6 +51,25 @@ fn every_node_has_its_own_process_and_address_and_can_be_started_again() {
 
     cluster.wait_until_healthy();
     assert_eq!(fs::read(cluster.mount(1).join("notes")).unwrap(), b"kept");
+}
+
+#[test]
+fn a_mount_starts_without_the_managers_and_its_calls_wait_for_them() {
+    let cluster = cluster!(mounts: 2);
+    fs::write(cluster.mount(0).join("notes"), "kept").unwrap();
+    cluster.names(Role::Manager).iter().for_each(|name| cluster.kill(name));
+    let [dismissed, patient] = [0, 1].map(|mount| {
+        cluster.kill(&format!("mount{mount}"));
+        run(&mut local(&cluster, &format!("start mount{mount}")));
+        let notes = cluster.mount(mount).join("notes");
+        thread::spawn(|| fs::read(notes).ok())
+    });
+
+    let daemon = cluster.local().pid(cluster.node("mount0")).unwrap();
+    run(Command::new("sh").args(["-c", &format!("kill {daemon}")]));
+    assert_eq!(dismissed.join().unwrap(), None);
+    cluster.up();
+    assert_eq!(patient.join().unwrap().unwrap(), b"kept");
 }
 
 #[test]

@@ -60,7 +60,7 @@ impl Volume {
         let create = (flags & libc::O_CREAT != 0).then_some(create);
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
         let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
-        let file = match self.client.open_at(&guest.caller, dir, &name, open).await {
+        let file = match self.client().open_at(&guest.caller, dir, &name, open).await {
             Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
                 return Err(Stop::Declined);
             }
@@ -74,7 +74,7 @@ impl Volume {
 
     async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {
         let (_, dir, name) = self.walk_to_parent(guest, path).await?;
-        match self.client.stat_at(&guest.caller, dir, &name).await? {
+        match self.client().stat_at(&guest.caller, dir, &name).await? {
             attr if follows && attr.kind == Kind::Symlink => Err(Stop::Declined),
             attr => Ok(Reply::Stat(stat(&attr))),
         }
@@ -82,7 +82,7 @@ impl Volume {
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
         let (_, dir, name) = self.walk_to_parent(guest, path).await?;
-        self.client.unlink(&guest.caller, dir, &name).await?;
+        self.client().unlink(&guest.caller, dir, &name).await?;
         Ok(Reply::Done)
     }
 
@@ -97,7 +97,7 @@ impl Volume {
         let (mut steps, mut dir) = (Vec::new(), guest.dir);
         for component in components.filter(|component| !matches!(*component, b"" | b".")) {
             let name = name(component)?;
-            let entry = self.client.lookup(&guest.caller, dir, &name).await?;
+            let entry = self.client().lookup(&guest.caller, dir, &name).await?;
             if entry.kind != Kind::Directory {
                 return Err(Stop::Declined);
             }
