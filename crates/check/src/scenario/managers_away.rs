@@ -22,14 +22,16 @@ pub fn managers_away(dir: &Path, span: Duration, seed: u64) -> Result<Verdict, E
     let rig = Rig::start(dir, Shape { meta: 4, object: 6, mounts: 2 })?;
     let (cluster, company) = (&rig.cluster, Company::start(&rig, Cast::plain(2, seed))?);
     let restart = |name| cluster.kill(name).and_then(|()| cluster.start(name));
+    let restart_object =
+        |name| rig.disturb("object: restart", name, Excuse::Nothing, || restart(name));
     sleep(UNDISTURBED);
 
     let relays: Vec<_> = cluster.of_role(Role::Meta).map(|node| node.address.ip()).collect();
     let managers = || cluster.of_role(Role::Manager);
     let cuts = managers().map(|node| Cut::make(node.address.ip(), &relays, Direction::Both));
     let cuts = cuts.collect::<Result<Vec<_>, _>>()?;
-    // From then on the object servers refuse puts under the map that the relays have.
-    rig.disturb("object: restart", "object0", Excuse::Nothing, || restart("object0"))?;
+    // Every group has one of these, so from now on all refuse puts under the relays' map.
+    ["object0", "object3"].into_iter().try_for_each(restart_object)?;
     sleep(HALF_TOLD);
 
     rig.disturb("all managers: kill", "all", Excuse::Nothing, || {
@@ -40,7 +42,7 @@ pub fn managers_away(dir: &Path, span: Duration, seed: u64) -> Result<Verdict, E
         sleep(span / 4);
         rig.disturb("meta: restart", "meta0", Excuse::Nothing, || restart("meta0"))?;
         sleep(span / 4);
-        rig.disturb("object: restart", "object2", Excuse::Nothing, || restart("object2"))?;
+        restart_object("object2")?;
         sleep(span / 4);
         Ok::<_, Error>(())
     })?;
