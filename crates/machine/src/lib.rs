@@ -7,7 +7,7 @@
 mod store;
 
 use shoal_proto::{Term, Time, Timestamp};
-pub use store::{MemoryStore, Read, Store, Visitor};
+pub use store::{BULK, MemoryStore, Read, Store, Visitor};
 
 /// One replica of one Raft group's state, and the leader's duties on top of it.
 ///

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+/// The first byte of the keys whose values are bulk, such as file data.
+pub const BULK: u8 = b's';
+
 /// Is shown keys and their values, until it breaks off.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
@@ -25,7 +28,8 @@ pub trait Store: Read {
 
     fn delete(&mut self, key: &[u8]);
 
-    /// A view that later writes do not change.
+    /// A view that later writes do not change. It is not for reading [`BULK`], which it would
+    /// otherwise keep in memory for as long as it lives.
     fn snapshot(&mut self) -> Box<dyn Read + Send>;
 }
 

@@ -17,6 +17,9 @@ use crate::host::{Host, group_of, shard_of};
 
 /// How many other servers are asked to pass on a heartbeat that does not get through.
 const DETOURS: usize = 3;
+/// The memory for one client's part in a checkpoint: three copies of a small file for each of its
+/// ranks, and the buffers that they pass through.
+const CLIENT_BURST_BYTES: usize = 512 << 10;
 
 pub struct Steward<'a, H> {
     host: &'a Host,
@@ -65,6 +68,7 @@ impl<'a, H: Home> Steward<'a, H> {
             self.learn(kept);
         }
         loop {
+            self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.brief_replicas();
             let report = Report::Meta(self.report());
             if let Some(orders) = self.reporter.report(self.home.space(), report).await {

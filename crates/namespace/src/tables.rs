@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_machine::{Read, Store};
+use shoal_machine::{BULK, Read, Store};
 use shoal_proto::data::{Object, ObjectId, Segment};
 use shoal_proto::lock::HeldLock;
 use shoal_proto::map::Fences;
@@ -27,7 +27,7 @@ pub const FILE_LOCKS: Table<FileId, Vec<HeldLock>> = Table::new(b'l');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
 
-pub const SEGMENTS: Table<(FileId, u64), Segment> = Table::new(b's');
+pub const SEGMENTS: Table<(FileId, u64), Segment> = Table::new(BULK);
 /// Each object that extents refer to, and how many of its bytes they do.
 pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
 /// The serial below which a session may commit no more objects to a file.

@@ -89,6 +89,11 @@ impl Relay {
         self.driver.set_map(&map);
     }
 
+    /// How many sessions are connected.
+    pub fn clients(&self) -> usize {
+        self.driver.turn(|router, _| router.wires.clients())
+    }
+
     /// The sessions that have sent anything since this was last called.
     pub fn take_heartbeats(&self) -> Vec<SessionId> {
         self.driver.turn(|router, _| router.take_heard())

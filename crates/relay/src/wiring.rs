@@ -54,6 +54,10 @@ impl Wiring {
         }
     }
 
+    pub fn clients(&self) -> usize {
+        self.outboxes.keys().filter(|port| matches!(port, Port::Client(_))).count()
+    }
+
     /// Keeps links to just these servers, at these addresses.
     pub fn set_peers(
         &mut self,

@@ -12,7 +12,7 @@ use std::task::Waker;
 use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
-use shoal_machine::Store;
+use shoal_machine::{Read, Store};
 
 use crate::GroupId;
 pub use crate::group::{Membership, Position};
@@ -93,6 +93,9 @@ pub trait Table: Store + Send {
 
     /// Starts saving what has been applied, and says how far a crash could now take it back.
     fn checkpoint(&mut self) -> Position;
+
+    /// As [`Store::snapshot`], but of every row.
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send>;
 
     /// It holds so many unsaved writes that it should be given no more.
     fn is_backlogged(&self) -> bool;

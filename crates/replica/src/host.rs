@@ -52,6 +52,9 @@ pub trait Platform: Send + Sync {
         Limits::default()
     }
 
+    /// A hint, to be repeated, of how much memory a burst might take.
+    fn expect_burst(&self, _bytes: usize) {}
+
     /// Calls `work` soon, then whenever it is due or the returned waker, which it is passed, wakes.
     fn spawn(&self, group: GroupId, work: Work) -> Waker;
 }
@@ -176,6 +179,10 @@ impl<M: Machine> Replicas<M> {
     /// that the remaining disks are current. If they are not, acknowledged changes are lost.
     pub fn vouch(&self, group: GroupId) {
         self.post(group, |mailbox| mailbox.is_vouched = true);
+    }
+
+    pub fn platform(&self) -> &dyn Platform {
+        &*self.platform
     }
 
     pub fn statuses(&self) -> Vec<Status> {

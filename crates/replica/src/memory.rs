@@ -209,6 +209,10 @@ impl Table for MemoryTable {
         group.durable.0.position
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.rows.snapshot()
+    }
+
     fn is_backlogged(&self) -> bool {
         false
     }

@@ -232,7 +232,7 @@ impl Consensus {
             let outgoing = follower.snapshot.get_or_insert_with(|| {
                 tracing::info!(group = %self.group, to = %node, "sending a snapshot");
                 follower.pin = Some((self.applied.position.index, now + timing::CATCH_UP));
-                Outgoing::new(self.applied.clone(), self.table.snapshot())
+                Outgoing::new(self.applied.clone(), self.table.whole_snapshot())
             });
             if let Some(piece) = outgoing.poll_piece(now, leadership.term, self.limits.piece_bytes)
             {

@@ -78,7 +78,7 @@ impl Consensus {
         self.loans
             .retain(|node, loan| *node != borrower || leads_into(loan.table.position(), base));
         let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
-            table: Outgoing::new(self.applied.clone(), self.table.snapshot()),
+            table: Outgoing::new(self.applied.clone(), self.table.whole_snapshot()),
             until: now,
         });
         loan.until = now + timing::LENDER_SILENCE;

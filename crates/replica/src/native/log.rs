@@ -6,10 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::task::Waker;
+use std::time::Instant;
 
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use shoal_proto::codec;
 
+use super::burst::Burst;
 use super::folder::{Folder, OpenError, Part};
 use super::zeroed::ZeroedFiles;
 use crate::GroupId;
@@ -28,6 +30,7 @@ pub struct SharedLog {
 struct Files {
     engine: Engine<ZeroedFiles>,
     bytes_written: AtomicU64,
+    burst: Arc<Burst>,
     folder: Arc<Folder>,
 }
 
@@ -49,7 +52,7 @@ impl MessageExt for ByIndex {
 }
 
 impl SharedLog {
-    pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+    pub fn open(folder: Arc<Folder>, burst: Arc<Burst>) -> Result<Self, OpenError> {
         let log_bytes = (folder.space().total_bytes / 8).clamp(1 << 20, MOST_LOG_BYTES);
         let config = Config {
             dir: folder.path(Part::Log).to_string_lossy().into_owned(),
@@ -66,7 +69,7 @@ impl SharedLog {
                     other => OpenError::Damaged(other.to_string()),
                 }
             })?;
-        let files = Arc::new(Files { engine, bytes_written: 0.into(), folder });
+        let files = Arc::new(Files { engine, bytes_written: 0.into(), burst, folder });
         let (queue, writes) = mpsc::channel();
         let syncer = files.clone();
         super::spawn("log".into(), move || syncer.serve(&writes));
@@ -101,7 +104,7 @@ impl Files {
         while let Ok(first) = queue.recv() {
             writes.push(first);
             writes.extend(queue.try_iter());
-            let began = std::time::Instant::now();
+            let began = Instant::now();
             while let Err(error) = self.sync(&writes, &mut batch) {
                 self.recover_from(&error);
                 batch = LogBatch::default();
@@ -127,6 +130,7 @@ impl Files {
         }
         let bytes = self.engine.write(batch, true)?;
         self.bytes_written.fetch_add(bytes as u64, Relaxed);
+        self.burst.note(Instant::now(), bytes);
         Ok(())
     }
 

@@ -2,7 +2,9 @@
 //!
 //! Each group has a thread. One more syncs the shared log, and one tidies the disk.
 
+mod burst;
 mod folder;
+mod headroom;
 mod layer;
 mod log;
 mod overlay;
@@ -21,8 +23,10 @@ use nix::time::ClockId;
 use shoal_proto::NodeId;
 use shoal_rpc::Env;
 
+use self::burst::Burst;
 pub use self::folder::OpenError;
 use self::folder::{Folder, Part};
+use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::table::SharedTable;
 use crate::disk::{Disk, Log, Table};
@@ -46,11 +50,13 @@ const OPENING_CPU_TIME: Duration = Duration::from_secs(10);
 pub struct Native {
     env: Env,
     disk: Arc<NativeDisk>,
+    headroom: Headroom,
 }
 
 struct NativeDisk {
     log: Arc<SharedLog>,
     table: Arc<SharedTable>,
+    burst: Arc<Burst>,
     folder: Arc<Folder>,
 }
 
@@ -63,7 +69,7 @@ impl Native {
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
         spawn("tidy".into(), move || tidy(&clock, &weak));
-        Ok(Self { env, disk })
+        Ok(Self { env, headroom: Headroom::new(disk.burst.clone()), disk })
     }
 }
 
@@ -74,6 +80,10 @@ impl Platform for Native {
 
     fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
+    }
+
+    fn expect_burst(&self, bytes: usize) {
+        self.headroom.wish(bytes);
     }
 
     fn spawn(&self, group: GroupId, mut work: Work) -> Waker {
@@ -97,19 +107,24 @@ impl Wake for Unpark {
     }
 }
 
-fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+fn spawn<T: Send + 'static>(
+    name: String,
+    run: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
     thread::Builder::new().name(name).spawn(run).expect("a server needs its threads")
 }
 
 impl NativeDisk {
     fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+        let burst = Arc::new(Burst::default());
         // The log is first, since it takes the table with it.
-        let log = open_or_replace(&folder, Part::Log, SharedLog::open)?;
+        let log =
+            open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, burst.clone()))?;
         let table = open_or_replace(&folder, Part::Table, |folder| {
             let _watchdog = condemn_if_spinning(folder.clone());
-            SharedTable::open(folder)
+            SharedTable::open(folder, burst.clone())
         })?;
-        Ok(Self { log, table, folder })
+        Ok(Self { log, table, burst, folder })
     }
 }
 
@@ -173,6 +188,7 @@ impl Disk for NativeDisk {
 fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
+    let mut is_collecting = false;
     while let Some(disk) = disk.upgrade() {
         disk.folder.check_space();
         let (now, bytes) = (clock.now(), disk.log.bytes_written());
@@ -181,6 +197,7 @@ fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
             (flushed_at, flushed_bytes) = (now, bytes);
         }
         disk.log.purge();
+        disk.table.steer_blob_collection(&mut is_collecting);
         if now >= scrub_due {
             let until = clock.now() + SCRUB_SLICE;
             match disk.table.scrub(&scrub_from, || clock.now() >= until) {

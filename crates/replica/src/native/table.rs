@@ -12,6 +12,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use rocksdb::{
     BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, FlushOptions, LogLevel, Options,
@@ -21,8 +22,9 @@ use serde::{Deserialize, Serialize};
 use shoal_machine::{Read, Store, Visitor};
 use shoal_proto::codec;
 
+use super::burst::Burst;
 use super::folder::{Folder, OpenError, Part};
-use super::layer::Key;
+use super::layer::{Key, Layer};
 use super::overlay::Overlay;
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
@@ -30,10 +32,8 @@ use crate::disk::{Applied, Position, Row, Table};
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
 const BURST_BYTES: u64 = 48 << 20;
-/// An overlay that has grown by more than this since the last checkpoint is in a burst, and is
-/// left to it for up to [`BURST_CHECKPOINTS`].
-const QUIET_BYTES: usize = 256 << 10;
-const BURST_CHECKPOINTS: u32 = 4;
+/// For so many checkpoints, saving waits for a burst to end.
+const BURST_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
 /// A value of this size is kept out of the tree, so that compaction does not copy it, and the
@@ -43,6 +43,7 @@ const RECORD: u8 = 2;
 
 pub struct SharedTable {
     db: DB,
+    burst: Arc<Burst>,
     folder: Arc<Folder>,
 }
 
@@ -81,7 +82,6 @@ fn options(disk_bytes: u64) -> Options {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(BLOB_BYTES);
     options.set_blob_file_size(memtable_bytes);
-    options.set_enable_blob_gc(true);
     options.set_blob_gc_force_threshold(0.5);
     options.set_max_background_jobs(4);
     // Compaction should follow a burst, not slow it.
@@ -104,9 +104,9 @@ fn options(disk_bytes: u64) -> Options {
 }
 
 impl SharedTable {
-    pub fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
+    pub fn open(folder: Arc<Folder>, burst: Arc<Burst>) -> Result<Self, OpenError> {
         match DB::open(&options(folder.space().total_bytes), folder.path(Part::Table)) {
-            Ok(db) => Ok(Self { db, folder }),
+            Ok(db) => Ok(Self { db, burst, folder }),
             // A file that the others name and that is not there is damage too.
             Err(error)
                 if error.kind() == ErrorKind::IOError && !error.as_ref().contains("No such") =>
@@ -152,6 +152,18 @@ impl SharedTable {
         let mut options = FlushOptions::default();
         options.set_wait(false);
         self.succeeded(self.db.flush_opt(&options));
+    }
+
+    /// While RocksDB collects, each compaction copies the oldest quarter of the blobs, dead or not.
+    /// So it does only when there is much to gain. A file that is wholly dead goes either way.
+    pub fn steer_blob_collection(&self, is_collecting: &mut bool) {
+        let bytes = |property| self.db.property_int_value(property).ok().flatten().unwrap_or(0);
+        let is_worthwhile =
+            bytes("rocksdb.live-blob-file-garbage-size") > bytes("rocksdb.live-blob-file-size") / 4;
+        if std::mem::replace(is_collecting, is_worthwhile) != is_worthwhile {
+            let option = ("enable_blob_garbage_collection", &*is_worthwhile.to_string());
+            self.succeeded(self.db.set_options(&[option]));
+        }
     }
 
     /// Reads rows from `from` on, only so that their checksums are tested, until `is_enough`.
@@ -236,6 +248,13 @@ impl View {
         key(self.group, self.side.into(), rest)
     }
 
+    fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Box<Self> {
+        let (shared, overlay) = (self.shared.clone(), copy(&mut self.overlay));
+        let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
+        let reads = Self::read_options(pin.as_ref());
+        Box::new(Self { shared, overlay, reads, pin, ..*self })
+    }
+
     fn read_options(pin: Option<&Pin>) -> ReadOptions {
         let mut options = ReadOptions::default();
         pin.into_iter().for_each(|pin| options.set_snapshot(pin.borrow_dependent()));
@@ -280,17 +299,11 @@ struct GroupTable {
     view: View,
     applied: Applied,
     burst_bytes: usize,
-    /// `None` if nothing has been applied since the last save began.
-    unsaved: Option<Unsaved>,
-    /// A thread that gives RocksDB so many of the overlay's oldest layers. There is one at a time,
-    /// so batches arrive in order.
-    saving: Option<(JoinHandle<()>, usize)>,
-}
-
-#[derive(Default)]
-struct Unsaved {
-    checkpoints: u32,
-    bytes_at_checkpoint: usize,
+    /// For how many checkpoints something has been applied and not saved, if anything has.
+    unsaved: Option<u32>,
+    /// A thread that gives RocksDB the overlay's oldest layers, and returns them. There is one at a
+    /// time, so batches arrive in order.
+    saving: Option<JoinHandle<Vec<Arc<Layer>>>>,
 }
 
 impl GroupTable {
@@ -299,8 +312,7 @@ impl GroupTable {
             return;
         }
         let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
-        let layers = self.view.overlay.seal().to_vec();
-        let count = layers.len();
+        let layers = self.view.overlay.seal();
         let (record_key, record) = self.record();
         let save = move || {
             shared.write(layers.iter().map(|layer| layer.bytes()).sum(), |batch| {
@@ -313,19 +325,19 @@ impl GroupTable {
                     }
                 }
             });
+            layers
         };
-        self.saving = Some((super::spawn("save".into(), save), count));
+        self.saving = Some(super::spawn("save".into(), save));
     }
 
     fn finish_saving(&mut self) {
-        if let Some((thread, layers)) = self.saving.take() {
-            thread.join().expect("saving does not panic");
-            self.view.overlay.drop_oldest(layers);
+        if let Some(thread) = self.saving.take() {
+            self.view.overlay.forget(&thread.join().expect("saving does not panic"));
         }
     }
 
     fn poll_saving(&mut self) {
-        if self.saving.as_ref().is_some_and(|(thread, _)| thread.is_finished()) {
+        if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
             self.finish_saving();
         }
     }
@@ -379,11 +391,7 @@ impl Store for GroupTable {
     }
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
-        let View { shared, group, side, overlay, .. } = &mut self.view;
-        let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
-        let (shared, overlay, reads) =
-            (shared.clone(), overlay.snapshot(), View::read_options(pin.as_ref()));
-        Box::new(View { shared, group: *group, side: *side, overlay, reads, pin })
+        self.view.pinned(Overlay::snapshot_without_bulk)
     }
 }
 
@@ -400,30 +408,31 @@ impl Table for GroupTable {
         self.unsaved.get_or_insert_default();
         self.poll_saving();
         let overlay = &self.view.overlay;
-        if overlay.bytes() >= self.burst_bytes || overlay.sealed_layers() >= MOST_LAYERS {
+        if overlay.bytes() >= self.burst_bytes || overlay.depth() >= MOST_LAYERS {
             self.start_saving();
         }
     }
 
     fn checkpoint(&mut self) -> Position {
         self.poll_saving();
-        if let Some(unsaved) = &mut self.unsaved {
-            let bytes = self.view.overlay.bytes();
-            let is_quiet =
-                bytes <= std::mem::replace(&mut unsaved.bytes_at_checkpoint, bytes) + QUIET_BYTES;
-            unsaved.checkpoints += 1;
-            if is_quiet || unsaved.checkpoints >= BURST_CHECKPOINTS {
+        if let Some(checkpoints) = &mut self.unsaved {
+            *checkpoints += 1;
+            if *checkpoints >= BURST_CHECKPOINTS || !self.view.shared.burst.is_on(Instant::now()) {
                 self.start_saving();
             }
         }
         self.view.shared.record(self.view.group, ReadTier::Persisted).applied.position
     }
 
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.view.pinned(Overlay::snapshot)
+    }
+
     fn is_backlogged(&self) -> bool {
-        let is_waiting = self.saving.as_ref().is_some_and(|(thread, _)| !thread.is_finished());
+        let is_waiting = self.saving.as_ref().is_some_and(|thread| !thread.is_finished());
         let overlay = &self.view.overlay;
         // Each snapshot may add a layer, and a scan recurses through them all.
-        let is_deep = overlay.sealed_layers() >= 16 * MOST_LAYERS;
+        let is_deep = overlay.depth() >= 16 * MOST_LAYERS;
         is_waiting && (is_deep || overlay.bytes() >= self.burst_bytes + 2 * BURST_BYTES as usize)
     }
 

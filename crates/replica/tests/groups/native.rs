@@ -10,7 +10,7 @@ use std::vec::Drain;
 
 use bytes::Bytes;
 use shoal_datadir::{ClaimError, Obstacle};
-use shoal_machine::{MemoryStore, Read, Store};
+use shoal_machine::{BULK, MemoryStore, Read, Store};
 use shoal_proto::NodeId;
 use shoal_replica::disk::{Applied, Position};
 use shoal_replica::{
@@ -186,7 +186,8 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
     let disk = open(folder.path(), "ours", 1).unwrap().disk();
     let (mut table, mut neighbour) = (disk.table(GROUP), disk.table(GroupId(4)));
     let (mut model, mut rng) = (MemoryStore::default(), fastrand::Rng::with_seed(1));
-    let mut snapshots = (table.snapshot(), model.snapshot());
+    let mut snapshots = (table.whole_snapshot(), model.snapshot());
+    let mut listings = (table.snapshot(), model.snapshot());
     for index in 1..20_000u64 {
         let mut key = || Vec::from_iter((0..rng.usize(..3)).map(|_| rng.u8(..12) * 23));
         let (key, until, value) =
@@ -199,7 +200,8 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
                 model = MemoryStore::default();
                 model.put(&key, &value);
             }
-            1..20 => snapshots = (table.snapshot(), model.snapshot()),
+            1..10 => listings = (table.snapshot(), model.snapshot()),
+            10..20 => snapshots = (table.whole_snapshot(), model.snapshot()),
             20..50 => {
                 neighbour.put(&key, &value);
                 for table in [&mut table, &mut neighbour] {
@@ -210,6 +212,9 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
             50..400 => _ = (table.delete(&key), model.delete(&key)),
             _ => _ = (table.put(&key, &value), model.put(&key, &value)),
         }
+        if until.first() != Some(&BULK) {
+            assert_eq!(listings.0.get(&until), listings.1.get(&until));
+        }
         let pairs: [(&dyn Read, &dyn Read); 2] =
             [(&*table, &model), (&*snapshots.0, &*snapshots.1)];
         for (real, model) in pairs {
@@ -218,6 +223,6 @@ fn a_table_and_its_snapshots_read_like_a_map_whatever_has_been_saved() {
             assert_eq!(rows(real, &key, &until, limit), rows(model, &key, &until, limit));
         }
     }
-    drop((table, neighbour, snapshots, disk));
+    drop((table, neighbour, snapshots, listings, disk));
     wait_until_closed(folder.path());
 }

@@ -1,0 +1,46 @@
+//! Has the memory for a burst mapped before the burst comes.
+//!
+//! The first touch of a page can cost more than all else that is done with it, above all in a
+//! virtual machine. A metadata server's allocator keeps what is freed, so touching it once is enough.
+
+use std::hint::black_box;
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::Instant;
+
+use super::burst::Burst;
+
+/// A larger burst is saved as it comes, and uses its memory again.
+const MOST_BYTES: usize = 384 << 20;
+/// Less is not worth it, and a server with few clients should stay small.
+const STEP_BYTES: usize = 32 << 20;
+const BLOCK_BYTES: usize = 256 << 10;
+
+pub struct Headroom(SyncSender<usize>);
+
+impl Headroom {
+    pub fn new(burst: Arc<Burst>) -> Self {
+        let (wishes, wished) = mpsc::sync_channel(1);
+        super::spawn("headroom".into(), move || {
+            let mut touched = 0;
+            for bytes in wished {
+                if bytes > touched {
+                    touch(bytes, &burst);
+                    touched = bytes;
+                }
+            }
+        });
+        Self(wishes)
+    }
+
+    /// May be ignored while an earlier wish is being met, so it should be repeated.
+    pub fn wish(&self, bytes: usize) {
+        let _ = self.0.try_send((bytes - bytes % STEP_BYTES).min(MOST_BYTES));
+    }
+}
+
+/// Gives up if the burst comes first: that needs the blocks held here, and touches the rest itself.
+fn touch(bytes: usize, burst: &Burst) {
+    let blocks = (0..bytes / BLOCK_BYTES).take_while(|_| !burst.is_on(Instant::now()));
+    black_box(Vec::from_iter(blocks.map(|_| vec![1u8; BLOCK_BYTES])));
+}
