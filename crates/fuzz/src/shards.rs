@@ -140,7 +140,7 @@ impl<'a> World<'a> {
         self.turn(id, |shard, cx| {
             shard.follow(cx);
             shard.load(cx.store);
-            shard.lead(cx, term);
+            shard.lead(cx, term, cx.now);
         });
     }
 

@@ -25,7 +25,8 @@ pub trait Machine: Send + 'static {
     fn apply(&mut self, cx: &mut Context<'_, Self::Output>, entry: &[u8]);
 
     /// This replica leads, and has applied every entry of earlier terms. At most once in a term.
-    fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term);
+    /// No earlier leader has been [confirmed](Context::is_confirmed) since `vacant_since`.
+    fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, vacant_since: Time);
 
     /// This replica has stopped leading; its unapplied proposals may or may not commit. Called
     /// before any other leader's entry is applied, and before leadership is handed over.

@@ -108,7 +108,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         }
     }
 
-    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term) {
+    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Time) {
         // From zero, or Prometheus would not see the first eviction as an increase.
         metrics::counter!("shoal_evictions_total").increment(0);
         self.lead = Some(Lead {

@@ -94,7 +94,7 @@ impl World {
         self.turn(|manager, cx| {
             manager.follow(cx);
             manager.load(cx.store);
-            manager.lead(cx, term);
+            manager.lead(cx, term, cx.now);
             manager.flush(cx);
         });
     }

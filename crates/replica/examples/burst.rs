@@ -51,7 +51,7 @@ impl Machine for Creates {
         cx.proposals.push(entry);
     }
 
-    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term) {}
+    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term, _: shoal_proto::Time) {}
 
     fn follow(&mut self, _: &mut Context<'_, ()>) {}
 

@@ -130,6 +130,8 @@ pub(crate) struct Raft {
     pub committed: Position,
     /// If this is a refusal: a hint of how much of the log matches.
     pub refusal: Option<u64>,
+    /// If this answers a request for a vote: for how long no leader's lease has rested on the voter.
+    pub free_for: Duration,
     /// They follow `position`.
     entries: Vec<WireEntry>,
 }
@@ -168,7 +170,7 @@ struct WireEntry {
 
 impl Raft {
     /// `None` for the kinds that we have our own messages for.
-    pub fn pack(message: eraftpb::Message) -> Option<Self> {
+    pub fn pack(message: eraftpb::Message, free_for: Duration) -> Option<Self> {
         let (kind, _) = *KINDS.iter().find(|(_, kind)| *kind == message.msg_type)?;
         let is_handover = message.context == raft::CAMPAIGN_TRANSFER;
         let entries = message.entries.into_iter().map(|entry| WireEntry {
@@ -182,6 +184,7 @@ impl Raft {
             position: Position { term: message.log_term, index: message.index },
             committed: Position { term: message.commit_term, index: message.commit },
             refusal: message.reject.then_some(message.reject_hint),
+            free_for: if kind == Kind::VoteReply { free_for } else { Duration::ZERO },
             entries: entries.collect(),
         })
     }

@@ -138,8 +138,9 @@ impl<M: Machine> Replica<M> {
         }
         if let (None, Some(term)) = (self.office, office) {
             self.office = office;
+            let vacant_since = self.consensus.vacant_since();
             let (machine, mut cx) = self.enter(now, wall);
-            machine.lead(&mut cx, term);
+            machine.lead(&mut cx, term, vacant_since);
         }
     }
 

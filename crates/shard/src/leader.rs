@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_locks::{LockTable, Scope};
 use shoal_machine::Context;
@@ -85,13 +86,14 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(config: &Config, namespace: &Namespace, term: Term, now: Time) -> Self {
+    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time) -> Self {
+        // No leader grants anything before the shard is formatted.
+        let old_leases = if namespace.is_formatted() { LEASE_WITH_DRIFT } else { Duration::ZERO };
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
-            // No leader grants anything before the shard is formatted.
-            changes_from: if namespace.is_formatted() { now + LEASE_WITH_DRIFT } else { now },
+            changes_from: vacant_since + old_leases,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
             unanswered: HashSet::default(),

@@ -36,7 +36,7 @@ use shoal_machine::{Context, Machine, MemoryStore, Read};
 use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
-use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, codec};
+use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
 
 use crate::leader::{Leader, Turn};
 
@@ -111,8 +111,8 @@ impl Machine for Shard {
         }
     }
 
-    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, cx.now));
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since));
         self.turn(cx).expect("just now").take_over();
         cx.outputs.push(Output::Leading(term));
     }

@@ -3,6 +3,8 @@
 //! raft-rs is never ticked. Its timers count ticks, which a paused process misses, and draw their
 //! jitter from the operating system; ours read the clock and a seed.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 use shoal_proto::{NodeId, Time};
@@ -25,9 +27,37 @@ impl Consensus {
             Kind::PreVoteReply | Kind::VoteReply => true,
             Kind::TakeOver => self.may_stand(),
         };
-        if is_acceptable {
-            self.step(now, from, raft.unpack());
+        if !is_acceptable {
+            return;
         }
+        match raft.kind {
+            Kind::Vote => self.break_tie(now, from, &raft),
+            Kind::VoteReply => self.note_free_voter(now, raft.free_for),
+            _ => {}
+        }
+        self.step(now, from, raft.unpack());
+    }
+
+    /// The two who are left of three may stand at the same moment, and each refuse the other. The
+    /// one that the other can vote for then stands again soon, and not after another timeout.
+    fn break_tie(&mut self, now: Time, rival: NodeId, request: &Raft) {
+        let is_tied = self.raft.state == StateRole::Candidate && request.term == self.raft.term;
+        if is_tied && (self.last(), self.me) > (request.position, rival) {
+            self.next_campaign = now + timing::draw(&mut self.rng, timing::CANVASS);
+        }
+    }
+
+    /// Every majority that confirmed an earlier leader has a member among the voters, or this
+    /// replica. So that leader's lease was over by the latest end of their promises.
+    fn note_free_voter(&mut self, now: Time, free_for: Duration) {
+        // The voter's clock may be 5% fast, and this one 5% slow.
+        let freed = Time(now.0.saturating_sub(free_for / 10 * 9));
+        self.vacant_since = self.vacant_since.max(freed);
+    }
+
+    /// For a leader: since when no earlier one has been confirmed.
+    pub fn vacant_since(&self) -> Time {
+        self.vacant_since
     }
 
     pub(super) fn tick_election(&mut self, now: Time) {
@@ -57,7 +87,13 @@ impl Consensus {
     pub(super) fn note_role(&mut self, now: Time) {
         let (term, is_leader) = (self.raft.term, self.raft.state == StateRole::Leader);
         let has_left = self.leadership.take_if(|it| !is_leader || it.term != term).is_some();
+        if has_left {
+            // Its own lease rested on it until now.
+            self.promised_until = self.promised_until.max(now);
+        }
         if is_leader && self.leadership.is_none() {
+            // A promise that still runs was made to a leader that has handed over.
+            self.vacant_since = self.vacant_since.max(self.promised_until.min(now));
             tracing::info!(group = %self.group, term, "elected");
             metrics::counter!("shoal_elections_total").increment(1);
             self.leadership = Some(Leadership::new(now, self.last()));

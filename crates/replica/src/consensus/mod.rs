@@ -86,6 +86,8 @@ pub struct Consensus {
 
     /// Until then it elects nobody, itself included: a leader's lease rests on that.
     promised_until: Time,
+    /// No other leader's lease has rested since then on any who voted for this replica.
+    vacant_since: Time,
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
@@ -137,6 +139,7 @@ impl Consensus {
             loans: BTreeMap::new(),
             is_retired: false,
             promised_until: now + timing::PROMISE,
+            vacant_since: now,
             next_campaign: now,
             ballot: (0, 0),
             failed_elections: 0,
@@ -280,7 +283,7 @@ impl Consensus {
 
         for message in std::mem::take(&mut self.raft.msgs) {
             let to = node_id(message.to);
-            let Some(raft) = Raft::pack(message) else { continue };
+            let Some(raft) = Raft::pack(message, now - self.promised_until) else { continue };
             match raft.kind {
                 Kind::PreVote | Kind::PreVoteReply | Kind::TakeOver => {
                     self.outbox.send(to, Body::Raft(raft))

@@ -14,13 +14,22 @@ use crate::ledger::{self, Input, Ledger, Output};
 
 const GROUP: GroupId = GroupId(7);
 const STEP: Duration = Duration::from_millis(5);
+/// What a time may lose on its way through a node's clock and back.
+const ROUNDING: Duration = Duration::from_micros(1);
 
 /// A promise that was not kept.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Breach {
-    LostEntry { line: u64 },
-    StaleRead { answered: u64, acknowledged: u64 },
+    LostEntry {
+        line: u64,
+    },
+    StaleRead {
+        answered: u64,
+        acknowledged: u64,
+    },
     TwoLeaders(Term),
+    /// This term's leader was told that the one before had ended sooner than it did.
+    FalseVacancy(Term),
 }
 
 #[derive(Default)]
@@ -53,7 +62,10 @@ pub struct Cluster {
     history: BTreeMap<u64, Vec<u8>>,
     pub acknowledged: u64,
     pub reads: u64,
-    pub terms: BTreeSet<Term>,
+    /// Of each leader: since when it was told that the office was vacant.
+    pub terms: BTreeMap<Term, Duration>,
+    /// When each term's leader last answered a read.
+    last_reads: BTreeMap<Term, Duration>,
     pub breach: Option<Breach>,
 }
 
@@ -79,7 +91,8 @@ impl Cluster {
             history: BTreeMap::new(),
             acknowledged: 0,
             reads: 0,
-            terms: BTreeSet::new(),
+            terms: BTreeMap::new(),
+            last_reads: BTreeMap::new(),
             breach: None,
         };
         (0..nodes).for_each(|node| cluster.start(node));
@@ -244,13 +257,22 @@ impl Cluster {
         let outputs: Vec<_> = replica.drain_outputs().collect();
         for output in outputs {
             self.breach =
-                self.check(output).filter(|_| self.garbling == 0.0).or(self.breach.take());
+                self.check(index, output).filter(|_| self.garbling == 0.0).or(self.breach.take());
         }
     }
 
-    fn check(&mut self, output: Output) -> Option<Breach> {
+    fn check(&mut self, node: usize, output: Output) -> Option<Breach> {
         match output {
-            Output::Leading(term) => (!self.terms.insert(term)).then_some(Breach::TwoLeaders(term)),
+            Output::Leading { term, vacant_since } => {
+                let vacant_since = vacant_since.0.div_f64(self.nodes[node].clock_rate);
+                let is_false = |(_, read): (_, &Duration)| *read > vacant_since + ROUNDING;
+                let twin = self.terms.insert(term, vacant_since).map(|_| Breach::TwoLeaders(term));
+                twin.or(self
+                    .last_reads
+                    .range(..term)
+                    .any(is_false)
+                    .then_some(Breach::FalseVacancy(term)))
+            }
             Output::Applied { line, text, is_acknowledged } => {
                 if is_acknowledged {
                     self.acknowledged = self.acknowledged.max(line + 1);
@@ -258,7 +280,8 @@ impl Cluster {
                 let first = self.history.entry(line).or_insert_with(|| text.clone());
                 (*first != text).then_some(Breach::LostEntry { line })
             }
-            Output::Length(answered) => {
+            Output::Length(term, answered) => {
+                self.last_reads.insert(term, self.now);
                 self.reads += 1;
                 let acknowledged = self.acknowledged;
                 (answered < acknowledged).then_some(Breach::StaleRead { answered, acknowledged })

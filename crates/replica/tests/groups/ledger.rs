@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use shoal_machine::{Context, Machine, Read};
-use shoal_proto::Term;
+use shoal_proto::{Term, Time};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -22,9 +22,9 @@ pub enum Input {
 
 #[derive(Debug)]
 pub enum Output {
-    Leading(Term),
+    Leading { term: Term, vacant_since: Time },
     Applied { line: u64, text: Vec<u8>, is_acknowledged: bool },
-    Length(u64),
+    Length(Term, u64),
 }
 
 pub fn lines(store: &dyn Read) -> Vec<Vec<u8>> {
@@ -59,10 +59,10 @@ impl Machine for Ledger {
         cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });
     }
 
-    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term) {
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
         assert!(!self.is_leading && term > self.last_term, "led twice in term {term}");
         (self.is_leading, self.last_term) = (true, term);
-        cx.outputs.push(Output::Leading(term));
+        cx.outputs.push(Output::Leading { term, vacant_since });
     }
 
     fn follow(&mut self, _: &mut Context<'_, Output>) {
@@ -76,7 +76,9 @@ impl Machine for Ledger {
                 self.unanswered.insert(text.clone());
                 cx.proposals.push(text);
             }
-            Input::Length if cx.is_confirmed => cx.outputs.push(Output::Length(self.length)),
+            Input::Length if cx.is_confirmed => {
+                cx.outputs.push(Output::Length(self.last_term, self.length))
+            }
             _ => {}
         }
     }

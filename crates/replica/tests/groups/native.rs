@@ -73,7 +73,7 @@ impl Owner for Seat {
         for output in outputs {
             match output {
                 Output::Applied { is_acknowledged: true, .. } => _ = self.2.send(()),
-                Output::Length(length) => self.0.lengths[self.1].store(length, Relaxed),
+                Output::Length(_, length) => self.0.lengths[self.1].store(length, Relaxed),
                 _ => {}
             }
         }

@@ -1,5 +1,7 @@
 //! One fault at a time.
 
+use std::time::Duration;
+
 use shoal_replica::Wait;
 use shoal_replica::memory::MemoryDisk;
 
@@ -38,6 +40,45 @@ fn a_dead_leader_is_replaced_and_leads_again_when_it_returns() {
     cluster.start(0);
     cluster.settle();
     assert_eq!(cluster.terms.len(), 3);
+}
+
+#[test]
+fn a_dead_leaders_office_counts_as_vacant_from_the_end_of_its_lease_and_a_tie_costs_little() {
+    let mut ties = 0;
+    for seed in 0..100 {
+        let mut cluster = Cluster::found(seed, 3, &[0, 1, 2]);
+        // As on a busy server. It makes ties common.
+        cluster.latency = Duration::from_millis(30);
+        cluster.run(500);
+        let (first, died) = (cluster.leader().unwrap().1.term, cluster.now);
+        cluster.crash(0);
+        // The longest timeout, a pause between two elections, and seven round trips.
+        cluster.run(2250);
+
+        let (_, status) = cluster.leader().unwrap_or_else(|| panic!("seed {seed} has no leader"));
+        let vacancy = cluster.terms[&status.term] - died;
+        assert!(vacancy < Duration::from_millis(1150), "seed {seed}: {vacancy:?}");
+        ties += u32::from(status.term.0 > first.0 + 1);
+    }
+    assert!(ties >= 5, "{ties}");
+}
+
+#[test]
+fn one_who_has_long_been_cut_off_learns_from_its_voter_how_long_the_last_leader_lasted() {
+    for voter in [0, 1] {
+        let mut cluster = three();
+        cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+        cluster.run(500);
+        cluster.isolate(2);
+        cluster.run(5000);
+
+        // The voter is the leader itself once it has stepped down, or else its last follower.
+        cluster.crash(1 - voter);
+        cluster.run(if voter == 0 { 2200 } else { 700 });
+        cluster.cuts.clear();
+        cluster.run(2000);
+        assert_eq!((cluster.leader().unwrap().0, cluster.breach), (2, None));
+    }
 }
 
 #[test]

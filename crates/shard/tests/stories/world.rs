@@ -99,7 +99,7 @@ impl World {
             shard.follow(cx);
             committed.iter().for_each(|entry| shard.apply(cx, entry));
             shard.load(cx.store);
-            shard.lead(cx, term);
+            shard.lead(cx, term, cx.now);
         });
     }
 
