@@ -103,6 +103,12 @@ impl MemoryDisk {
         self.group(group).saving.clone()
     }
 
+    /// The indexes of the base of a group's synced log, and of its end.
+    pub fn logged(&self, group: GroupId) -> (u64, u64) {
+        let Group { head, entries, .. } = &*self.group(group);
+        (head.base.index, entries.keys().last().map_or(head.base.index, |last| *last))
+    }
+
     fn group(&self, group: GroupId) -> MappedMutexGuard<'_, Group> {
         MutexGuard::map(self.0.lock(), |contents| contents.groups.entry(group).or_default())
     }

@@ -176,6 +176,10 @@ impl Cluster {
         statuses.find(|(_, status)| status.is_leading)
     }
 
+    pub fn logged(&self, node: usize) -> (u64, u64) {
+        self.nodes[node].disk.logged(GROUP)
+    }
+
     pub fn saved_lines(&self, node: usize) -> usize {
         ledger::lines(&self.nodes[node].disk.saved(GROUP).1).len()
     }

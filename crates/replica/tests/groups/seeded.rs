@@ -1,5 +1,6 @@
 //! Random faults. `SHOAL_SEEDS=0..10000` tries more schedules.
 
+use shoal_replica::Wait;
 use shoal_replica::memory::MemoryDisk;
 
 use crate::cluster::Cluster;
@@ -105,12 +106,11 @@ fn a_table_may_be_lost_amid_moves_and_snapshots_and_again_while_one_is_borrowed(
     }
 }
 
-/// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. The
-/// table is lost once the third member has what the log no longer does, as none could be borrowed
-/// otherwise.
+/// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
+/// that table alone had some entries, as with seed 150, is there nothing to do but wait.
 #[test]
 fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
-    for seed in seeds() {
+    'seeds: for seed in seeds().chain([150]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         cluster.mischief = cluster.rng.f64() / 20.0;
@@ -129,6 +129,12 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             let node = cluster.rng.usize(..3);
             cluster.crash(node);
             heal(&mut cluster);
+            let base = cluster.logged(tableless).0;
+            if [forgetful, absent].iter().all(|&node| cluster.logged(node).1 < base) {
+                assert_eq!((cluster.run(60_000), &cluster.breach), (0, &None));
+                assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Table(Vec::new())));
+                continue 'seeds;
+            }
             cluster.settle();
         }
     }
