@@ -30,6 +30,13 @@ fn tell(story: impl AsyncFnOnce(&Client, &Caller) + 'static) {
     assert_eq!(outcome, Ok(true));
 }
 
+async fn committed_size(client: &Client, file: FileId) -> u64 {
+    let query = Query::Inode { file, intent: Intent::Walk };
+    let answer = client.query(file.shard(), &Caller::root(), query).await;
+    let Ok(Answer::Node(node)) = answer else { panic!("{answer:?}") };
+    node.attr.size
+}
+
 #[test]
 fn an_open_file_stays_readable_long_after_its_unlink() {
     tell(async |client, root| {
@@ -50,18 +57,32 @@ fn an_open_file_stays_readable_long_after_its_unlink() {
 fn a_write_that_nobody_asks_for_is_committed_after_half_a_minute() {
     tell(async |client, root| {
         let writer = client.paths(root).open("/file", NEW_FILE).await.unwrap();
-        let committed = async || {
-            let query = Query::Inode { file: writer.id(), intent: Intent::Walk };
-            let answer = client.query(writer.id().shard(), root, query).await;
-            let Ok(Answer::Node(node)) = answer else { panic!("{answer:?}") };
-            node.attr.size
-        };
-
         writer.write(0, b"x").await.unwrap();
         sleep(Duration::from_secs(29)).await;
-        assert_eq!(committed().await, 0);
+        assert_eq!(committed_size(client, writer.id()).await, 0);
         sleep(Duration::from_secs(2)).await;
-        assert_eq!(committed().await, 1);
+        assert_eq!(committed_size(client, writer.id()).await, 1);
+    });
+}
+
+#[test]
+fn a_compaction_that_nobody_waits_for_gives_up_nothing_of_the_files_next_opening() {
+    const MIB: usize = 1 << 20;
+    tell(async |client, root| {
+        let paths = client.paths(root);
+        let first = paths.open("/file", NEW_FILE).await.unwrap();
+        first.write(0, &vec![1; MIB]).await.unwrap();
+        first.sync().await.unwrap();
+        // Little is left of that object, so the commit that the timer makes goes on to move it.
+        first.write(100_000, &vec![2; MIB]).await.unwrap();
+        sleep(Duration::from_secs(29)).await;
+        while committed_size(client, first.id()).await == MIB as u64 {}
+        first.close().await.unwrap();
+
+        let second = paths.open("/file", OpenFlags::WRITE).await.unwrap();
+        second.write(0, &vec![3; 9 * MIB]).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        second.close().await.unwrap();
     });
 }
 

@@ -154,13 +154,24 @@ impl OpenInode {
     pub async fn commit(&self) -> Result<(), Errno> {
         let permit = {
             let mut writing = self.writing.lock();
-            let permit = writing.permit.as_ref().filter(|_| self.data.is_dirty());
+            let permit = writing.permit.as_ref().filter(|_| self.is_unsettled_by(&writing));
             let Some(permit) = permit.cloned() else { return Ok(()) };
             writing.commits += 1;
             permit
         };
         let _committing = Committing(&self.writing);
         self.data.commit(&permit).await.map(drop)
+    }
+
+    /// Whether a writer must [`commit`](Self::commit) before it leaves. It must also wait for
+    /// another's commit, which goes on to compact and then gives up all earlier objects of the
+    /// file: were the file opened afresh meanwhile, those of its new writes would be among them.
+    pub(super) fn is_unsettled(&self) -> bool {
+        self.is_unsettled_by(&self.writing.lock())
+    }
+
+    fn is_unsettled_by(&self, writing: &Writing) -> bool {
+        writing.commits > 0 || self.data.is_dirty()
     }
 
     /// Answers a recall of the `Write` lock, in the background.

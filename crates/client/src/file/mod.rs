@@ -231,8 +231,8 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         let binding = &self.state.get_mut().binding;
-        let is_dirty = binding.permit.may_write() && binding.inode.data.is_dirty();
-        if is_dirty || !binding.inode.locks.owners(binding.handle).is_empty() {
+        let is_unsettled = binding.permit.may_write() && binding.inode.is_unsettled();
+        if is_unsettled || !binding.inode.locks.owners(binding.handle).is_empty() {
             // The binding keeps the file in the table, where its next handle finds these locks.
             let binding = binding.clone();
             self.client.0.runtime.spawn(async move {
