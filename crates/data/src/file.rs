@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,6 +10,7 @@ use shoal_proto::data::{Extent, MAX_FILE_BYTES, Segment};
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::{Attr, Capability, Errno, FileId};
 use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::time::sleep;
 
 use crate::batch::Batch;
 use crate::segments::{self, SegmentPage, Segments};
@@ -20,6 +22,11 @@ use crate::{Data, compact};
 const MOST_RANGES: usize = 90_000;
 /// How many segments are fetched beyond those that a read needs.
 const SEGMENTS_AHEAD: u64 = 4;
+/// How long a read waits before it asks whether the bytes have moved. Each further wait doubles.
+const SECOND_LOOK: Duration = Duration::from_secs(3);
+
+/// The part of a range that is within the file, and the extents there.
+type View = (Range<u64>, Vec<Extent>);
 
 /// The way to a file's shard, for one open handle. The caller keeps the locks and leases.
 pub trait Link: Sync {
@@ -131,21 +138,41 @@ impl FileData {
     /// Up to `len` bytes, fewer only at the end of the file.
     pub async fn read(&self, link: &impl Link, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let wanted = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
-        let reader = &self.data.0.reader;
-        let (mut range, mut extents) = self.view(link, wanted.clone()).await?;
-        if !extents.iter().all(Extent::is_inline) {
-            self.read_ahead(link, &range).await;
+        let (range, extents) = self.view(link, wanted.clone()).await?;
+        if extents.iter().all(Extent::is_inline) {
+            return self.data.0.reader.gather(link.capability(), &range, &extents).await;
         }
+        Box::pin(self.read_objects(link, wanted, (range, extents))).await
+    }
+
+    /// Reads what is `wanted` by this view of it. But the bytes may have moved to other objects and
+    /// these been collected, so a read that fails, or waits for a dead server, takes another look.
+    async fn read_objects(
+        &self,
+        link: &impl Link,
+        wanted: Range<u64>,
+        (mut range, mut extents): View,
+    ) -> Result<Bytes, Errno> {
+        self.read_ahead(link, &range).await;
+        let mut pause = SECOND_LOOK;
         loop {
-            let read = reader.gather(link.capability(), &range, &extents).await;
-            let Err(errno) = read else { return read };
-            // The bytes may have moved to other objects, and these been collected.
-            self.state.lock().committed.forget();
-            let failed = std::mem::take(&mut extents);
-            (range, extents) = self.view(link, wanted.clone()).await?;
-            if extents == failed {
-                return Err(errno);
-            }
+            let moved = async {
+                loop {
+                    sleep(pause).await;
+                    pause *= 2;
+                    if let Ok(Some(view)) = self.other_view(link, &wanted, &extents).await {
+                        return view;
+                    }
+                }
+            };
+            (range, extents) = tokio::select! {
+                biased;
+                read = self.data.0.reader.gather(link.capability(), &range, &extents) => match read {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(errno) => self.other_view(link, &wanted, &extents).await?.ok_or(errno)?,
+                },
+                view = moved => view,
+            };
         }
     }
 
@@ -335,12 +362,19 @@ impl FileData {
         Ok(Some(batch))
     }
 
-    /// The part of `wanted` that is within the file, and the extents there.
-    async fn view(
+    /// Asks the shard afresh, and returns the view unless it has the `known` extents.
+    async fn other_view(
         &self,
         link: &impl Link,
-        wanted: Range<u64>,
-    ) -> Result<(Range<u64>, Vec<Extent>), Errno> {
+        wanted: &Range<u64>,
+        known: &[Extent],
+    ) -> Result<Option<View>, Errno> {
+        self.state.lock().committed.forget();
+        let view = self.view(link, wanted.clone()).await?;
+        Ok((view.1 != known).then_some(view))
+    }
+
+    async fn view(&self, link: &impl Link, wanted: Range<u64>) -> Result<View, Errno> {
         let _turn = self.turn.read().await;
         let (mut size, mut extents) = self.committed(link, &wanted).await?;
         if let Some(batch) = self.state.lock().visible().filter(|it| it.mode() == CommitMode::Write)

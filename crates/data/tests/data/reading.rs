@@ -108,3 +108,18 @@ async fn a_reader_whose_objects_were_collected_fetches_the_extents_again() {
 
     assert_eq!(reader.read(MIB, KIB).await.unwrap(), newer[MIB..MIB + KIB]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_wait_for_a_dead_server_that_may_have_the_last_copy_of_what_was_overwritten() {
+    let (servers, shard, _) = file_of(100 * KIB, 6).await;
+    let reader = Handle::open(&servers, &shard);
+    reader.read(KIB, KIB).await.unwrap();
+    servers.kill(servers.owner(shard.objects()[0], 0));
+    servers.disks().for_each(|mut disk| disk.fragments.clear());
+    let newer = noise(2, 100 * KIB);
+    Handle::open(&servers, &shard).save(0, &newer).await;
+
+    let began = Instant::now();
+    assert_eq!(reader.read(50 * KIB, KIB).await.unwrap(), newer[50 * KIB..51 * KIB]);
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+}
