@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::health::Health;
+use crate::place::Turn;
 
 /// How long a read waits for enough servers to come back. Giving up loses nothing.
 const READ_PATIENCE: Duration = Duration::from_secs(65);
@@ -31,7 +32,7 @@ pub struct Objects {
     servers: Servers,
     health: Mutex<Health>,
     next_serial: AtomicU64,
-    turn: AtomicU64,
+    turn: Mutex<Turn>,
 }
 
 /// Counts a request toward its server's load until it is answered or dropped.
@@ -50,7 +51,7 @@ impl Drop for Load<'_> {
 impl Objects {
     pub fn new(cluster: Box<dyn Cluster>) -> Self {
         let servers = Servers::new(cluster.endpoint());
-        let (next_serial, turn) = (AtomicU64::new(1), AtomicU64::new(0));
+        let (next_serial, turn) = (AtomicU64::new(1), Mutex::default());
         Self { cluster, servers, health: Mutex::default(), next_serial, turn }
     }
 

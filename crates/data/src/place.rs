@@ -2,7 +2,8 @@
 //!
 //! With the default layout a file widens by itself. A small object is a few copies; one of 1 MiB
 //! or more has eight data fragments; and each further object goes to the next group, so that a
-//! large file is on every server.
+//! large file is on every server. Small objects keep to the same servers until they add up to a full
+//! one, since a connection costs more than they do.
 
 use shoal_proto::data::{BLOCK_BYTES, GroupId, Layout, MAX_FRAGMENT_BYTES, Placement};
 use shoal_proto::group::{Group, losses_to_survive};
@@ -25,10 +26,27 @@ pub struct Wish {
     pub layout: Layout,
     pub len: usize,
     pub session: SessionId,
-    /// How many objects the session has placed before.
-    pub turn: u64,
+    pub turn: Turn,
     /// A server has had no room for it. Until then those that are short of space are worth a try.
     pub was_refused: bool,
+}
+
+/// How far a session has got in its round of the groups, in parts of a full object.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Turn(u64);
+
+impl Turn {
+    const PARTS: u64 = 1 << 16;
+
+    /// Gives this turn to an object, and moves on by its size.
+    pub fn take(&mut self, map: &ClusterMap, layout: Layout, len: usize) -> Self {
+        let parts = (len as u64 * Self::PARTS).div_ceil(object_bytes(map, layout) as u64);
+        std::mem::replace(self, Self(self.0 + parts))
+    }
+
+    fn whole(self) -> usize {
+        (self.0 / Self::PARTS) as usize
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,11 +89,12 @@ pub fn choose(
     let count = usize::from(wish.layout.stripe_count);
     let is_pinned = (1..map.groups.servers.len()).contains(&count);
     let first = match is_pinned {
-        true => wish.file.0 as usize + wish.turn as usize % count.div_ceil(MOST_DATA_FRAGMENTS),
-        false => first_group(wish.session, groups.len()) + wish.turn as usize,
+        true => wish.file.0 as usize + wish.turn.whole() % count.div_ceil(MOST_DATA_FRAGMENTS),
+        false => first_group(wish.session, groups.len()) + wish.turn.whole(),
     };
+    let keeps_owners = is_pinned || wish.len < stripe;
     let condition = |server| match condition(server) {
-        Condition::Fit { .. } if is_pinned => Condition::Fit { load: 0 },
+        Condition::Fit { .. } if keeps_owners => Condition::Fit { load: 0 },
         other => other,
     };
 

@@ -38,7 +38,7 @@ impl Objects {
         let (mut backoff, mut troubled_since, mut was_refused) = (BACKOFF, None, false);
         loop {
             let map = self.map();
-            let turn = self.turn.fetch_add(1, Relaxed);
+            let turn = self.turn.lock().take(&map, layout, len);
             let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
