@@ -2,11 +2,11 @@
 # A checkpoint from many clients that all share one slow link to the servers, which drops what does
 # not fit its queue. Fails if there is an error or an eviction. Run it as root.
 #
-#   benchmarks/thin-link.sh SHOAL DIR [MBIT] [CLIENTS] [BYTES_FOR_EACH_RANK] [OBJECT_SERVERS]
+#   benchmarks/thin-link.sh SHOAL DIR [MBIT] [CLIENTS] [RANKS_OF_EACH] [BYTES_OF_EACH_RANK]
 #
 # DIR must not exist. It needs room for three times the checkpoint: 7 GiB by default.
 set -euo pipefail
-shoal=$1 dir=$2 mbit=${3:-1600} clients=${4:-1500} bytes=${5:-69632} servers=${6:-60}
+shoal=$1 dir=$2 mbit=${3:-1600} clients=${4:-1500} ranks=${5:-21} bytes=${6:-69632}
 
 if [ $$ != 1 ]; then
     mkdir "$dir"
@@ -27,10 +27,10 @@ sh -c "$lay_end" 192.0.2.1
 ip netns exec clients sh -c "$lay_end && ip link set lo up && ip address del 127.0.0.1/8 dev lo &&
     ip address add 127.0.0.1/32 dev lo && ip route add 127.0.0.0/8 via 192.0.2.1" 192.0.2.2
 
-"$shoal" local up --dir "$dir" --meta 3 --object "$servers" --mounts 0 >/dev/null
+"$shoal" local up --dir "$dir" --meta 3 --object 60 --mounts 0 >/dev/null
 status=0
 ip netns exec clients timeout 300 "$shoal" bench checkpoint --config "$dir/client.toml" \
-    --clients "$clients" --ranks $((21 * clients)) --bytes "$bytes" || status=$?
+    --clients "$clients" --ranks $((ranks * clients)) --bytes "$bytes" || status=$?
 
 evictions=$(cat "$dir"/log/manager*.log | grep evicting | grep -o 'session=[0-9]*' | sort -u | wc -l) || true
 dials=$(ip netns exec clients nstat -asz TcpActiveOpens | awk '/Tcp/ { print $2 }')

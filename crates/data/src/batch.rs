@@ -98,7 +98,7 @@ impl Batch {
         if logged > data.0.settings.inline_bytes {
             self.send().await;
         } else if logged > 0 {
-            data.0.objects.await_turn(logged).await;
+            data.0.objects.await_invitation(logged).await;
         }
         self.settle().await;
         let mut state = self.0.state.lock();

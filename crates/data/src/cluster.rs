@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shoal_proto::SessionId;
 use shoal_proto::map::ClusterMap;
 use shoal_rpc::{BoxFuture, Endpoint};
-use shoal_session::Session;
+use shoal_session::{Pass, Session};
 
 /// A [`Session`], or in tests a stand-in for one.
 pub trait Cluster: Send + Sync + 'static {
@@ -22,8 +22,14 @@ pub trait Cluster: Send + Sync + 'static {
     /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
 
-    /// See [`Session::await_turn`].
-    fn await_turn(&self, inline_bytes: usize) -> BoxFuture<'_, ()>;
+    /// See [`Session::await_invitation`].
+    fn await_invitation(&self, inline_bytes: usize) -> BoxFuture<'_, ()>;
+
+    /// See [`Session::await_pass`].
+    fn await_pass(&self) -> BoxFuture<'_, Option<Pass>>;
+
+    /// See [`Session::suspect_crowd`].
+    fn suspect_crowd(&self);
 }
 
 impl Cluster for Session {
@@ -47,7 +53,15 @@ impl Cluster for Session {
         Box::pin(async move { drop(self.refresh_map(epoch).await) })
     }
 
-    fn await_turn(&self, inline_bytes: usize) -> BoxFuture<'_, ()> {
-        Box::pin(self.await_turn(inline_bytes))
+    fn await_invitation(&self, inline_bytes: usize) -> BoxFuture<'_, ()> {
+        Box::pin(self.await_invitation(inline_bytes))
+    }
+
+    fn await_pass(&self) -> BoxFuture<'_, Option<Pass>> {
+        Box::pin(self.await_pass())
+    }
+
+    fn suspect_crowd(&self) {
+        self.suspect_crowd();
     }
 }

@@ -13,6 +13,7 @@ use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
 use shoal_rpc::{Backoff, Env};
+use shoal_session::Pass;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -48,6 +49,27 @@ impl Drop for Load<'_> {
     }
 }
 
+/// All the attempts at one transfer. It stands in line for a pass at most once.
+struct Effort {
+    pass: Option<Pass>,
+    /// Patience is counted from here, so none is spent in the line.
+    began: Instant,
+}
+
+impl Effort {
+    fn begin() -> Self {
+        Self { pass: None, began: Instant::now() }
+    }
+
+    async fn await_pass(&mut self, cluster: &dyn Cluster) {
+        if self.pass.is_none()
+            && let Some(pass) = cluster.await_pass().await
+        {
+            *self = Self { pass: Some(pass), ..Self::begin() };
+        }
+    }
+}
+
 impl Objects {
     pub fn new(cluster: Box<dyn Cluster>) -> Self {
         let servers = Servers::new(cluster.endpoint());
@@ -63,8 +85,8 @@ impl Objects {
         self.cluster.endpoint().env()
     }
 
-    pub async fn await_turn(&self, inline_bytes: usize) {
-        self.cluster.await_turn(inline_bytes).await;
+    pub async fn await_invitation(&self, inline_bytes: usize) {
+        self.cluster.await_invitation(inline_bytes).await;
     }
 
     /// Above the serial of every object that has been begun.
@@ -90,6 +112,9 @@ impl Objects {
             }
             sleep(backoff.next(self.env())).await;
         };
+        if let Err(Failure::Unanswered(_)) = result {
+            self.cluster.suspect_crowd();
+        }
         let (mut health, now) = (self.health.lock(), Instant::now());
         match result {
             Ok(_) => health.served_in(now - asked),

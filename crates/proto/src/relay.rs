@@ -18,6 +18,10 @@ pub enum ToRelay {
     Heartbeat { epoch: u64 },
     /// File data is waiting, so much of it to come this way. Answered with an `Invitation`.
     Offer { bytes: u64 },
+    /// Objects are waiting to be moved. Answered with a `Pass`, the sooner if a reader waits.
+    AskPass { is_urgent: bool },
+    /// The objects that a `Pass` admitted have been moved.
+    ReturnPass,
 }
 
 /// From a metadata server to a session that is connected to it.
@@ -28,6 +32,8 @@ pub enum FromRelay {
     Reply { leader: NodeId, is_stormy: bool },
     /// What was offered may be sent.
     Invitation,
+    /// Objects may be moved. With `has_line`, others are still waiting for one.
+    Pass { has_line: bool },
     /// The request was turned away for now: back off, then send it again.
     Overloaded { seq: RequestSeq },
     /// Carries a list of [`Release`](crate::lock::Release)s that the shard wants.

@@ -14,6 +14,7 @@ mod gate;
 mod hop;
 mod leaders;
 mod pacer;
+mod passes;
 mod router;
 mod storm;
 mod wiring;

@@ -18,6 +18,7 @@ use crate::gate::Gate;
 use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
 use crate::pacer::{Linger, Urgency};
+use crate::passes::Passes;
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
@@ -106,6 +107,7 @@ pub struct Router<W> {
     me: NodeId,
     front: Front,
     gate: Gate,
+    passes: Passes,
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
@@ -125,6 +127,7 @@ impl<W: Wires> Router<W> {
             me,
             front: Front::new(),
             gate: Gate::default(),
+            passes: Passes::new(),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
@@ -175,6 +178,14 @@ impl<W: Wires> Router<W> {
                     self.gate.offer(now, session, bytes as usize);
                     self.invite(now);
                 }
+                ToRelay::AskPass { is_urgent } => {
+                    self.passes.ask(session, is_urgent);
+                    self.admit(now);
+                }
+                ToRelay::ReturnPass => {
+                    self.passes.take_back(now, session);
+                    self.admit(now);
+                }
                 ToRelay::Heartbeat { epoch } => {
                     if let Some((_, map)) = self.map.as_ref().filter(|(ours, _)| *ours > epoch) {
                         self.wires.send_client(session, FromRelay::Map, map, Urgency::Now);
@@ -198,6 +209,12 @@ impl<W: Wires> Router<W> {
         }
         if self.gate.has_line() {
             self.wires.remind();
+        }
+    }
+
+    fn admit(&mut self, now: Time) {
+        while let Some(session) = self.passes.next_to_admit(now) {
+            self.tell(session, FromRelay::Pass { has_line: self.passes.has_line() });
         }
     }
 
@@ -282,6 +299,8 @@ impl<W: Wires> Router<W> {
         self.releases = 0;
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
+        self.passes.expire(now, |session| self.wires.is_connected(session));
+        self.admit(now);
         self.forward_all(now, |held| held.place == Place::AwaitingLeader);
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);

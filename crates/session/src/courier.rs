@@ -19,6 +19,7 @@ use crate::bulk::Bulk;
 use crate::calls::{Calls, Errand, Waiter};
 use crate::links::Links;
 use crate::routes::{self, Routes};
+use crate::transfers::Transfers;
 
 /// The wait for an answer before a repeat. It is long because relays repeat on evidence. This only
 /// catches what was lost unnoticed, and must not add to an overload.
@@ -52,6 +53,7 @@ pub struct Courier<W> {
     map: Arc<ClusterMap>,
     calls: Calls,
     bulk: Bulk,
+    transfers: Transfers,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -75,8 +77,9 @@ impl<W: Wires> Courier<W> {
         let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
-        let (bulk, skew) = (Bulk::FREE, 0.5 + chance.f64());
-        let mut courier = Self { wires, session, map, calls, bulk, links, routes, chance, skew };
+        let (bulk, transfers, skew) = (Bulk::FREE, Transfers::default(), 0.5 + chance.f64());
+        let mut courier =
+            Self { wires, session, map, calls, bulk, transfers, links, routes, chance, skew };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)
@@ -93,9 +96,19 @@ impl<W: Wires> Courier<W> {
         self.wires.send(self.route(shard), ToRelay::Release { shard }, &payload);
     }
 
-    pub fn send_heartbeat(&mut self) {
+    pub fn send_heartbeat(&mut self, now: Time) {
         let head = ToRelay::Heartbeat { epoch: self.map.epoch };
         self.wires.send(self.links.relay, head, &Bytes::new());
+        self.with_transfers(now, Transfers::ask_again);
+    }
+
+    /// Asks for a pass or returns one, if `act` calls for that.
+    pub fn with_transfers<T>(&mut self, now: Time, act: impl FnOnce(&mut Transfers) -> T) -> T {
+        let result = act(&mut self.transfers);
+        while let Some(head) = self.transfers.poll(now) {
+            self.wires.send(self.links.relay, head, &Bytes::new());
+        }
+        result
     }
 
     /// `may_dial` says whether the process can spare a connection for a shortcut.
@@ -113,6 +126,7 @@ impl<W: Wires> Courier<W> {
 
     pub fn hush(&mut self, now: Time) {
         self.bulk.hush(now);
+        self.transfers.note_crowd(now);
     }
 
     /// `None` if the data may be sent now.
@@ -136,6 +150,7 @@ impl<W: Wires> Courier<W> {
     pub fn hurry_bulk(&mut self, now: Time) {
         self.release_bulk(now);
         self.bulk = Bulk::HurriedUntil(now + LEASE);
+        self.with_transfers(now, |transfers| transfers.hurry(now));
     }
 
     pub fn refused(&mut self, now: Time, seq: RequestSeq) {
@@ -302,7 +317,10 @@ impl<W: Wires> Courier<W> {
         self.release_bulk(now);
         (self.links.relay, self.links.relay_since) = (relay, now);
         self.connect(now, relay, pause);
-        self.send_heartbeat();
+        self.send_heartbeat(now);
+        if self.links.finds_no_relay() {
+            self.with_transfers(now, |transfers| transfers.admit(now, false));
+        }
     }
 
     fn connect(&mut self, now: Time, server: NodeId, pause: Duration) {

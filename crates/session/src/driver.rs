@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Managers;
 use crate::courier::{Courier, Wires};
 use crate::links::SETTLED;
+use crate::transfers::Transfers;
 
 /// Recalls beyond this are dropped. Shards repeat them.
 const QUEUED_RECALLS: usize = 1024;
@@ -107,6 +108,10 @@ impl Shared {
         Some(result)
     }
 
+    pub fn with_transfers<T>(&self, act: impl FnOnce(&mut Transfers, Time) -> T) -> Option<T> {
+        self.with(|courier, now| courier.with_transfers(now, |transfers| act(transfers, now)))
+    }
+
     pub fn end(&self) {
         self.ended.cancel();
         self.courier.lock().take();
@@ -168,6 +173,9 @@ impl Shared {
             },
             FromRelay::Invitation => {
                 self.with(Courier::release_bulk);
+            }
+            FromRelay::Pass { has_line } => {
+                self.with_transfers(|transfers, now| transfers.admit(now, has_line));
             }
             FromRelay::Overloaded { seq } => {
                 self.with(|courier, now| courier.refused(now, seq));

@@ -38,7 +38,7 @@ async fn show_life(shared: &Shared) {
         shared.is_vouched_for.store(false, Relaxed);
         shared.with(|courier, now| {
             courier.tidy_links(now);
-            courier.send_heartbeat();
+            courier.send_heartbeat(now);
         });
         sleep(HEARTBEAT_PERIOD).await;
         if !shared.is_vouched_for.load(Relaxed) {

@@ -1,8 +1,8 @@
 //! A client's end of its session: calls to shards that take effect once, heartbeats, recalls and
 //! the cluster map.
 //!
-//! The `courier` decides, with the help of `calls`, `links` and `routes`. The `driver` and the
-//! `keeper` give it connections and time.
+//! The `courier` decides, with the help of `calls`, `links` and `routes`; `bulk` and `transfers`
+//! hold file data back in a crowd. The `driver` and the `keeper` give it connections and time.
 
 mod bulk;
 mod calls;
@@ -15,6 +15,7 @@ mod links;
 mod managers;
 mod reporter;
 mod routes;
+mod transfers;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,7 +35,9 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{Ask, Errand};
+use crate::courier::Courier;
 use crate::driver::{Recall, Shared};
+use crate::transfers::{TransferId, Transfers};
 
 /// How long a new session waits for its connections. It works without: calls then wait instead.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -100,6 +103,15 @@ impl Recalls {
     /// `None` once the session is over.
     pub async fn next(&mut self) -> Option<(ShardId, Vec<Release>)> {
         self.0.recv().await
+    }
+}
+
+/// Leave to move an object. Other sessions may be waiting until it is dropped.
+pub struct Pass(Arc<Shared>, TransferId);
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.0.with_transfers(|transfers, _| transfers.end(self.1));
     }
 }
 
@@ -175,11 +187,25 @@ impl Session {
 
     /// To be awaited before file data is sent, of which `inline_bytes` will be in requests. It waits
     /// only if this session has just had a part in a storm of creates, which data would hold up.
-    pub async fn await_turn(&self, inline_bytes: usize) {
+    pub async fn await_invitation(&self, inline_bytes: usize) {
         let held = self.0.shared.with(|courier, now| courier.hold_bulk(now, inline_bytes));
         if let Some(released) = held.flatten() {
             let _ = released.await;
         }
+    }
+
+    /// To be awaited before an object is stored or fetched. No pass is needed unless this session
+    /// has lately seen signs of a crowd.
+    pub async fn await_pass(&self) -> Option<Pass> {
+        let (transfer, admitted) = self.0.shared.with_transfers(Transfers::begin)??;
+        let pass = Pass(self.0.shared.clone(), transfer);
+        let _ = admitted.await;
+        Some(pass)
+    }
+
+    /// Tells of an object server that did not answer. It may be the network that is full.
+    pub fn suspect_crowd(&self) {
+        self.0.shared.with_transfers(Transfers::note_crowd);
     }
 
     /// Lets file data go at once, storm or not, because a shard waits for it for only a lease.
@@ -224,7 +250,7 @@ impl Session {
         for _ in 0..polls {
             let asking = self.0.refreshing.try_lock();
             if asking.is_ok() && maps.borrow().epoch < epoch {
-                self.0.shared.with(|courier, _| courier.send_heartbeat());
+                self.0.shared.with(Courier::send_heartbeat);
             }
             if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
                 .await

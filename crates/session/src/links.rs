@@ -84,6 +84,11 @@ impl Links {
         REDIAL.0 * (1 << (self.losses - 1).min(REDIAL.1))
     }
 
+    /// Whether so many have been lost in a row that the next will hardly answer either.
+    pub fn finds_no_relay(&self) -> bool {
+        self.losses > REDIAL.1
+    }
+
     /// When one relay after another falls silent they are more likely swamped than dead, and every
     /// move would swamp them further.
     pub fn patience(&self) -> Duration {

@@ -15,7 +15,7 @@ use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, GLANCE, Objects, READ_PATIENCE};
+use super::{BACKOFF, Effort, GLANCE, Objects, READ_PATIENCE};
 use crate::health::Condition;
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
@@ -70,14 +70,15 @@ impl Objects {
         capability: Capability,
         row: &Row,
     ) -> Result<Vec<Bytes>, Errno> {
-        let (began, mut backoff) = (Instant::now(), BACKOFF);
+        let (mut effort, mut backoff) = (Effort::begin(), BACKOFF);
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
         loop {
+            effort.await_pass(&*self.cluster).await;
             let map = self.map();
             self.ask_around(&map, capability, row, &mut progress).await?;
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            let is_too_late = began.elapsed() > READ_PATIENCE || self.cluster.has_ended();
+            let is_too_late = effort.began.elapsed() > READ_PATIENCE || self.cluster.has_ended();
             if pieces.is_some() || hope < row.needed() || is_too_late {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {

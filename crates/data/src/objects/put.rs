@@ -14,7 +14,7 @@ use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, GLANCE, Objects, WRITE_PATIENCE};
+use super::{BACKOFF, Effort, GLANCE, Objects, WRITE_PATIENCE};
 use crate::health::Condition;
 use crate::place::{self, Plan, Unplaceable, Wish};
 
@@ -33,10 +33,12 @@ impl Objects {
         layout: Layout,
         bytes: Bytes,
     ) -> Result<Object, Errno> {
-        self.await_turn(0).await;
+        self.await_invitation(0).await;
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
-        let (mut backoff, mut troubled_since, mut was_refused) = (BACKOFF, None, false);
+        let (mut backoff, mut was_refused) = (BACKOFF, false);
+        let mut effort = Effort::begin();
         loop {
+            effort.await_pass(&*self.cluster).await;
             let map = self.map();
             let turn = self.turn.lock().take(&map, layout, len);
             let wish = Wish { file, layout, len, session, turn, was_refused };
@@ -62,7 +64,7 @@ impl Objects {
             if self.cluster.has_ended() {
                 return Err(Errno::Io);
             }
-            if troubled_since.get_or_insert_with(Instant::now).elapsed() > WRITE_PATIENCE {
+            if effort.began.elapsed() > WRITE_PATIENCE {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }
@@ -141,6 +143,7 @@ impl Objects {
                 _ if silent.len() <= 2.min(all - 1)
                     && self.goes_around(map, wish, &silent, asked) =>
                 {
+                    self.cluster.suspect_crowd();
                     return Err(Trouble::Slow);
                 }
                 _ => {}

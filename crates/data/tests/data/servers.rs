@@ -199,9 +199,15 @@ impl Cluster for Session {
         self.map.borrow().clone()
     }
 
-    fn await_turn(&self, _: usize) -> BoxFuture<'_, ()> {
+    fn await_invitation(&self, _: usize) -> BoxFuture<'_, ()> {
         Box::pin(async {})
     }
+
+    fn await_pass(&self) -> BoxFuture<'_, Option<shoal_session::Pass>> {
+        Box::pin(async { None })
+    }
+
+    fn suspect_crowd(&self) {}
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         let mut map = self.map.clone();

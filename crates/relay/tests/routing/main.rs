@@ -336,7 +336,7 @@ fn write_in_turn(sessions: &[Session]) {
     for session in sessions {
         let session = session.clone();
         tokio::spawn(async move {
-            session.await_turn(1 << 20).await;
+            session.await_invitation(1 << 20).await;
             session.change(ShardId(2), Caller::root(), Vec::new(), change_of(1 << 20)).await
         });
     }
