@@ -27,9 +27,8 @@ pub enum ToRelay {
 /// From a metadata server to a session that is connected to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromRelay {
-    /// Carries a final [`Reply`](crate::meta::Reply). With `is_stormy`, the request was one of a
-    /// burst among many, and the file data that follows should be offered first.
-    Reply { leader: NodeId, is_stormy: bool },
+    /// Carries a final [`Reply`](crate::meta::Reply).
+    Reply { leader: NodeId, weather: Weather },
     /// What was offered may be sent.
     Invitation,
     /// Objects may be moved. With `has_line`, others are still waiting for one.
@@ -46,4 +45,14 @@ pub enum FromRelay {
     Stranded,
     /// The session is over.
     Ended,
+}
+
+/// What other sessions were doing while a request was served, and so how file data should follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Weather {
+    Calm,
+    /// Many were making files, as this one was. Objects need a pass.
+    Crowded,
+    /// Many had bursts under way, as this one had. All data is offered first, as well.
+    Stormy,
 }

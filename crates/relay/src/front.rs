@@ -69,6 +69,7 @@ struct Burst {
 #[derive(Default)]
 pub struct Answered {
     pub bulk_bytes: usize,
+    pub is_create: bool,
     pub is_of_stormy_burst: bool,
     pub company: Option<Linger>,
 }
@@ -131,6 +132,9 @@ impl Front {
             });
             burst.unanswered += 1;
             taken.push(arrival.seq);
+            if arrival.is_create {
+                self.storm.note_create(session);
+            }
             let held = Held {
                 shard: arrival.shard,
                 request: arrival.request,
@@ -162,7 +166,7 @@ impl Front {
             _ => Some(Linger::Gather),
         };
         let bulk_bytes = if held.lane == Lane::Bulk { held.request.len() } else { 0 };
-        Some(Answered { bulk_bytes, is_of_stormy_burst: burst.is_stormy, company })
+        Some(Answered { bulk_bytes, is_create: held.is_create, is_of_stormy_burst: burst.is_stormy, company })
     }
 
     /// Oldest first.

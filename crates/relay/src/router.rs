@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
-use shoal_proto::relay::{FromRelay, ToRelay};
+use shoal_proto::relay::{FromRelay, ToRelay, Weather};
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
@@ -297,6 +297,7 @@ impl<W: Wires> Router<W> {
 
     pub fn tick(&mut self, now: Time) {
         self.releases = 0;
+        self.front.storm.tick();
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
         self.passes.expire(now, |session| self.wires.is_connected(session));
@@ -379,11 +380,18 @@ impl<W: Wires> Router<W> {
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         }
-        let Answered { bulk_bytes, is_of_stormy_burst, company } =
+        let Answered { bulk_bytes, is_create, is_of_stormy_burst, company } =
             self.front.answered(now, key).unwrap_or_default();
-        let is_stormy = is_of_stormy_burst && (self.front.storm.is_on(now) || self.gate.has_line());
+        let storm = &self.front.storm;
+        let weather = if is_of_stormy_burst && (storm.is_on(now) || self.gate.has_line()) {
+            Weather::Stormy
+        } else if is_create && storm.has_crowd() {
+            Weather::Crowded
+        } else {
+            Weather::Calm
+        };
         let head = match fate {
-            Fate::Answered => FromRelay::Reply { leader: server, is_stormy },
+            Fate::Answered => FromRelay::Reply { leader: server, weather },
             _ => FromRelay::Overloaded { seq },
         };
         let urgency = company.map_or(Urgency::Now, |linger| linger.urgency(self.load()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_proto::Time;
+use shoal_proto::{HashSet, SessionId, Time};
 
 /// There is a *storm* while so many bursts, each of so many small requests, await answers. A few
 /// busy clients make none, however hard they try.
@@ -13,6 +13,9 @@ const LULL: Duration = Duration::from_millis(50);
 /// The kernel makes a mount's creates one at a time, so they trail the bursts. They keep the storm
 /// going, but only for this long, since any steady writer looks the same.
 const LONGEST_TAIL: Duration = Duration::from_millis(500);
+/// There is a *crowd* while so many sessions have made files in this tick or the last. They need no
+/// bursts and no slow answers for that: the first few's data could slow the rest to a trickle.
+const CREATORS: usize = 32;
 
 #[derive(Default)]
 pub struct Storm {
@@ -20,11 +23,27 @@ pub struct Storm {
     pub bursts: usize,
     last_seen_in_bursts: Time,
     until: Time,
+    creators: HashSet<SessionId>,
+    creators_before: usize,
 }
 
 impl Storm {
     pub fn is_on(&self, now: Time) -> bool {
         self.bursts >= BURSTS || now < self.until
+    }
+
+    pub fn has_crowd(&self) -> bool {
+        self.creators.len().max(self.creators_before) >= CREATORS
+    }
+
+    pub fn note_create(&mut self, session: SessionId) {
+        if self.creators.len() < CREATORS {
+            self.creators.insert(session);
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.creators_before = self.creators.drain().count();
     }
 
     /// To be called before `bursts` falls.

@@ -54,6 +54,8 @@ struct Tcp {
 impl Tcp {
     async fn connect_to(&self, address: SocketAddr) -> io::Result<Box<dyn Stream>> {
         let socket = socket_for(address)?;
+        // What is unsent when we give a connection up would only crowd the one that replaces it.
+        socket.set_zero_linger()?;
         if let Some(source) = self.source {
             // Else each connection takes a port for itself, whatever its destination, and a
             // process with thousands of clients runs out.

@@ -8,7 +8,7 @@ use shoal_config::RoutePolicy;
 use shoal_proto::lock::Release;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
-use shoal_proto::relay::ToRelay;
+use shoal_proto::relay::{ToRelay, Weather};
 use shoal_proto::time::LEASE;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
@@ -124,9 +124,13 @@ impl<W: Wires> Courier<W> {
         self.finish(now, reply);
     }
 
-    pub fn hush(&mut self, now: Time) {
-        self.bulk.hush(now);
-        self.transfers.note_crowd(now);
+    pub fn heed(&mut self, now: Time, weather: Weather) {
+        if weather == Weather::Stormy {
+            self.bulk.hush(now);
+        }
+        if weather != Weather::Calm {
+            self.transfers.note_crowd(now);
+        }
     }
 
     /// `None` if the data may be sent now.

@@ -159,14 +159,12 @@ impl Shared {
     fn take(&self, server: NodeId, frame: Frame) -> Result<(), Malformed> {
         let (head, payload) = frame.open()?;
         match head {
-            FromRelay::Reply { leader, is_stormy } => match codec::decode(&payload)? {
+            FromRelay::Reply { leader, weather } => match codec::decode(&payload)? {
                 Reply { result: Err(Refusal::Evicted), .. } => self.end(),
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
                     self.with(|courier, now| {
-                        if is_stormy {
-                            courier.hush(now);
-                        }
+                        courier.heed(now, weather);
                         courier.answered(now, leader, reply, may_dial)
                     });
                 }
