@@ -77,16 +77,5 @@ that brings a name to its new stripe has shown that it is done with that lock (d
 - **A reader must not wait for the gate.** The commit that answers a recall was held past its lease, and
   another client's `stat` missed a live writer's bytes. A review found it before the fault runs did.
 
-## Open: large files at full scale
-
-With 68 KiB files and 60 object servers on the small cluster, the slowest create took 2.05 s and the
-slowest close 17.9 s. At full scale, with 300, **the run did not finish**: we stopped it after 150 s. The
-clients need 1.2 million new connections. Eight of the client machines had 1,476 clients each
-behind one network tunnel; they showed tens of thousands of half-made connections, and the managers logged
-some 19,000 evictions. They, all three on one machine of 2 cores, also changed leader twice. So
-**load alone caused evictions**. Before invitations, on 40 equal machines, the same run took 25.9 s with no
-error; we do not know whether the machines or the invitations made the difference.
-
-Making only 32 connections at a time in each process (2bfc151, removed in 52db745) did not end it: 2,385
-evictions, and unfinished after 100 s. Next we would have a client's small objects share a few servers,
-and keep its objects within a window as its commits are.
+Invitations did nothing for files too large for the inode, whose bytes pass no relay. That is
+[the next story](crowds.md).

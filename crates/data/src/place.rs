@@ -44,7 +44,12 @@ impl Turn {
         std::mem::replace(self, Self(self.0 + parts))
     }
 
-    fn whole(self) -> usize {
+    /// Moves on to the next group, for an attempt that failed.
+    pub fn skip(&mut self) {
+        self.0 += Self::PARTS;
+    }
+
+    pub fn whole(self) -> usize {
         (self.0 / Self::PARTS) as usize
     }
 }

@@ -166,7 +166,12 @@ impl Front {
             _ => Some(Linger::Gather),
         };
         let bulk_bytes = if held.lane == Lane::Bulk { held.request.len() } else { 0 };
-        Some(Answered { bulk_bytes, is_create: held.is_create, is_of_stormy_burst: burst.is_stormy, company })
+        Some(Answered {
+            bulk_bytes,
+            is_create: held.is_create,
+            is_of_stormy_burst: burst.is_stormy,
+            company,
+        })
     }
 
     /// Oldest first.

@@ -37,10 +37,10 @@ impl Objects {
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
         let (mut backoff, mut was_refused) = (BACKOFF, false);
         let mut effort = Effort::begin();
+        let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
             effort.await_pass(&*self.cluster).await;
             let map = self.map();
-            let turn = self.turn.lock().take(&map, layout, len);
             let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
@@ -68,6 +68,7 @@ impl Objects {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }
+            turn.skip();
             self.await_change(&map, &mut backoff).await;
         }
     }
@@ -94,7 +95,7 @@ impl Objects {
         let mut hopeful = map.clone();
         let nodes = hopeful.nodes.values_mut();
         let mut down: Vec<_> = nodes.filter(|node| node.role == Role::Object && !node.up).collect();
-        let turn = (wish.turn as usize).checked_rem(down.len());
+        let turn = wish.turn.whole().checked_rem(down.len());
         down[turn.filter(|_| why == Unplaceable::TooFewServers).ok_or(why)?].up = true;
         self.plan(&hopeful, wish).or(Err(why))
     }

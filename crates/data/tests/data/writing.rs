@@ -182,3 +182,17 @@ async fn a_segment_riddled_with_tiny_holes_has_them_filled_before_it_outgrows_it
     assert_eq!(shard.file().extents.len(), 1);
     Handle::open(&servers, &shard).assert_holds(&bytes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_objects_share_their_servers_until_they_add_up_to_a_full_one() {
+    let servers = Servers::start(40);
+    let (client, bytes) = (servers.client(Settings::default()), noise(1, 128 * KIB));
+    let mut used = Vec::new();
+    for _ in 0..2 {
+        let shards: Vec<_> = (0..64).map(Shard::new).collect();
+        join_all(shards.iter().map(async |shard| Handle::of(&client, shard).save(0, &bytes).await))
+            .await;
+        used.push(servers.disks().filter(|disk| disk.bytes_written > 0).count());
+    }
+    assert!(matches!(used[..], [3, 4..=6]), "{used:?}");
+}

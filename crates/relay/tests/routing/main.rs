@@ -1,5 +1,6 @@
 //! The way of requests, replies and recalls between sessions and shards, on simulated time.
 
+mod crowds;
 mod world;
 
 use std::sync::Arc;
@@ -35,6 +36,11 @@ fn change(session: &Session, shard: ShardId) -> impl Future<Output = Outcome> + 
 fn slot(delivery: &Delivery) -> Slot {
     let Body::Change(slot, _) = delivery.request().1.body else { panic!("a query has no slot") };
     slot
+}
+
+async fn arrivals(world: &mut World, within: Duration) -> Vec<Delivery> {
+    sleep(within).await;
+    Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()))
 }
 
 async fn start() -> (World, Session) {
@@ -307,114 +313,6 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     let _burst = Vec::from_iter((0..21).map(|_| change(&session, SHARD)));
     sleep(MOMENT).await;
     assert_eq!(world.deliveries.len(), 4);
-}
-
-/// Forty sessions of one relay, each with a burst of creates under way. The first twenty have had
-/// one of them answered. Also returns the other creates.
-async fn storm() -> (World, Vec<Session>, Vec<Delivery>) {
-    let mut world = World::start().await;
-    // Every fourth has server 0 for its relay.
-    let mut sessions = Vec::new();
-    for number in 0..40 * SERVERS {
-        let session = world.open(RoutePolicy::Relay).await.0;
-        sessions.extend((number % SERVERS == 0).then_some(session));
-    }
-    sessions.iter().for_each(|session| (0..21).for_each(|_| drop(change(session, SHARD))));
-    sleep(5 * MOMENT).await;
-    let mut creates = Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()));
-    assert_eq!(creates.len(), 40 * 21);
-    for session in &sessions[..20] {
-        let at = creates.iter().position(|create| create.request().0 == session.id()).unwrap();
-        world.reply(&creates.remove(at), Ok(Answer::Done));
-    }
-    sleep(20 * MOMENT).await;
-    (world, sessions, creates)
-}
-
-/// Has each session send a mebibyte in its turn.
-fn write_in_turn(sessions: &[Session]) {
-    for session in sessions {
-        let session = session.clone();
-        tokio::spawn(async move {
-            session.await_invitation(1 << 20).await;
-            session.change(ShardId(2), Caller::root(), Vec::new(), change_of(1 << 20)).await
-        });
-    }
-}
-
-async fn arrivals(world: &mut World, within: Duration) -> Vec<Delivery> {
-    sleep(within).await;
-    Vec::from_iter(std::iter::from_fn(|| world.deliveries.try_recv().ok()))
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_follows_a_storm_of_creates_a_window_at_a_time() {
-    let (mut world, sessions, creates) = storm().await;
-    write_in_turn(&sessions[..20]);
-    assert_eq!(arrivals(&mut world, 10 * MOMENT).await.len(), 0);
-
-    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    let window = arrivals(&mut world, 10 * MOMENT).await;
-    assert_eq!(window.len(), 8);
-    world.reply(&window[0], Ok(Answer::Done));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
-
-    // Those that are never answered make room all the same.
-    assert_eq!(arrivals(&mut world, 25 * MOMENT).await.len(), 8);
-    assert_eq!(arrivals(&mut world, 25 * MOMENT).await.len(), 3);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_mount_that_creates_one_file_after_another_prolongs_a_storm_but_not_for_ever() {
-    let (mut world, sessions, creates) = storm().await;
-    write_in_turn(&sessions[..1]);
-    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    let mut made = 0;
-    loop {
-        let (name, node) = (Name::new(b"restart").unwrap(), NewNode::new(Kind::File, 0o644));
-        let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
-        let create = sessions[39].change(SHARD, Caller::root(), Vec::new(), create);
-        sleep(MOMENT).await;
-        if world.answer_next().await.shard != SHARD {
-            break;
-        }
-        create.await;
-        made += 1;
-    }
-    assert!((21..60).contains(&made), "{made}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_in_it() {
-    let (mut world, sessions, _unanswered) = storm().await;
-    write_in_turn(&[sessions[0].clone(), world.open(RoutePolicy::Relay).await.0]);
-    assert_eq!(arrivals(&mut world, 10 * MOMENT).await.len(), 1);
-    assert_eq!(arrivals(&mut world, Duration::from_secs(1)).await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_that_a_reader_waits_for_goes_at_once_however_the_storm_goes_on() {
-    let (mut world, sessions, creates) = storm().await;
-    write_in_turn(&sessions[..1]);
-    sleep(MOMENT).await;
-    sessions[0].hurry();
-    let its_own = creates.iter().filter(|create| create.request().0 == sessions[0].id());
-    its_own.for_each(|create| world.reply(create, Ok(Answer::Done)));
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
-    write_in_turn(&sessions[..1]);
-    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn data_that_waits_for_a_dead_relay_goes_by_another() {
-    let (mut world, sessions, creates) = storm().await;
-    let its_own = creates.iter().filter(|create| create.request().0 == sessions[0].id());
-    its_own.for_each(|create| world.reply(create, Ok(Answer::Done)));
-    sleep(20 * MOMENT).await;
-    world.net.cut(ip(0), None);
-    write_in_turn(&sessions[..1]);
-    let is_data = |delivery: &Delivery| delivery.server == 2;
-    assert!(arrivals(&mut world, Duration::from_millis(2500)).await.iter().any(is_data));
 }
 
 #[tokio::test(start_paused = true)]
