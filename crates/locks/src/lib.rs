@@ -17,6 +17,9 @@ mod tests;
 
 /// Beyond this many locks, replies come without any but `Write` locks.
 const MAX_LOCKS: usize = 1 << 20;
+/// Beyond this many, those who keep asking for more are to give their oldest back. Otherwise the
+/// table would fill with locks on files that were read once, and leave none for anybody's paths.
+const SCARCE_LOCKS: usize = MAX_LOCKS / 4 * 3;
 /// How long a recall goes unanswered before it is sent again.
 const RECALL_PATIENCE: Duration = Duration::from_millis(250);
 /// How long after its lease has lapsed a client can still revalidate its locks.
@@ -139,7 +142,7 @@ impl LockTable {
             recall_at: now,
         });
         lease.ends = now + LEASE_WITH_DRIFT;
-        Some(Grant { epoch: lease.epoch, stamp, locks })
+        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce: self.held.len() > SCARCE_LOCKS })
     }
 
     fn may_grant(&self, session: SessionId, key: LockKey) -> bool {

@@ -90,3 +90,13 @@ fn an_idle_clients_locks_are_forgotten() {
     table.poll(at(63_000));
     assert_eq!(table.count(), 0);
 }
+
+#[test]
+fn a_table_says_that_locks_are_scarce_before_it_refuses_any() {
+    let (mut table, grant) = table_with_holder();
+    assert!(!grant.is_scarce);
+    let names = (0..SCARCE_LOCKS as u64).map(|hash| LockKey::Name(FileId::ROOT, NameHash(hash)));
+    table.grant(at(0), OTHER, names);
+    let grant = table.grant(at(0), HOLDER, [LockKey::Access(FileId::ROOT)]).unwrap();
+    assert!(grant.is_scarce && grant.locks.len() == 1);
+}

@@ -38,6 +38,8 @@ pub struct Grant {
     pub epoch: Stamp,
     pub stamp: Stamp,
     pub locks: SmallVec<[LockKey; 4]>,
+    /// The shard is running out of room for locks, so the session should give up more than it gets.
+    pub is_scarce: bool,
 }
 
 /// Ends a lock that was granted at or before `stamp`. A shard sends it to call the lock back. A

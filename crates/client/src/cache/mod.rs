@@ -20,6 +20,9 @@ pub use fact::{Inode, Topic};
 use hints::Hints;
 use lease::Lease;
 
+/// A session keeps so many locks however scarce they are: enough for the paths that it works in.
+const FEWEST_LOCKS: usize = 1024;
+
 /// A lock, and what it vouches for.
 struct Held {
     stamp: Stamp,
@@ -136,6 +139,12 @@ impl Cache {
         self.hints.handle_reply(now, topic, result);
         let Some((mut grant, first_sent)) = grant else { return };
         let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
+        if grant.is_scarce {
+            // The more it has, the more it gives.
+            let due = 2 * grant.locks.len() + self.locks.len() / FEWEST_LOCKS;
+            let spare = self.locks.len().saturating_sub(FEWEST_LOCKS);
+            (0..due.min(spare)).for_each(|_| self.give_up_oldest());
+        }
         if !locks_count || grant.locks.is_empty() {
             return;
         }
@@ -154,9 +163,13 @@ impl Cache {
             }
         }
         while self.weight > self.capacity {
-            let &(shard, key) = self.locks.front().expect("weight comes from locks").0;
-            self.give_up(shard, key);
+            self.give_up_oldest();
         }
+    }
+
+    fn give_up_oldest(&mut self) {
+        let &(shard, key) = self.locks.front().expect("there is a lock to spare").0;
+        self.give_up(shard, key);
     }
 
     fn keep(&mut self, shard: ShardId, key: LockKey, grant: &Grant, fact: Fact) {

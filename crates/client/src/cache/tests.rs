@@ -38,19 +38,22 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
     }))
 }
 
+fn grant(epoch: u64, serial: u64, locks: &[LockKey]) -> Grant {
+    Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: locks.into(), is_scarce: false }
+}
+
 impl Cache {
     /// The reply, with every lock, to a lookup in the unsplit `DIR` that was first sent at `sent`.
     fn hear(&mut self, of: &str, sent: u64, epoch: u64, serial: u64) {
         let locks =
             [self.key(of), LockKey::Access(DIR), LockKey::Inode(FILE), LockKey::Write(FILE)];
-        let grant = Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: locks.into() };
+        let grant = grant(epoch, serial, &locks);
         let topic = Topic::Name(DIR, name(of));
         self.handle_reply(at(sent), HOME, &topic, &found(Stripes::ONE), Some((grant, at(sent))));
     }
 
     fn renew(&mut self, sent: u64, epoch: u64, serial: u64) {
-        let grant =
-            Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: [].into_iter().collect() };
+        let grant = grant(epoch, serial, &[]);
         self.handle_reply(
             at(sent),
             HOME,
@@ -89,7 +92,7 @@ fn a_lease_runs_from_the_first_sending_and_one_reply_revives_all_its_locks() {
 fn an_answer_without_a_lock_is_not_kept() {
     let mut cache = cache();
     cache.hear("a", 0, 1, 1);
-    let grant = Grant { epoch: stamp(1), stamp: stamp(2), locks: [].into_iter().collect() };
+    let grant = grant(1, 2, &[]);
     let topic = Topic::Name(DIR, name("b"));
     cache.handle_reply(at(0), HOME, &topic, &found(Stripes::ONE), Some((grant, at(0))));
     assert!(!cache.knows("b", 1));
@@ -195,4 +198,20 @@ fn not_split_is_believed_for_a_lease_and_split_for_good() {
     cache.hear("late", 0, 1, 2);
     assert!(cache.hints.is_sure(at(1_000_000), DIR));
     assert_eq!(cache.hints.stripes(DIR), wide);
+}
+
+#[test]
+fn while_locks_are_scarce_a_reader_keeps_those_that_it_uses_and_gives_back_the_rest() {
+    let mut cache = Cache::new(NameKey(1), 1 << 20);
+    cache.hear("path", 0, 1, 1);
+    for serial in 2..8000 {
+        let file = serial.to_string();
+        let grant = Grant { is_scarce: serial >= 4000, ..grant(1, serial, &[cache.key(&file)]) };
+        let topic = Topic::Name(DIR, name(&file));
+        cache.handle_reply(at(0), HOME, &topic, &found(Stripes::ONE), Some((grant, at(0))));
+        assert!(cache.knows("path", 0));
+    }
+    assert_eq!(cache.locks.len(), FEWEST_LOCKS + 1);
+    let released = std::iter::from_fn(|| cache.poll_release()).map(|(_, locks)| locks.len());
+    assert_eq!(released.sum::<usize>(), 8001 - cache.locks.len());
 }
