@@ -87,6 +87,9 @@ pub async fn serve(
         served_bytes: 0.into(),
     });
 
+    // So that an idle server is on the dashboard too.
+    drop(["put", "get"].map(server::latency_of));
+
     // What others wait for has tasks of its own, so that no long survey holds it up.
     let mut tasks = JoinSet::new();
     let gossip = Gossip::new(&endpoint);

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use metrics::{counter, gauge, histogram};
+use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_fragment::Servers;
 use shoal_proto::data::{Fragment, GroupId, Object};
@@ -36,6 +36,10 @@ pub struct Server {
     pub pace: Pace,
     pub peers: Servers,
     pub served_bytes: AtomicU64,
+}
+
+pub fn latency_of(kind: &'static str) -> Histogram {
+    histogram!("shoal_request_seconds", "kind" => kind)
 }
 
 impl Server {
@@ -95,7 +99,7 @@ impl Server {
         let (began, taken) = (Instant::now(), bytes.len());
         let (reply, payload) = self.answer(from, request, bytes).await;
         self.served_bytes.fetch_add((taken + payload.len()) as u64, Relaxed);
-        histogram!("shoal_request_seconds", "kind" => kind).record(began.elapsed());
+        latency_of(kind).record(began.elapsed());
         (reply, payload)
     }
 
