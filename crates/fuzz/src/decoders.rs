@@ -24,7 +24,7 @@ const TYPES: &[fn(&[u8])] = &[
     check::<ClusterMap>,
     check::<Fences>,
     check::<shoal_shard::PeerMessage>,
-    check::<shoal_replica::Message>,
+    check::<shoal_replica::Parcel>,
     check::<shoal_replica::disk::LogHead>,
     check::<shoal_replica::disk::Applied>,
     check::<shoal_namespace::Batch>,

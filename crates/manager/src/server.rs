@@ -113,7 +113,7 @@ impl Owner for Host {
     }
 
     fn send(&self, to: NodeId, message: Message) {
-        self.peers.send(to, &message);
+        self.peers.send(to, message);
     }
 
     fn emit(&self, _: GroupId, replies: Drain<'_, (Ticket, Reply)>) {

@@ -104,7 +104,7 @@ impl Owner for Host {
     }
 
     fn send(&self, to: NodeId, message: Message) {
-        self.peers.send(to, &message);
+        self.peers.send(to, message);
     }
 
     fn emit(&self, group: GroupId, outputs: Drain<'_, Output>) {

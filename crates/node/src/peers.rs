@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::RwLock;
 use shoal_machine::Machine;
 use shoal_proto::NodeId;
-use shoal_replica::{Message, Replicas};
+use shoal_replica::{Message, Parcel, Replicas};
 use shoal_rpc::{Endpoint, Identity, Lane, Link, Listener, Target};
 
 /// What may wait on one link. Raft sends again what does not fit.
@@ -49,10 +48,11 @@ impl Peers {
     }
 
     /// Drops the message if it cannot be queued.
-    pub fn send(&self, to: NodeId, message: &Message) {
+    pub fn send(&self, to: NodeId, message: Message) {
         if let Some(peer) = self.peers.read().get(&to) {
             let link = if message.is_bulk() { &peer.bulk } else { &peer.prompt };
-            let _ = link.send(message, Bytes::new());
+            let (parcel, payload) = Parcel::pack(message);
+            let _ = link.outbox().send_parts(&parcel, &payload);
         }
     }
 
@@ -60,8 +60,8 @@ impl Peers {
     pub async fn receive<M: Machine>(listener: &Listener, replicas: &Arc<Replicas<M>>) {
         let receive = |lane| {
             let replicas = replicas.clone();
-            listener.open(lane).receive(move |from, message, _| {
-                if let Identity::Server(from) = from {
+            listener.open(lane).receive(move |from, parcel: Parcel, payload| {
+                if let (Identity::Server(from), Some(message)) = (from, parcel.unpack(payload)) {
                     replicas.deliver(from, message);
                 }
                 std::future::ready(())

@@ -23,7 +23,7 @@ mod status;
 pub use consensus::Limits;
 pub use group::{GroupId, Placement};
 pub use host::{Owner, Platform, Priority, Rejected, Replicas, Work};
-pub use message::Message;
+pub use message::{Message, Parcel};
 pub use native::{Native, OpenError};
 pub use replica::{Replica, Setup};
 pub use status::{Status, Wait};

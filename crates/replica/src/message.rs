@@ -42,6 +42,44 @@ impl Message {
         };
         size_of::<Self>() + load
     }
+
+    fn entries_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let entries = if let Body::Raft(raft) = &mut self.body { &mut raft.entries[..] } else { &mut [] };
+        entries.iter_mut().map(|entry| &mut entry.data)
+    }
+}
+
+/// A message without its large entries. They follow it as they are, and neither end copies them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    message: Message,
+    /// For each entry, its length if it follows.
+    lengths: Vec<Option<usize>>,
+}
+
+impl Parcel {
+    /// A smaller entry is copied, or it would keep all that was read with it in memory.
+    const LARGE_BYTES: usize = 16 << 10;
+
+    pub fn pack(mut message: Message) -> (Self, Vec<Bytes>) {
+        let (mut lengths, mut payload) = (Vec::new(), Vec::new());
+        for entry in message.entries_mut() {
+            let is_large = entry.len() >= Self::LARGE_BYTES;
+            lengths.push(is_large.then_some(entry.len()));
+            payload.extend(is_large.then(|| std::mem::take(entry)));
+        }
+        (Self { message, lengths }, payload)
+    }
+
+    /// `None` if the payload is too short.
+    pub fn unpack(mut self, mut payload: Bytes) -> Option<Message> {
+        for (entry, length) in self.message.entries_mut().zip(self.lengths) {
+            if let Some(length) = length {
+                *entry = (length <= payload.len()).then(|| payload.split_to(length))?;
+            }
+        }
+        Some(self.message)
+    }
 }
 
 /// One run of a replica, from a start to a crash; drawn at random, since its disk may be old.

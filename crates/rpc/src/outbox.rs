@@ -1,9 +1,9 @@
 //! The bounded queue of frames that wait for a connection.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::{Arc, Weak};
 use std::task::Waker;
+use std::{mem, slice};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -63,7 +63,7 @@ impl Queue {
         }
     }
 
-    fn append(&mut self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
+    fn append(&mut self, head: &impl Serialize, payload: &[Bytes]) -> Result<(), Unsent> {
         if self.is_closed {
             return Err(Unsent::Closed);
         }
@@ -74,7 +74,8 @@ impl Queue {
         self.tail.reserve(128);
         self.tail.extend([0; LENGTH_BYTES]);
         codec::encode_into(head, &mut self.tail);
-        let length = self.tail.len() - start - LENGTH_BYTES + payload.len();
+        let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
+        let length = self.tail.len() - start - LENGTH_BYTES + payload_bytes;
         assert!(length > 0, "an empty frame would be taken for a sign of life");
         if length > MAX_FRAME_BYTES {
             self.tail.truncate(start);
@@ -82,11 +83,13 @@ impl Queue {
         }
         self.tail[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         self.bytes += LENGTH_BYTES + length;
-        if payload.len() <= COPIED_BYTES {
-            self.tail.extend_from_slice(payload);
-        } else {
-            self.seal_tail();
-            self.chunks.push_back(payload.clone());
+        for part in payload {
+            if part.len() <= COPIED_BYTES {
+                self.tail.extend_from_slice(part);
+            } else {
+                self.seal_tail();
+                self.chunks.push_back(part.clone());
+            }
         }
         Ok(())
     }
@@ -112,7 +115,12 @@ impl Outbox {
     }
 
     pub fn send(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
-        self.hold(head, payload)?;
+        self.send_parts(head, slice::from_ref(payload))
+    }
+
+    /// As [`Self::send`], for a payload that is in several places. It arrives as one.
+    pub fn send_parts(&self, head: &impl Serialize, payload: &[Bytes]) -> Result<(), Unsent> {
+        self.0.queue.lock().append(head, payload)?;
         self.flush();
         Ok(())
     }
@@ -133,7 +141,7 @@ impl Outbox {
 
     /// Queues a frame that stays until the next [`Self::flush`] or [`Self::send`].
     pub fn hold(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
-        self.0.queue.lock().append(head, payload)
+        self.0.queue.lock().append(head, slice::from_ref(payload))
     }
 
     pub fn flush(&self) {
