@@ -19,7 +19,7 @@ use crate::host::{Host, group_of, shard_of};
 const DETOURS: usize = 3;
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
-const CLIENT_BURST_BYTES: usize = 512 << 10;
+const CLIENT_BURST_BYTES: usize = 640 << 10;
 
 pub struct Steward<'a, H> {
     host: &'a Host,

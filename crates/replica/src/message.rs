@@ -44,7 +44,8 @@ impl Message {
     }
 
     fn entries_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        let entries = if let Body::Raft(raft) = &mut self.body { &mut raft.entries[..] } else { &mut [] };
+        let entries =
+            if let Body::Raft(raft) = &mut self.body { &mut raft.entries[..] } else { &mut [] };
         entries.iter_mut().map(|entry| &mut entry.data)
     }
 }

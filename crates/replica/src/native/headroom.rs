@@ -9,12 +9,12 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Instant;
 
 use super::burst::Burst;
+use super::layer::CHUNK_BYTES;
 
 /// A larger burst is saved as it comes, and uses its memory again.
 const MOST_BYTES: usize = 384 << 20;
 /// Less is not worth it, and a server with few clients should stay small.
 const STEP_BYTES: usize = 32 << 20;
-const BLOCK_BYTES: usize = 256 << 10;
 
 pub struct Headroom(SyncSender<usize>);
 
@@ -39,8 +39,8 @@ impl Headroom {
     }
 }
 
-/// Gives up if the burst comes first: that needs the blocks held here, and touches the rest itself.
+/// Gives up if the burst comes first: that needs the chunks held here, and touches the rest itself.
 fn touch(bytes: usize, burst: &Burst) {
-    let blocks = (0..bytes / BLOCK_BYTES).take_while(|_| !burst.is_on(Instant::now()));
-    black_box(Vec::from_iter(blocks.map(|_| vec![1u8; BLOCK_BYTES])));
+    let chunks = (0..bytes / CHUNK_BYTES).take_while(|_| !burst.is_on(Instant::now()));
+    black_box(Vec::from_iter(chunks.map(|_| vec![1u8; CHUNK_BYTES])));
 }

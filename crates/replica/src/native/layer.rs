@@ -18,7 +18,8 @@ pub type Key = SmallVec<[u8; 40]>;
 /// A value, or `None` for a deletion.
 pub type Write<'a> = Option<&'a [u8]>;
 
-const CHUNK_BYTES: usize = 256 << 10;
+/// Just under a round size, which leaves room for the allocator's header.
+pub const CHUNK_BYTES: usize = 248 << 10;
 
 #[derive(Default)]
 pub struct Layer {
