@@ -68,7 +68,7 @@ struct Burst {
 /// A request that has left, and what its reply might wait for.
 #[derive(Default)]
 pub struct Answered {
-    pub bulk_bytes: usize,
+    pub bytes: usize,
     pub is_create: bool,
     pub is_of_stormy_burst: bool,
     pub company: Option<Linger>,
@@ -165,13 +165,8 @@ impl Front {
             0 => self.is_deep(session).then_some(Linger::Company),
             _ => Some(Linger::Gather),
         };
-        let bulk_bytes = if held.lane == Lane::Bulk { held.request.len() } else { 0 };
-        Some(Answered {
-            bulk_bytes,
-            is_create: held.is_create,
-            is_of_stormy_burst: burst.is_stormy,
-            company,
-        })
+        let (bytes, is_create) = (held.request.len(), held.is_create);
+        Some(Answered { bytes, is_create, is_of_stormy_burst: burst.is_stormy, company })
     }
 
     /// Oldest first.

@@ -126,7 +126,7 @@ impl<W: Wires> Router<W> {
             wires,
             me,
             front: Front::new(),
-            gate: Gate::default(),
+            gate: Gate::new(),
             passes: Passes::new(),
             back: Back::default(),
             leaders: Leaders::default(),
@@ -380,7 +380,7 @@ impl<W: Wires> Router<W> {
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         }
-        let Answered { bulk_bytes, is_create, is_of_stormy_burst, company } =
+        let Answered { bytes, is_create, is_of_stormy_burst, company } =
             self.front.answered(now, key).unwrap_or_default();
         let storm = &self.front.storm;
         let weather = if is_of_stormy_burst && (storm.is_on(now) || self.gate.has_line()) {
@@ -396,8 +396,8 @@ impl<W: Wires> Router<W> {
         };
         let urgency = company.map_or(Urgency::Now, |linger| linger.urgency(self.load()));
         self.wires.send_client(session, head, payload, urgency);
-        if bulk_bytes > 0 {
-            self.gate.answered(session, bulk_bytes);
+        if !is_create {
+            self.gate.answered(session, bytes);
             self.invite(now);
         }
     }

@@ -7,8 +7,8 @@ use tokio::sync::oneshot;
 
 /// For how long after a relay's word of a storm data is offered, not sent.
 const HUSH: Duration = Duration::from_secs(1);
-/// Data goes uninvited after this long, as an offer or its answer may be lost.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// Data goes uninvited after this long, as a relay may have had no room for the offer.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub enum Bulk {
     HushedUntil(Time),

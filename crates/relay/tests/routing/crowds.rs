@@ -123,17 +123,20 @@ async fn data_that_waits_for_a_dead_relay_goes_by_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_window_holds_back_no_data_for_long() {
+async fn data_that_has_waited_long_gets_a_wider_window_but_never_more_than_the_relay_holds() {
     let (mut world, sessions, creates) = storm().await;
     for session in sessions[..20].iter().cloned() {
         tokio::spawn(async move {
-            session.await_invitation(8 << 20).await;
+            session.await_invitation(4 << 20).await;
             change(&session, ShardId(2)).await
         });
     }
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
-    let one_at_a_time = arrivals(&mut world, 140 * MOMENT).await.len();
-    assert_eq!((one_at_a_time, arrivals(&mut world, 15 * MOMENT).await.len()), (6, 14));
+    let mut arrived = Vec::new();
+    for span in [140, 15, 300, 150] {
+        arrived.push(arrivals(&mut world, span * MOMENT).await.len());
+    }
+    assert_eq!(arrived, [12, 4, 0, 4]);
 }
 
 /// The passes that have been given, and whose each is.
