@@ -148,7 +148,7 @@ impl Batch {
     }
 
     /// Seals the log, and starts to upload it.
-    async fn send(&self) {
+    pub async fn send(&self) {
         let logged = self.0.state.lock().dirty.logged_bytes();
         let room = self.0.data.0.memory.room_to_send(logged).await;
         let state = &mut *self.0.state.lock();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_proto::data::{Extent, MAX_FILE_BYTES, Segment};
+use shoal_proto::data::{Extent, Layout, MAX_FILE_BYTES, Segment};
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::{Attr, Capability, Errno, FileId};
 use tokio::sync::{RwLock, RwLockReadGuard};
@@ -231,8 +231,8 @@ impl FileData {
         };
         let Committed { attr, mut scattered, .. } = result?;
 
-        // Whoever scatters a segment waits while it is compacted. That is what bounds it: writers
-        // that keep spoiling each other's attempts all end up here, and then one succeeds.
+        // Whoever scatters a segment waits while it is compacted. Writers that scatter the same ones
+        // start at different places, lest they keep spoiling each other's attempts.
         if !scattered.is_empty() {
             let first = self.data.0.objects.env().random() as usize % scattered.len();
             scattered.rotate_left(first);
@@ -275,7 +275,10 @@ impl FileData {
     /// Commits a batch, or else gives up its objects so that their space comes back.
     async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
-            Ok(commit) => (commit.abandon_below > 0, self.insist(link, commit).await),
+            Ok(mut commit) => {
+                let result = self.insist(link, &mut commit).await;
+                (commit.abandon_below > 0, result)
+            }
             Err(errno) => (true, Err(errno)),
         };
         match &result {
@@ -298,20 +301,36 @@ impl FileData {
     }
 
     /// Commits, making room for as long as other writers crowd the same segments.
-    async fn insist(&self, link: &impl Link, commit: Commit) -> Result<Committed, Errno> {
+    async fn insist(&self, link: &impl Link, commit: &mut Commit) -> Result<Committed, Errno> {
         let mut crowded_version = None;
         loop {
             match link.commit(commit.clone()).await {
                 Err(Errno::Busy) => {}
                 result => return result,
             }
+            if commit.extents.iter().any(Extent::is_inline) {
+                Box::pin(self.spill(link, commit)).await?;
+                continue;
+            }
             // Compacted segments have room for any commit. So each round is lost to another writer,
             // or there is nothing that we can do.
-            let version = Box::pin(self.make_room(link, &commit)).await?;
+            let version = Box::pin(self.make_room(link, commit)).await?;
             if crowded_version.replace(version) == Some(version) {
                 return Err(Errno::NoSpace);
             }
         }
+    }
+
+    /// Moves a commit's inline bytes into an object.
+    async fn spill(&self, link: &impl Link, commit: &mut Commit) -> Result<(), Errno> {
+        let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
+        let layout = self.state.lock().committed.layout;
+        let batch = self.copy(link, layout, commit.mode, &inline).await?;
+        batch.send().await;
+        let spilled = batch.finish().await;
+        commit.abandon_below = self.data.0.objects.next_serial();
+        commit.extents.extend(spilled?.extents);
+        Ok(())
     }
 
     /// Compacts the segments that `commit` alters. Returns the file's version before that.
@@ -354,12 +373,23 @@ impl FileData {
             return Ok(None);
         }
         let mode = CommitMode::Compact { segment: index, version: segment.version };
-        let batch = Batch::new(&self.data, link.capability(), page.attr.layout, mode);
-        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), &chosen).await? {
+        self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
+    }
+
+    /// A new batch with the bytes of these extents.
+    async fn copy(
+        &self,
+        link: &impl Link,
+        layout: Layout,
+        mode: CommitMode,
+        extents: &[Extent],
+    ) -> Result<Batch, Errno> {
+        let batch = Batch::new(&self.data, link.capability(), layout, mode);
+        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), extents).await? {
             // The batch keeps a failure, and `finish` reports it.
             let _ = batch.write(offset, &bytes).await;
         }
-        Ok(Some(batch))
+        Ok(batch)
     }
 
     /// Asks the shard afresh, and returns the view unless it has the `known` extents.

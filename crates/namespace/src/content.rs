@@ -24,6 +24,8 @@ const SCATTERED_WEIGHT: u64 = 4 * INLINE_BYTES;
 const THIN_SHARE: u64 = 4;
 const LARGE_OBJECT_BYTES: u32 = 1 << 20;
 
+/// A longer row takes no more inline bytes: they are coming faster than they are compacted.
+const INLINING_ROW_BYTES: usize = 2 * SCATTERED_WEIGHT as usize;
 /// The most extents and holes in a commit. Clients stop well short of it.
 const MOST_RANGES: usize = 1 << 17;
 /// The most that a segment's row can grow by for one range: an extent of the longest encoding, and
@@ -43,12 +45,22 @@ fn inline_bytes(extent: &Extent) -> u64 {
     if let Source::Inline(bytes) = &extent.source { bytes.len() as u64 } else { 0 }
 }
 
-fn due_for_compaction(segment: &Segment, thinned: &BTreeSet<ObjectId>) -> Option<Scattered> {
+/// How many times over a segment is due for compaction, by its extents and by its weight.
+fn scatter(segment: &Segment) -> (usize, u64) {
+    (segment.extents.len() / SCATTERED_EXTENTS, weight(segment) / SCATTERED_WEIGHT)
+}
+
+/// Only the commit that takes it a step further is told. Were all, a crowd of writers would each
+/// rewrite the whole segment, and all but one in vain.
+fn due_for_compaction(
+    segment: &Segment,
+    before: (usize, u64),
+    thinned: &BTreeSet<ObjectId>,
+) -> Option<Scattered> {
     let objects = segment.extents.iter().filter_map(Extent::object_id);
     let thin: BTreeSet<_> = objects.filter(|id| thinned.contains(id)).collect();
-    let is_due = !thin.is_empty()
-        || segment.extents.len() > SCATTERED_EXTENTS
-        || weight(segment) > SCATTERED_WEIGHT;
+    let after = scatter(segment);
+    let is_due = !thin.is_empty() || after.0 > before.0 || after.1 > before.1;
     is_due.then(|| Scattered { segment: segment.index, thin: thin.into_iter().collect() })
 }
 
@@ -113,7 +125,12 @@ fn fits_its_segments(view: View<'_>, attr: &Attr, commit: &Commit) -> bool {
     }
     let is_compaction = matches!(commit.mode, CommitMode::Compact { .. });
     let limit = if is_compaction { MOST_ROW_BYTES.1 } else { MOST_ROW_BYTES.0 };
-    growth.iter().all(|(&index, more)| SEGMENTS.bytes(view.0, &(attr.file, index)) + more <= limit)
+    let inline = commit.extents.iter().filter(|extent| extent.is_inline() && !is_compaction);
+    let inlining: BTreeSet<_> = inline.map(|extent| index(extent.offset)).collect();
+    growth.iter().all(|(index, more)| {
+        let bytes = SEGMENTS.bytes(view.0, &(attr.file, *index));
+        bytes + more <= limit && (bytes <= INLINING_ROW_BYTES || !inlining.contains(index))
+    })
 }
 
 /// Changes one file's extents. Nothing is written before [`Self::finish`].
@@ -122,12 +139,30 @@ pub struct Editor<'a> {
     attr: &'a mut Attr,
     /// No segment is in the store. Saves a new file's first commit a read.
     was_empty: bool,
-    /// The extents of each segment that has been touched, by offset.
-    segments: BTreeMap<u64, BTreeMap<u64, Extent>>,
+    /// Those that have been touched.
+    segments: BTreeMap<u64, Draft>,
     /// The first stored segment past the last hole. Until a hole reaches it, none needs a scan.
     next_stored: u64,
     /// How many more or fewer bytes of each object are referred to.
     references: BTreeMap<ObjectId, (Object, i64)>,
+}
+
+/// A segment that is being changed.
+struct Draft {
+    /// By offset.
+    extents: BTreeMap<u64, Extent>,
+    /// Its version, for as long as it has only grown at its end.
+    version: Option<u64>,
+    scatter: (usize, u64),
+}
+
+impl From<Segment> for Draft {
+    fn from(segment: Segment) -> Self {
+        let version = (!segment.extents.is_empty()).then_some(segment.version);
+        let scatter = scatter(&segment);
+        let extents = segment.extents.into_iter().map(|extent| (extent.offset, extent)).collect();
+        Self { extents, version, scatter }
+    }
 }
 
 impl<'a> Editor<'a> {
@@ -151,7 +186,7 @@ impl<'a> Editor<'a> {
                     self.next_stored = segment.index;
                     return ControlFlow::Break(());
                 }
-                self.segments.entry(segment.index).or_insert_with(|| by_offset(segment));
+                self.segments.entry(segment.index).or_insert_with(|| segment.into());
                 ControlFlow::Continue(())
             });
         }
@@ -192,14 +227,14 @@ impl<'a> Editor<'a> {
             }
         }
         let mut scattered = Vec::new();
-        for (index, extents) in self.segments {
-            let extents = extents.into_values().collect();
-            let (key, segment) =
-                ((self.attr.file, index), Segment { index, version: self.attr.version, extents });
+        for (index, Draft { extents, version, scatter }) in self.segments {
+            let (extents, version) =
+                (extents.into_values().collect(), version.unwrap_or(self.attr.version));
+            let (key, segment) = ((self.attr.file, index), Segment { index, version, extents });
             if segment.extents.is_empty() {
                 SEGMENTS.delete(self.store, &key);
             } else {
-                scattered.extend(due_for_compaction(&segment, &thinned));
+                scattered.extend(due_for_compaction(&segment, scatter, &thinned));
                 SEGMENTS.put(self.store, &key, &segment);
             }
         }
@@ -211,11 +246,14 @@ impl<'a> Editor<'a> {
         if let Some(extent) = &new {
             self.count(extent, 1);
         }
-        let extents = self.segments.entry(index).or_insert_with(|| {
+        let Draft { extents, version, .. } = self.segments.entry(index).or_insert_with(|| {
             let stored =
                 (!self.was_empty).then(|| SEGMENTS.get(self.store, &(self.attr.file, index)));
-            by_offset(stored.flatten().unwrap_or_default())
+            stored.flatten().unwrap_or_default().into()
         });
+        if extents.values().next_back().is_some_and(|last| range.start < last.end()) {
+            *version = None;
+        }
         let before = extents.range(..range.start).next_back();
         let first = before.filter(|(_, extent)| extent.end() > range.start);
         let overlapped = first.map_or(range.start, |(offset, _)| *offset)..range.end;
@@ -236,8 +274,4 @@ impl<'a> Editor<'a> {
             self.references.entry(object.id).or_insert((object, 0)).1 += change;
         }
     }
-}
-
-fn by_offset(segment: Segment) -> BTreeMap<u64, Extent> {
-    segment.extents.into_iter().map(|extent| (extent.offset, extent)).collect()
 }

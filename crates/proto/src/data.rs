@@ -177,7 +177,8 @@ impl Extent {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub index: u64,
-    /// The file's version when this segment last changed.
+    /// The file's version when this segment last changed, other than by growing at its end. So a
+    /// compaction never loses to appenders.
     pub version: u64,
     pub extents: Vec<Extent>,
 }

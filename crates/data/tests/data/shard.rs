@@ -18,6 +18,8 @@ pub struct File {
     pub layout: Layout,
     size: u64,
     version: u64,
+    /// The version of the last change that was not past the last extent.
+    altered: u64,
     /// By offset. None crosses the end of a segment.
     pub extents: BTreeMap<u64, Extent>,
     pub commits: Vec<Commit>,
@@ -40,7 +42,7 @@ impl Shard {
     pub fn truncate(&self, size: u64) {
         let mut file = self.file();
         file.cut(size, u64::MAX);
-        (file.size, file.version) = (size, file.version + 1);
+        (file.size, file.version, file.altered) = (size, file.version + 1, file.version + 1);
     }
 
     /// The objects that the file refers to, in the order of its bytes.
@@ -76,25 +78,32 @@ impl File {
     fn segment(&self, index: u64) -> Segment {
         let within = self.extents.range(index * SEGMENT_BYTES..(index + 1) * SEGMENT_BYTES);
         let extents = within.map(|(_, extent)| extent.clone()).collect();
-        Segment { index, version: self.version, extents }
+        Segment { index, version: self.altered, extents }
     }
 
-    fn is_scattered(&self, index: u64) -> bool {
+    /// How many times over it is due for compaction, by its extents and by its inline bytes.
+    fn scatter(&self, index: u64) -> (usize, u64) {
         let extents = self.segment(index).extents;
         let inline = extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes);
-        extents.len() > 1024 || inline.sum::<u64>() > 256 << 10
+        (extents.len() / 1024, inline.sum::<u64>() / (256 << 10))
     }
 
     fn apply(&mut self, commit: &Commit) -> Result<Committed, Errno> {
         self.refusal.take().map_or(Ok(()), Err)?;
         let old_size = self.size;
         let base = match commit.mode {
-            CommitMode::Compact { version, .. } if version != self.version => {
+            CommitMode::Compact { version, .. } if version != self.altered => {
                 return Err(Errno::WouldBlock);
             }
             CommitMode::Append => old_size,
             _ => 0,
         };
+        let all = 0..old_size.max(base + commit.min_size).div_ceil(SEGMENT_BYTES);
+        let before: Vec<_> = all.clone().map(|index| self.scatter(index)).collect();
+        let end = self.extents.values().next_back().map_or(0, Extent::end);
+        if !commit.holes.is_empty() || commit.extents.iter().any(|it| base + it.offset < end) {
+            self.altered = self.version + 1;
+        }
         commit.holes.iter().for_each(|hole| self.cut(hole.start, hole.end));
         for extent in &commit.extents {
             let extent = Extent { offset: base + extent.offset, ..extent.clone() };
@@ -104,8 +113,10 @@ impl File {
             self.extents.extend(pieces.map(|piece| (piece.offset, piece)));
         }
         (self.size, self.version) = (old_size.max(base + commit.min_size), self.version + 1);
-        let all = 0..self.size.div_ceil(SEGMENT_BYTES);
-        let scattered = all.filter(|&index| self.is_scattered(index));
+        let scattered = all.filter(|&index| {
+            let (before, after) = (before[index as usize], self.scatter(index));
+            after.0 > before.0 || after.1 > before.1
+        });
         let scattered = scattered.map(|segment| Scattered { segment, thin: Vec::new() }).collect();
         Ok(Committed { attr: self.attr(), old_size, scattered })
     }

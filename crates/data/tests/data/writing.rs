@@ -196,3 +196,16 @@ async fn small_objects_share_their_servers_until_they_add_up_to_a_full_one() {
     }
     assert!(matches!(used[..], [3, 4..=6]), "{used:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn inline_bytes_for_which_a_shard_has_no_room_become_an_object() {
+    let (servers, shard, bytes) = (Servers::start(6), Shard::new(1), noise(1, 8 * KIB));
+    let handle = Handle::open(&servers, &shard);
+    handle.save(0, &bytes[..KIB]).await;
+    shard.file().refusal = Some(Errno::Busy);
+    handle.file.append(&shard, &bytes[KIB..]).await.unwrap();
+    handle.commit().await.unwrap();
+
+    assert_eq!(shard.objects().len(), 1);
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}

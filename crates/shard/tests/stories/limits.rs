@@ -108,3 +108,39 @@ fn a_directory_cannot_move_so_deep_that_its_ancestors_would_not_fit_in_the_log()
     assert_eq!(move_to(too_deep), Err(Errno::NameTooLong.into()));
     assert_eq!(move_to(deepest), Ok(Answer::Done));
 }
+
+/// Commits 4 KiB inline as the file's block of this number.
+fn write_block(world: &mut World, file: Capability, block: u64) -> Result<Committed, Refusal> {
+    let inline = Extent { offset: block << 12, source: Source::Inline(vec![1; 4096].into()) };
+    match world.change(commit(file, Vec::new(), vec![inline]))? {
+        Answer::Committed(committed) => Ok(committed),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn of_a_crowd_of_small_writers_few_are_told_to_compact_and_the_rest_to_use_objects() {
+    let (mut world, file) = world_with_file();
+    let taken: Vec<_> = (0..1000).map_while(|at| write_block(&mut world, file, at).ok()).collect();
+    let told = taken.iter().filter(|committed| !committed.scattered.is_empty()).count();
+    assert_eq!((taken.len(), told), (128, 2));
+    assert_eq!(write_block(&mut world, file, 128).err(), Some(Errno::Busy.into()));
+    world.change(commit(file, Vec::new(), vec![extent(object(file, 0), 128 << 12, 8)])).unwrap();
+}
+
+#[test]
+fn a_compaction_outlives_appends_but_no_write_among_what_it_read() {
+    for (block, succeeds) in [(3, true), (9, true), (2, false), (1, false)] {
+        let (mut world, file) = world_with_file();
+        write_block(&mut world, file, 0).unwrap();
+        write_block(&mut world, file, 2).unwrap();
+        let version = world.view(SHARD).segments(file.file, 0, 1, u64::MAX).0[0].version;
+        write_block(&mut world, file, block).unwrap();
+
+        let (mode, extents) =
+            (CommitMode::Compact { segment: 0, version }, vec![extent(object(file, 0), 0, 8)]);
+        let commit = Commit { mode, holes: Vec::new(), extents, min_size: 0, abandon_below: 0 };
+        let refusal = world.change(Change::Commit { capability: file, commit }).err();
+        assert_eq!(refusal, (!succeeds).then_some(Errno::WouldBlock.into()));
+    }
+}
