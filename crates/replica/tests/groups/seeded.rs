@@ -125,12 +125,14 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.run(apart);
             cluster.lose_table(tableless);
             cluster.restart_on(forgetful, disk);
+            let base = cluster.logged(tableless).0;
+            let is_last_copy = [forgetful, absent].iter().all(|&it| cluster.logged(it).1 < base);
             cluster.run(after);
             let node = cluster.rng.usize(..3);
             cluster.crash(node);
             heal(&mut cluster);
-            let base = cluster.logged(tableless).0;
-            if [forgetful, absent].iter().all(|&node| cluster.logged(node).1 < base) {
+            if is_last_copy {
+                assert!(seed >= 150, "no earlier seed has this excuse");
                 assert_eq!((cluster.run(60_000), &cluster.breach), (0, &None));
                 assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Table(Vec::new())));
                 continue 'seeds;
