@@ -125,11 +125,12 @@ impl Front {
                 refused.push(arrival.seq);
                 continue;
             }
-            let burst = self.bursts.entry(self.last_burst).or_insert_with(|| {
-                let is_stormy = !is_large && size >= storm::BURST_SIZE;
-                self.storm.bursts += usize::from(is_stormy);
-                Burst { unanswered: 0, is_stormy }
-            });
+            let is_stormy = !is_large && size >= storm::BURST_SIZE;
+            let burst =
+                self.bursts.entry(self.last_burst).or_insert(Burst { unanswered: 0, is_stormy });
+            if burst.is_stormy {
+                self.storm.note_arrival(burst.unanswered == 0);
+            }
             burst.unanswered += 1;
             taken.push(arrival.seq);
             if arrival.is_create {
@@ -157,7 +158,9 @@ impl Front {
     pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
         self.storm.pass_time(now);
         let (held, burst) = self.remove(key)?;
-        if held.is_lone && held.is_create {
+        if burst.is_stormy {
+            self.storm.note_headway(now);
+        } else if held.is_lone && held.is_create {
             self.storm.note_straggler(now);
         }
         self.latency.record(now - held.since);
@@ -220,8 +223,10 @@ impl Front {
         let burst = self.bursts.get_mut(&held.burst).expect("every held request is of a burst");
         burst.unanswered -= 1;
         let burst = *burst;
+        if burst.is_stormy {
+            self.storm.note_departure(burst.unanswered == 0);
+        }
         if burst.unanswered == 0 {
-            self.storm.bursts -= usize::from(burst.is_stormy);
             self.bursts.remove(&held.burst);
         }
         Some((held, burst))

@@ -98,6 +98,16 @@ async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_
 }
 
 #[tokio::test(start_paused = true)]
+async fn data_does_not_wait_for_the_few_creates_that_a_dead_server_holds_up() {
+    let (mut world, sessions, creates) = storm().await;
+    write_in_turn(&sessions[..1]);
+    let answered = creates.iter().enumerate().filter(|(number, _)| number % 8 != 0);
+    answered.for_each(|(_, create)| world.reply(create, Ok(Answer::Done)));
+    assert_eq!(arrivals(&mut world, 8 * MOMENT).await.len(), 0);
+    assert_eq!(arrivals(&mut world, 12 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn data_that_a_reader_waits_for_goes_at_once_however_the_storm_goes_on() {
     let (mut world, sessions, creates) = storm().await;
     write_in_turn(&sessions[..1]);
