@@ -46,8 +46,8 @@ impl Cache {
 
     fn give_up_named_inode(&mut self, dir: FileId, name: &Name, is_removed: bool) {
         self.give_up_now(dir.shard(), LockKey::Subdirs(dir));
-        let held = self.locks.get(&self.locate(dir, name));
-        if let Some(&Held { fact: Fact::Name(_, Some(entry)), .. }) = held {
+        let (shard, key) = self.locate(dir, name);
+        if let Some(&Held { fact: Fact::Name(_, Some(entry)), .. }) = self.held(shard, key) {
             self.give_up_inode(entry.file, is_removed && entry.kind == Kind::Directory);
         }
     }

@@ -1,12 +1,23 @@
 //! A session's standing with one shard.
 
+use hashlink::LinkedHashMap;
 use shoal_proto::Time;
-use shoal_proto::lock::{Grant, Release, Stamp};
+use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::time::LEASE;
 
+use super::fact::Fact;
+
+/// A lock, and what it vouches for.
+pub struct Held {
+    pub stamp: Stamp,
+    pub fact: Fact,
+}
+
 #[derive(Default)]
 pub struct Lease {
+    /// Least recently used first.
+    pub locks: LinkedHashMap<LockKey, Held, foldhash::fast::FixedState>,
     epoch: Stamp,
     end: Time,
     /// The latest stamp that we have released at. A grant up to it may be of a lock that the shard
@@ -17,8 +28,10 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn is_fresh(&self, now: Time) -> bool {
-        now < self.end
+    /// What a lock says, if it may be believed now. That counts as a use.
+    pub fn fact(&mut self, now: Time, key: LockKey) -> Option<&Fact> {
+        let held = self.locks.to_back(&key)?;
+        (now < self.end && held.stamp >= self.epoch).then_some(&held.fact)
     }
 
     pub fn end(&self) -> Time {

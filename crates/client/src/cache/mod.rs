@@ -10,7 +10,6 @@ mod lease;
 #[cfg(test)]
 mod tests;
 
-use hashlink::LinkedHashMap;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
@@ -18,28 +17,20 @@ use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, 
 use fact::Fact;
 pub use fact::{Inode, Topic};
 use hints::Hints;
-use lease::Lease;
+use lease::{Held, Lease};
 
-/// A session keeps so many locks however scarce they are: enough for the paths that it works in.
-const FEWEST_LOCKS: usize = 1024;
-
-/// A lock, and what it vouches for.
-struct Held {
-    stamp: Stamp,
-    fact: Fact,
-}
+/// A session keeps so many of a shard's locks however scarce they are: enough for its paths.
+const FEWEST_LOCKS: usize = 256;
 
 pub struct Cache {
     pub hints: Hints,
     name_key: NameKey,
     leases: HashMap<ShardId, Lease>,
-    /// Least recently used first.
-    locks: LinkedHashMap<(ShardId, LockKey), Held, foldhash::fast::FixedState>,
-    /// Kept apart from `locks`, since want of room must never end one.
+    /// Kept apart from the leases' locks, since want of room must never end one.
     write_locks: HashMap<FileId, Stamp>,
     /// Shards whose releases cannot wait for a request to ride on.
     urgent: Vec<ShardId>,
-    /// The sum of [`Fact::weight`] over `locks`.
+    /// The sum of [`Fact::weight`] over those.
     weight: usize,
     capacity: usize,
 }
@@ -51,7 +42,6 @@ impl Cache {
             hints: Hints::default(),
             name_key,
             leases: HashMap::default(),
-            locks: LinkedHashMap::default(),
             write_locks: HashMap::default(),
             urgent: Vec::new(),
             weight: 0,
@@ -110,9 +100,7 @@ impl Cache {
     }
 
     fn fact(&mut self, now: Time, shard: ShardId, key: LockKey) -> Option<&Fact> {
-        let lease = self.leases.get(&shard).filter(|lease| lease.is_fresh(now))?;
-        let held = self.locks.to_back(&(shard, key))?;
-        lease.covers(held.stamp).then_some(&held.fact)
+        self.leases.get_mut(&shard)?.fact(now, key)
     }
 
     /// Whether the file's shard, as far as we know, would call us before it answers a reader.
@@ -141,9 +129,10 @@ impl Cache {
         let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
         if grant.is_scarce {
             // The more it has, the more it gives.
-            let due = 2 * grant.locks.len() + self.locks.len() / FEWEST_LOCKS;
-            let spare = self.locks.len().saturating_sub(FEWEST_LOCKS);
-            (0..due.min(spare)).for_each(|_| self.give_up_oldest());
+            let count = self.leases[&shard].locks.len();
+            let due = 2 * grant.locks.len() + count / FEWEST_LOCKS;
+            (0..due.min(count.saturating_sub(FEWEST_LOCKS)))
+                .for_each(|_| self.give_up_oldest(shard));
         }
         if !locks_count || grant.locks.is_empty() {
             return;
@@ -163,18 +152,20 @@ impl Cache {
             }
         }
         while self.weight > self.capacity {
-            self.give_up_oldest();
+            let fullest = self.leases.iter().max_by_key(|(_, lease)| lease.locks.len());
+            self.give_up_oldest(*fullest.expect("weight comes from locks").0);
         }
     }
 
-    fn give_up_oldest(&mut self) {
-        let &(shard, key) = self.locks.front().expect("there is a lock to spare").0;
+    fn give_up_oldest(&mut self, shard: ShardId) {
+        let (&key, _) = self.leases[&shard].locks.front().expect("there is a lock to spare");
         self.give_up(shard, key);
     }
 
     fn keep(&mut self, shard: ShardId, key: LockKey, grant: &Grant, fact: Fact) {
         let mut new = Held { stamp: grant.stamp, fact };
-        if let Some(old) = self.locks.remove(&(shard, key)) {
+        let locks = &mut self.leases.entry(shard).or_default().locks;
+        if let Some(old) = locks.remove(&key) {
             self.weight -= old.fact.weight();
             // Within an epoch only we can end a lock, so both replies tell of the same state.
             if old.stamp >= grant.epoch {
@@ -183,7 +174,7 @@ impl Cache {
             }
         }
         self.weight += new.fact.weight();
-        self.locks.insert((shard, key), new);
+        locks.insert(key, new);
     }
 
     /// Drops the lock that `shard` calls back, even if its grant is still on the way. After this
@@ -226,14 +217,19 @@ impl Cache {
     fn stamp(&self, shard: ShardId, key: LockKey) -> Option<Stamp> {
         match key {
             LockKey::Write(file) => self.write_locks.get(&file).copied(),
-            _ => self.locks.get(&(shard, key)).map(|held| held.stamp),
+            _ => self.held(shard, key).map(|held| held.stamp),
         }
+    }
+
+    fn held(&self, shard: ShardId, key: LockKey) -> Option<&Held> {
+        self.leases.get(&shard)?.locks.get(&key)
     }
 
     fn remove(&mut self, shard: ShardId, key: LockKey) {
         if let LockKey::Write(file) = key {
             self.write_locks.remove(&file);
-        } else if let Some(held) = self.locks.remove(&(shard, key)) {
+        } else if let Some(held) = self.leases.get_mut(&shard).and_then(|it| it.locks.remove(&key))
+        {
             self.weight -= held.fact.weight();
         }
     }

@@ -181,7 +181,7 @@ fn a_full_cache_releases_its_least_used_names_in_full_messages() {
         assert!(cache.knows("hot", 1));
         messages.extend(std::iter::from_fn(|| cache.poll_release()).map(|(_, sent)| sent.len()));
     }
-    assert_eq!(cache.locks.len(), 100);
+    assert_eq!(cache.leases[&HOME].locks.len(), 100);
     assert_eq!(messages, [PAGE_ITEMS; 2]);
     assert!(cache.holds_write_lock(FILE));
 }
@@ -211,7 +211,7 @@ fn while_locks_are_scarce_a_reader_keeps_those_that_it_uses_and_gives_back_the_r
         cache.handle_reply(at(0), HOME, &topic, &found(Stripes::ONE), Some((grant, at(0))));
         assert!(cache.knows("path", 0));
     }
-    assert_eq!(cache.locks.len(), FEWEST_LOCKS + 1);
+    assert_eq!(cache.leases[&HOME].locks.len(), FEWEST_LOCKS + 1);
     let released = std::iter::from_fn(|| cache.poll_release()).map(|(_, locks)| locks.len());
-    assert_eq!(released.sum::<usize>(), 8001 - cache.locks.len());
+    assert_eq!(released.sum::<usize>(), 8001 - (FEWEST_LOCKS + 1));
 }

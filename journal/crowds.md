@@ -1,0 +1,84 @@
+# A crowd takes turns at the object servers
+
+**The problem.** At full scale, a checkpoint of 68 KiB files on 300 object servers never finished. It made 1.2
+million connections, and the managers evicted some 19,000 clients that were alive. Load alone must never do
+that. A limit on dials in each process (2bfc151) had not helped.
+
+It had taken 55 machines to see. What we needed was one crowded link, so `benchmarks/thin-link.sh` puts
+1,500 clients behind a link of 200 MB/s on one machine. That collapsed too: four times the checkpoint
+crossed the link, and 97% of the files failed after 120 s. It evicted nobody, perhaps because its queue
+counts bytes, so that a heartbeat fits where data does not.
+
+Each client had up to 60 connections, and each connection's share was far under a packet a second. So
+they fell silent, were taken for dead servers, and sent everything again to others.
+
+## What was tried
+
+21 ranks a client, 68 KiB each, 60 object servers. With its copies that is 6.6 GB, or 33 s of the link. One
+run each.
+
+| | slowest close, s | files that failed | GB sent | connections |
+|---|---|---|---|---|
+| before (9459b65) | 131 | 30,657 of 31,500 | 26.5 | 1,468,000 |
+| a client's small objects share three servers | 134 | 26,497 | 26.5 | 255,000 |
+| and a lost connection's unsent bytes are dropped | 134 | 25,611 | 26.3 | 249,000 |
+| or 30 s of patience for a silent server | 149 | 11,591 | 28.3 | 76,000 |
+| that, and never going around a slow one | 113 | 0 | 20.7 | 40,000 |
+| shared servers, and **passes** | **34.4** | 0 | 6.65 | 13,400 |
+
+**Our guess was wrong.** We had blamed the number of connections that were made, and then our timeouts.
+But with a sixth of the connections, and TCP left to back off by itself, a third of the packets were
+still lost and the bytes still went three times. TCP slows each connection; nothing made them fewer.
+
+So relays hand out passes (`relay::passes`): 8 each at first, and more while they come back promptly.
+
+- **Not built: each client backs off by itself**, with a window of less than one object. It needs a signal
+  that tells a full network from a slow disk, and settles where packets are being lost.
+- **Not built: the gate's window of bytes.** 8 MiB a relay would hold the real machine to a few percent of its
+  bandwidth. Passes double in number with each prompt round, so there they should soon stop mattering. That is
+  not measured.
+- **Not built: everyone always needs a pass.** Someone who reads one file during a checkpoint would stand in
+  its line.
+
+At first only a storm of bursts, or trouble with a server, made a client ask. Clients of few ranks make no
+storm, and had to go through one round of chaos. Now 32 sessions making files within a second are enough:
+
+| ranks a client, and size | the link needs, s | trouble alone, s | and unsent bytes dropped | and known by its creates |
+|---|---|---|---|---|
+| 4 of 195 KiB | 18 | 27.1 | 24.5 | 19.4 |
+| 1 of 4 MiB | 39 | 60.2 | 54.7 | 43.2 |
+
+On one virtual machine of 8 cores with 1,476 clients, and 40 object servers on four others, the old code had
+made 1.1 million connections and not finished after 120 s. The new closed in 28 s.
+[docs/performance.md](../docs/performance.md) has the full scale.
+
+**What it does not cure.** The first clients of a crowd do not know of it yet. On this link their data held the
+slowest create to between 1 and 4 s, against 0.3 s with 4 KiB files.
+
+## The gate had the same flaw
+
+Data that lives with the inode is invited 8 MiB at a time, but every offer was let through after 1.5 s. A
+checkpoint that takes longer then overran its relays, which refused what they could not hold, and the clients
+sent it again. Such offers now get a wider window, of 64 MiB. Four servers, 2,400 clients, 60,000 bytes a
+rank, one run each:
+
+| | slowest close, s | sent by a client machine, MiB | a server's peak memory, GiB |
+|---|---|---|---|
+| no bound after 1.5 s | 14.4 | 765 to 2,401 | 1.8 to 2.6 |
+| the wider window | 13.6 | 583 to 590 | 1.3 to 1.5 |
+
+## Other crowds
+
+We then replayed two dozen things that a job's ranks might all do at once, with 50,400 ranks on 2,400 clients and
+four servers. Most took under 2 s: reading one small file, writing and then renaming, `mkdir -p`, a `stat` of the
+directory around each create. Three did not.
+
+**Every rank writes 4 KiB of one file.** After 62 s, one in twenty had closed. The pieces went inline, so
+a segment's row could grow to 16 MiB and was rewritten by each commit. Every writer was then told to compact it,
+and each attempt lost to the next commit. Now a row of 512 KiB takes no more inline bytes, only the commit that
+takes a segment past a threshold is told, and appends do not spoil a compaction (66109f1). It takes **1.7 s**.
+The price: a segment that was too busy to compact stays scattered until it is written further.
+
+**Every client renames a file onto one name** ran at 36 a second, and **every rank links to one file** at
+about 100. These are transactions across shards that all conflict, so they go one at a time, and the losers
+plan again. Not improved.
