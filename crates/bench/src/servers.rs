@@ -14,8 +14,8 @@ use crate::door::Library;
 
 /// A shard that takes longer to answer is left out.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// Long enough for followers to apply what their leaders have acknowledged.
-const SETTLING: Duration = Duration::from_millis(500);
+/// Long enough for followers to apply what their leaders have acknowledged, which waits for a lull.
+const SETTLING: Duration = Duration::from_millis(1500);
 
 /// What the shards' leaders did between two censuses. A leader counts only its own term, so after a
 /// failover the figures are too low.

@@ -32,6 +32,9 @@ pub trait Disk: Send + Sync {
 
     fn is_short_of_space(&self) -> bool;
 
+    /// The log is taking a burst, so work that nobody waits for should follow later.
+    fn is_in_burst(&self) -> bool;
+
     /// Its log or its table has been emptied because it was damaged.
     fn has_replaced_damage(&self) -> bool {
         false

@@ -21,6 +21,7 @@ pub struct MemoryDisk(Arc<Mutex<Contents>>);
 struct Contents {
     groups: BTreeMap<GroupId, Group>,
     is_short_of_space: bool,
+    is_in_burst: bool,
     syncer: Option<Waker>,
 }
 
@@ -98,6 +99,10 @@ impl MemoryDisk {
         self.0.lock().is_short_of_space = is_short;
     }
 
+    pub fn set_in_burst(&self, is_in_burst: bool) {
+        self.0.lock().is_in_burst = is_in_burst;
+    }
+
     /// A group's table as of its last checkpoint.
     pub fn saved(&self, group: GroupId) -> (Applied, MemoryStore) {
         self.group(group).saving.clone()
@@ -129,6 +134,10 @@ impl Disk for MemoryDisk {
         let (applied, rows) = self.saved(group);
         let staged = MemoryStore::default();
         Box::new(MemoryTable { disk: self.clone(), group, applied, rows, staged })
+    }
+
+    fn is_in_burst(&self) -> bool {
+        self.0.lock().is_in_burst
     }
 
     fn is_short_of_space(&self) -> bool {

@@ -15,8 +15,9 @@ const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
 /// How many bytes of file data may be on their way through the log. Commits beyond that queue
-/// here, where creates pass them, and not in the log, where nothing can.
-const BULK_WINDOW_BYTES: u64 = 1 << 20;
+/// here, where creates pass them, and not in the log, where nothing can. With less, a server
+/// that is often kept from running spends a checkpoint waiting for round trips.
+const BULK_WINDOW_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Log {

@@ -16,7 +16,7 @@ impl Consensus {
             return;
         }
         self.everyone_has = everyone_has;
-        let applied = self.is_whole().then_some(self.applied.position.index);
+        let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
         self.outbox.send(
             from,
@@ -82,6 +82,7 @@ impl Consensus {
             self.promised_until = now + timing::PROMISE;
             self.next_campaign = now + timing::draw(&mut self.rng, timing::ELECTION);
             self.failed_elections = 0;
+            self.yielding.led_at = now;
         }
         is_current
     }

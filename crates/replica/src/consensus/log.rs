@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use raft::eraftpb::{HardState, Snapshot};
+use raft::eraftpb::{EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use shoal_proto::Time;
 
@@ -14,7 +14,7 @@ use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
 /// Entries that are synced and applied stay in memory up to this, for followers a little behind.
 const CACHED_BYTES: usize = 2 << 20;
 /// Past this, entries leave memory once they are synced, and are read back to be applied.
-const MOST_CACHED_BYTES: usize = 16 << 20;
+const MOST_CACHED_BYTES: usize = 48 << 20;
 
 pub struct CachedLog {
     disk: Box<dyn Log>,
@@ -26,6 +26,8 @@ pub struct CachedLog {
     /// Invariant: it ends at `last`, and every entry before it is synced.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
+    /// The index of the last change of membership that was written.
+    last_reshaping: u64,
     written: u64,
     unsynced: VecDeque<Unsynced>,
 }
@@ -63,6 +65,7 @@ impl CachedLog {
             last: head.base,
             cache: VecDeque::new(),
             cached_bytes: 0,
+            last_reshaping: 0,
             written: 0,
             unsynced: VecDeque::new(),
         };
@@ -137,6 +140,9 @@ impl CachedLog {
             while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
                 self.cached_bytes -= weight(&replaced);
             }
+            if entry.entry_type != EntryType::EntryNormal {
+                self.last_reshaping = entry.index;
+            }
             self.cached_bytes += weight(entry);
             self.cache.push_back(entry.clone());
             self.last = position(entry);
@@ -178,6 +184,12 @@ impl CachedLog {
 
     pub fn is_ballot_synced(&self) -> bool {
         !self.unsynced.iter().any(|write| write.is_ballot)
+    }
+
+    /// Whether the entries after `applied` can wait to be applied. They must fit in memory, and a
+    /// change of membership among them would keep the replica from taking over.
+    pub fn can_wait(&self, applied: u64) -> bool {
+        self.cached_bytes < MOST_CACHED_BYTES / 4 * 3 && self.last_reshaping <= applied
     }
 
     /// So much waits for the disk that a follower should take no more.

@@ -14,6 +14,7 @@ mod salvage;
 mod snapshot;
 mod standing;
 pub mod timing;
+mod yielding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use self::rejoin::Inquiry;
 use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
+use self::yielding::Yielding;
 use crate::disk::{Applied, Disk, Entry, Membership, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
 use crate::{GroupId, Placement, Setup, Status, Wait};
@@ -98,6 +100,7 @@ pub struct Consensus {
     next_housekeeping: Time,
     /// Since when the table has taken no entries.
     backlogged_since: Option<Time>,
+    yielding: Yielding,
 }
 
 impl Consensus {
@@ -147,6 +150,7 @@ impl Consensus {
             horizon: Horizon::new(setup.limits.spare_log_bytes),
             next_housekeeping: now,
             backlogged_since: None,
+            yielding: Yielding::default(),
         }
     }
 
@@ -232,6 +236,7 @@ impl Consensus {
         self.tick_standing(now);
         self.tick_election(now);
         self.tick_leader(now);
+        self.tick_yielding(now);
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + timing::HOUSEKEEPING;
             self.loans.retain(|_, loan| now < loan.until);
@@ -321,7 +326,7 @@ impl Consensus {
 
     fn applicable(&self) -> std::ops::Range<u64> {
         let log = &self.raft.raft_log;
-        let is_held = self.is_retired || self.table.is_backlogged();
+        let is_held = self.is_retired || self.yielding.is_on || self.table.is_backlogged();
         let last = if is_held { 0 } else { log.committed.min(log.persisted) };
         self.applied.position.index + 1..last + 1
     }
@@ -383,6 +388,7 @@ impl Consensus {
             _ if self.is_retired => now + timing::HOUSEKEEPING,
             _ if !self.applicable().is_empty() => now,
             Some(leadership) => leadership.next_heartbeat.min(now + timing::LEADER_TURN),
+            None if self.yielding.is_on => now + timing::HEARTBEAT,
             None if self.inquiry.is_some() => self.next_question,
             None if self.raft.promotable() => self.next_campaign.min(self.next_housekeeping),
             None => self.next_housekeeping,

@@ -17,7 +17,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
 use std::thread::{self, JoinHandle, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::time::ClockId;
 use shoal_proto::NodeId;
@@ -176,6 +176,10 @@ impl Disk for NativeDisk {
 
     fn is_short_of_space(&self) -> bool {
         self.folder.is_short_of_space()
+    }
+
+    fn is_in_burst(&self) -> bool {
+        self.burst.is_on(Instant::now())
     }
 
     fn has_replaced_damage(&self) -> bool {

@@ -55,6 +55,8 @@ pub struct Cluster {
     pub latency: Duration,
     /// The chance that a message has a byte changed. Unless it is zero, answers are not checked.
     pub garbling: f64,
+    /// Whether the nodes are in a burst at a time.
+    pub is_in_burst: fn(Duration) -> bool,
     /// Each with when it arrives, its sender and its receiver.
     in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
     placement: Placement,
@@ -86,6 +88,7 @@ impl Cluster {
             mischief: 0.0,
             latency: Duration::ZERO,
             garbling: 0.0,
+            is_in_burst: |_| false,
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), is_new: true },
             history: BTreeMap::new(),
@@ -223,6 +226,7 @@ impl Cluster {
         if node.is_paused {
             return;
         }
+        node.disk.set_in_burst((self.is_in_burst)(self.now));
         let arrived =
             self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
         let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };

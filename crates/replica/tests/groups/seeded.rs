@@ -90,6 +90,17 @@ fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
 }
 
 #[test]
+fn nothing_is_lost_or_stale_while_followers_put_off_applying() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        cluster.is_in_burst = |now| now.as_millis() % 3500 > 200;
+        torment(&mut cluster, roll_back);
+        cluster.settle();
+    }
+}
+
+#[test]
 fn a_table_may_be_lost_amid_moves_and_snapshots_and_again_while_one_is_borrowed() {
     for seed in seeds() {
         println!("seed {seed}");

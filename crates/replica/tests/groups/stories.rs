@@ -298,3 +298,32 @@ fn a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the
     assert!(cluster.run(3000) > 0);
     assert!(!matches!(cluster.status(2).unwrap().wait, Some(Wait::Table(_))));
 }
+
+#[test]
+fn in_a_burst_a_follower_counts_as_caught_up_and_applies_only_if_the_burst_lasts() {
+    let mut cluster = three();
+    let applied = |cluster: &Cluster| cluster.status(1).unwrap().applied;
+    cluster.is_in_burst = |_| true;
+    let before = applied(&cluster);
+    assert!(cluster.run(2500) > 0);
+    assert_eq!(applied(&cluster), before);
+    let (_, leader) = cluster.leader().unwrap();
+    assert_eq!(leader.caught_up.len(), 3);
+
+    cluster.run(1000);
+    assert!(applied(&cluster) > leader.applied);
+}
+
+#[test]
+fn a_follower_whose_leader_dies_in_a_burst_has_applied_all_before_the_election() {
+    let mut cluster = three();
+    cluster.is_in_burst = |_| true;
+    cluster.run(1000);
+    cluster.crash(0);
+    let before = cluster.status(1).unwrap();
+    assert!(before.applied < before.committed);
+
+    cluster.run(500);
+    let after = cluster.status(1).unwrap();
+    assert_eq!((after.term, after.applied), (before.term, after.committed));
+}

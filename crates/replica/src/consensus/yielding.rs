@@ -1,0 +1,35 @@
+//! In a burst a follower syncs its entries, and applies them afterwards.
+//!
+//! Nobody waits for a follower to apply, and two of a server's three replicas follow. So this leaves
+//! the CPU to its leaders. To Raft it is only a slow follower, so nothing here is needed for safety.
+
+use shoal_proto::Time;
+
+use super::{Consensus, timing};
+
+#[derive(Default)]
+pub struct Yielding {
+    pub is_on: bool,
+    /// When a leader was last heard.
+    pub led_at: Time,
+    burst_since: Option<Time>,
+}
+
+impl Consensus {
+    pub(super) fn tick_yielding(&mut self, now: Time) {
+        let is_needed = self.leadership.is_some() || !self.is_whole() || !self.questions.is_empty();
+        let Yielding { is_on, led_at, burst_since } = &mut self.yielding;
+        *burst_since = burst_since.or(Some(now)).filter(|_| self.disk.is_in_burst());
+        *is_on = burst_since.is_some_and(|since| now < since + timing::YIELD)
+            && now < *led_at + timing::UNEASE
+            && !is_needed
+            && self.raft.store().can_wait(self.applied.position.index);
+    }
+
+    /// How far it has applied, or would have if it were not yielding. That is no lag to report.
+    pub(super) fn reach(&self) -> u64 {
+        let log = &self.raft.raft_log;
+        let held = if self.yielding.is_on { log.committed.min(log.persisted) } else { 0 };
+        held.max(self.applied.position.index)
+    }
+}
