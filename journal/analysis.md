@@ -62,5 +62,22 @@ had been cheap. Now each such lookup also scanned a directory, on the few shards
 the tree, which kept their replies slow. The client had the subdirectories all along, and needed only
 its lease renewed. The p99 during a checkpoint fell from 3.8 s to 0.9 s. Each row is one run.
 
-[docs/performance.md](../docs/performance.md) has the latencies, which still miss their targets. Next
-we would let relays answer for the top of the tree, and measure with warm caches.
+## A job that ran for a minute left no locks for anyone else
+
+A shard keeps at most a million locks, and nothing but a client's own limit ever ended one that
+nobody disputed. Analysis takes three for each file that it meets. Its own figures hid this, since it had its
+directories by then: 0.65 requests an operation, steady over five minutes. But a mount that came to three
+servers a minute into such a job could cache nothing. A repeated `stat` at depth 4 took it 1,200 to 2,700 µs, against
+47 before.
+
+Now a shard that is three quarters full says so in each grant, and the client gives back more of that shard's locks
+than it gets. The mount's `stat` took 50 µs, or 250 to 400 when the kernel ran it across cores, and the
+analysis still needed 0.72 requests an operation. Recalling old locks would have cost two messages for what now
+rides on requests, and a client that owes an answer gets no grant meanwhile.
+
+## What is left
+
+With 32 servers on five machines, an operation took 1.0 requests and each request three packets: it, its reply,
+and TCP's acknowledgement. With four servers it took 0.65, so a third of the requests only renew leases. Renewing them
+all at once through the relay would, by our count, save a fifth of the CPU, but add half as many requests again. Not built.
+[docs/performance.md](../docs/performance.md) has the latencies.
