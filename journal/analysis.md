@@ -71,7 +71,7 @@ servers a minute into such a job could cache nothing. A repeated `stat` at depth
 47 before.
 
 Now a shard that is three quarters full says so in each grant, and the client gives back more of that shard's locks
-than it gets. The mount's `stat` took 50 µs, or 250 to 400 when the kernel ran it across cores, and the
+than it gets. The mount's `stat` stayed at 32 to 51 µs (on one core; across two it is 350), and the
 analysis still needed 0.72 requests an operation. Recalling old locks would have cost two messages for what now
 rides on requests, and a client that owes an answer gets no grant meanwhile.
 
