@@ -269,3 +269,27 @@ impl Raft {
             && (self.kind != Kind::Append || has_ordered_terms())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_parcel_brings_entries_of_all_sizes_in_order_unless_its_payload_is_cut_short() {
+        let entries = [3, Parcel::LARGE_BYTES, 0, Parcel::LARGE_BYTES + 5, 9]
+            .map(|bytes| Entry { data: vec![bytes as u8; bytes].into(), ..Entry::default() });
+        let (msg_type, entries) = (MessageType::MsgAppend, entries.to_vec().into());
+        let append = eraftpb::Message { msg_type, entries, ..Default::default() };
+        let body = Body::Raft(Raft::pack(append, Duration::ZERO).unwrap());
+        let sent = Message { group: GroupId(1), sender: Incarnation(2), receiver: None, body };
+
+        let (parcel, parts) = Parcel::pack(sent.clone());
+        assert_eq!(parts.len(), 2);
+        let (head, payload) = (codec::encode(&parcel), Bytes::from(parts.concat()));
+        let receive = |payload| codec::decode::<Parcel>(&head).unwrap().unpack(payload);
+        assert!(receive(payload.slice(1..)).is_none());
+        assert_eq!(codec::encode(&receive(payload).unwrap()), codec::encode(&sent));
+    }
+}

@@ -9,6 +9,7 @@ mod layer;
 mod log;
 mod overlay;
 mod table;
+mod tuning;
 mod zeroed;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use self::folder::{Folder, Part};
 use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::table::SharedTable;
+use self::tuning::BlobCollector;
 use crate::disk::{Disk, Log, Table};
 use crate::{GroupId, Platform, Work};
 
@@ -187,12 +189,12 @@ impl Disk for NativeDisk {
     }
 }
 
-/// Watches the free space, flushes the table, frees the log behind it and scrubs, until the disk is
-/// closed.
+/// Watches the free space, flushes the table, frees the log behind it and dead blobs, and scrubs,
+/// until the disk is closed.
 fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
-    let mut is_collecting = false;
+    let mut blob_collector = BlobCollector::default();
     while let Some(disk) = disk.upgrade() {
         disk.folder.check_space();
         let (now, bytes) = (clock.now(), disk.log.bytes_written());
@@ -201,7 +203,7 @@ fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
             (flushed_at, flushed_bytes) = (now, bytes);
         }
         disk.log.purge();
-        disk.table.steer_blob_collection(&mut is_collecting);
+        disk.table.steer(&mut blob_collector);
         if now >= scrub_due {
             let until = clock.now() + SCRUB_SLICE;
             match disk.table.scrub(&scrub_from, || clock.now() >= until) {

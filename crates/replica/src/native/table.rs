@@ -15,8 +15,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, FlushOptions, LogLevel, Options,
-    ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
+    DB, ErrorKind, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
 };
 use serde::{Deserialize, Serialize};
 use shoal_machine::{Read, Store, Visitor};
@@ -26,6 +25,7 @@ use super::burst::Burst;
 use super::folder::{Folder, OpenError, Part};
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
+use super::tuning::{BlobCollector, options};
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
 
@@ -36,9 +36,6 @@ const BURST_BYTES: u64 = 48 << 20;
 const BURST_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
-/// A value of this size is kept out of the tree, so that compaction does not copy it, and the
-/// blocks that lookups read are all names and inodes.
-const BLOB_BYTES: u64 = 1000;
 const RECORD: u8 = 2;
 
 pub struct SharedTable {
@@ -58,49 +55,6 @@ fn key(group: GroupId, part: u8, rest: &[u8]) -> Key {
     key.push(part);
     key.extend_from_slice(rest);
     key
-}
-
-/// Memory is bounded by the memtables and the cache, 768 MiB together, and about two bytes of
-/// filter and index for each key.
-fn options(disk_bytes: u64) -> Options {
-    let memtable_bytes = (disk_bytes / 32).clamp(1 << 20, 64 << 20);
-    let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&Cache::new_lru_cache(512 << 20));
-    // Most reads are of a name that is about to be created, and should touch no block.
-    blocks.set_bloom_filter(10.0, false);
-
-    let mut options = Options::default();
-    options.create_if_missing(true);
-    options.set_block_based_table_factory(&blocks);
-    options.set_write_buffer_size(memtable_bytes as usize);
-    options.set_max_write_buffer_number(4);
-    options.set_memtable_prefix_bloom_ratio(0.03);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_target_file_size_base(memtable_bytes);
-    options.set_max_bytes_for_level_base(8 * memtable_bytes);
-    options.set_compression_type(DBCompressionType::Lz4);
-    options.set_enable_blob_files(true);
-    options.set_min_blob_size(BLOB_BYTES);
-    options.set_blob_file_size(memtable_bytes);
-    options.set_blob_gc_force_threshold(0.5);
-    options.set_max_background_jobs(4);
-    // Compaction should follow a burst, not slow it.
-    options.set_level_zero_slowdown_writes_trigger(48);
-    options.set_level_zero_stop_writes_trigger(64);
-    // A scan of what has been deleted should not wade through tombstones for long.
-    options.add_compact_on_deletion_collector_factory(1 << 16, 1 << 15, 0.5);
-    // A flush written out all at once would hold up the log's sync behind it.
-    options.set_bytes_per_sync(1 << 20);
-    options.set_enable_write_thread_adaptive_yield(false);
-    options.set_avoid_unnecessary_blocking_io(true);
-    options.set_manifest_preallocation_size(64 << 10);
-    // A start replays it, and one that takes too long is taken for damage. By default it would grow
-    // to 1 GiB over a long run.
-    options.set_max_manifest_file_size(8 << 20);
-    options.set_log_level(LogLevel::Warn);
-    options.set_keep_log_file_num(2);
-    options.set_stats_dump_period_sec(0);
-    options
 }
 
 impl SharedTable {
@@ -154,16 +108,8 @@ impl SharedTable {
         self.succeeded(self.db.flush_opt(&options));
     }
 
-    /// While RocksDB collects, each compaction copies the oldest quarter of the blobs, dead or not.
-    /// So it does only when there is much to gain. A file that is wholly dead goes either way.
-    pub fn steer_blob_collection(&self, is_collecting: &mut bool) {
-        let bytes = |property| self.db.property_int_value(property).ok().flatten().unwrap_or(0);
-        let is_worthwhile =
-            bytes("rocksdb.live-blob-file-garbage-size") > bytes("rocksdb.live-blob-file-size") / 4;
-        if std::mem::replace(is_collecting, is_worthwhile) != is_worthwhile {
-            let option = ("enable_blob_garbage_collection", &*is_worthwhile.to_string());
-            self.succeeded(self.db.set_options(&[option]));
-        }
+    pub fn steer(&self, collector: &mut BlobCollector) {
+        self.succeeded(collector.steer(&self.db));
     }
 
     /// Reads rows from `from` on, only so that their checksums are tested, until `is_enough`.
