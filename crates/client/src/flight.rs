@@ -79,6 +79,11 @@ impl<K: Hash + Eq + Clone, V: Clone> Flights<K, V> {
 }
 
 impl<K: Hash + Eq, V> Pilot<'_, K, V> {
+    pub fn has_passengers(&self) -> bool {
+        let flights = self.flights.0.lock();
+        self.key.iter().any(|key| !flights[key].passengers.is_empty())
+    }
+
     pub fn land(mut self, answer: &V)
     where
         V: Clone,

@@ -1,10 +1,17 @@
 //! Gets a request to the right shard, in a session that is still open.
 
-use shoal_proto::meta::{Answer, Change, Query, Refusal};
+use std::pin::pin;
+use std::time::Duration;
+
+use shoal_proto::meta::{Answer, Change, Intent, Query, Refusal};
 use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
+use tokio::time::sleep;
 
 use crate::Client;
-use crate::flight::Seat;
+use crate::flight::{Pilot, Seat};
+
+/// How long requests wait for a directory's home to say whether it has split.
+const HOME_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Takes an [`Answer`] apart. One of the wrong kind is an I/O error, not a reason to panic.
 macro_rules! unpack {
@@ -93,15 +100,50 @@ impl Client {
         }
         let mut shard = self.peek(|cache, _| cache.locate(dir, name).0);
         loop {
-            let result = send(shard).await;
-            if let Some(probe) = probe.take() {
-                probe.land(&());
-            }
+            let result = match probe.take() {
+                Some(probe) => Box::pin(self.go_ahead(dir, probe, send(shard))).await,
+                None => send(shard).await,
+            };
             let Err(Refusal::Moved(stripes)) = result else { return result.map_err(errno) };
             let moved_to = stripes.locate(dir, self.map().name_key.hash(name));
             if std::mem::replace(&mut shard, moved_to) == moved_to {
                 return Err(Errno::Io);
             }
         }
+    }
+
+    /// Awaits the request that others wait for. They go on when it is answered or, should the home
+    /// be dead, when another shard tells of its stripe.
+    async fn go_ahead<T>(
+        &self,
+        dir: FileId,
+        probe: Pilot<'_, FileId, ()>,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let mut request = pin!(request);
+        let second_opinion = async {
+            sleep(HOME_PATIENCE).await;
+            probe.has_passengers() && Box::pin(self.ask_another_stripe(dir)).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = &mut request => Some(result),
+            true = second_opinion => None,
+        };
+        probe.land(&());
+        match result {
+            Some(result) => result,
+            None => request.await,
+        }
+    }
+
+    /// Whether a shard other than its home, drawn by chance, has a stripe of `dir`.
+    async fn ask_another_stripe(&self, dir: FileId) -> bool {
+        let others = (0..self.map().shards.len() as u16).map(ShardId);
+        let others = Vec::from_iter(others.filter(|shard| *shard != dir.shard()));
+        let turn = (self.session().env().random() as usize).checked_rem(others.len());
+        let Some(turn) = turn else { return false };
+        let query = Query::Inode { file: dir, intent: Intent::Walk };
+        self.query(others[turn], &Caller::root(), query).await.is_ok()
     }
 }

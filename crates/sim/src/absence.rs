@@ -1,58 +1,20 @@
 //! Work goes on while all managers are away, even if their last map had reached only some servers.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use futures_util::FutureExt;
-use futures_util::future::LocalBoxFuture;
-use shoal_client::{Client, OpenFlags};
+use shoal_client::OpenFlags;
 use shoal_proto::Caller;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
-use tokio::sync::mpsc;
 
 use crate::cluster::Cluster;
 use crate::panics;
-use crate::world::{Host, Millis};
+use crate::user::User;
+use crate::world::Host;
 
 /// Between them they have three to six object servers, and three or four metadata servers.
 const SEEDS: std::ops::Range<u64> = 0..6;
-/// The longest that a few saves or reads may take, with all their stalls.
-const PROMPT: Millis = 15_000;
 const FILES: u8 = 8;
 
-type Errand = Box<dyn for<'a> FnOnce(&'a Client) -> LocalBoxFuture<'a, ()>>;
-
-/// A client that does as it is told.
-struct User {
-    host: Host,
-    errands: mpsc::Sender<Errand>,
-    is_busy: Rc<Cell<bool>>,
-}
-
 impl User {
-    fn start(cluster: &mut Cluster, host: Host) -> Self {
-        let ((errands, mut inbox), is_busy) =
-            (mpsc::channel::<Errand>(1), Rc::new(Cell::new(true)));
-        let user = Self { host, errands, is_busy: is_busy.clone() };
-        cluster.start_client(host, async move |client| {
-            is_busy.set(false);
-            while let Some(errand) = inbox.recv().await {
-                errand(&client).await;
-                is_busy.set(false);
-            }
-        });
-        assert!(cluster.world.run_until(60_000, || !user.is_busy.get()));
-        user
-    }
-
-    #[track_caller]
-    fn run(&self, cluster: &mut Cluster, errand: impl AsyncFnOnce(&Client) + 'static) {
-        self.is_busy.set(true);
-        self.errands.try_send(Box::new(|client| errand(client).boxed_local())).unwrap();
-        assert!(cluster.world.run_until(PROMPT, || !self.is_busy.get()), "it has stalled");
-    }
-
     /// The files are too large to live with their inodes, and spread over the shards.
     #[track_caller]
     fn save(&self, cluster: &mut Cluster) {

@@ -16,6 +16,8 @@ mod panics;
 mod patience;
 mod perform;
 mod server;
+#[cfg(test)]
+mod user;
 mod workload;
 mod world;
 

@@ -4,14 +4,18 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
+use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Intent, NewNode, Query};
 use shoal_proto::{Caller, FileId, Kind, Name};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::panics;
+use crate::user::User;
+use crate::world::Host;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const NEW_FILE: OpenFlags = OpenFlags::WRITE.create_new(0o644);
@@ -28,6 +32,11 @@ fn tell(story: impl AsyncFnOnce(&Client, &Caller) + 'static) {
         cluster.world.run_until(400_000, || is_told.get())
     });
     assert_eq!(outcome, Ok(true));
+}
+
+async fn create(client: &Client, number: u32) {
+    let (name, node) = (Name::new(number.to_string()).unwrap(), NewNode::new(Kind::File, 0));
+    client.make(&Caller::root(), FileId::ROOT, &name, node).await.unwrap();
 }
 
 async fn committed_size(client: &Client, file: FileId) -> u64 {
@@ -90,13 +99,8 @@ fn a_compaction_that_nobody_waits_for_gives_up_nothing_of_the_files_next_opening
 fn a_listing_that_is_read_slowly_keeps_its_snapshot() {
     tell(async |client, root| {
         client.split(root, FileId::ROOT, 2).await.unwrap();
-        let create = async |number: u32| {
-            let (name, node) =
-                (Name::new(number.to_string()).unwrap(), NewNode::new(Kind::File, 0));
-            client.make(root, FileId::ROOT, &name, node).await.unwrap();
-        };
         // Over three pages on each stripe.
-        join_all((0..7000).map(create)).await;
+        join_all((0..7000).map(|number| create(client, number))).await;
 
         let (mut listing, mut count) = (client.list(root, FileId::ROOT, false).await.unwrap(), 0);
         sleep(3 * MINUTE).await;
@@ -105,4 +109,28 @@ fn a_listing_that_is_read_slowly_keeps_its_snapshot() {
         }
         assert_eq!(count, 7000);
     });
+}
+
+#[test]
+fn creates_for_live_stripes_do_not_wait_to_hear_of_the_split_from_a_dead_home() {
+    let mut cluster = Cluster::boot(0);
+    cluster.world.run_for(15_000);
+    let [owner, newcomer] = [0, 1].map(|at| cluster.clients[at]);
+    let [owner, newcomer] = [owner, newcomer].map(|host| User::start(&mut cluster, host));
+    let home = owner.run(&mut cluster, async |client| {
+        client.split(&Caller::root(), FileId::ROOT, 0).await.unwrap();
+        Host(client.map().shards[0][0].0 as usize)
+    });
+    let session = newcomer.run(&mut cluster, async |client| client.session().id().0 as usize);
+    let relays = cluster.hosts_of(Some(Role::Meta));
+    assert_ne!(relays[session % relays.len()], home, "the story needs another seed");
+
+    cluster.world.set_paused(home, true);
+    let waits = newcomer.run(&mut cluster, async |client| {
+        let began = Instant::now();
+        let create = |number| create(client, number).map(|()| began.elapsed());
+        join_all((0..30).map(create)).await
+    });
+    let prompt = waits.iter().filter(|wait| **wait < Duration::from_secs(1)).count();
+    assert!((15..30).contains(&prompt), "{waits:?}");
 }
