@@ -52,6 +52,10 @@ On one virtual machine of 8 cores with 1,476 clients, and 40 object servers on f
 made 1.1 million connections and not finished after 120 s. The new closed in 28 s.
 [docs/performance.md](../docs/performance.md) has the full scale.
 
+**A review found two bugs in the first version.** A read that waited for dead servers kept its pass, and so held up
+all its client's other objects for a minute. And a writer whose data a reader had called for only went to the front
+of the line, where it could miss its lease. We had made the same mistake with invitations.
+
 **What it does not cure.** The first clients of a crowd do not know of it yet. On this link their data held the
 slowest create to between 1 and 4 s, against 0.3 s with 4 KiB files.
 

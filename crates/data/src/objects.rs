@@ -49,24 +49,24 @@ impl Drop for Load<'_> {
     }
 }
 
-/// All the attempts at one transfer. It stands in line for a pass at most once.
-struct Effort {
-    pass: Option<Pass>,
-    /// Patience is counted from here, so none is spent in the line.
-    began: Instant,
-}
+/// How long a transfer has been tried. Its time in the line for passes does not count.
+struct Effort(Instant);
 
 impl Effort {
     fn begin() -> Self {
-        Self { pass: None, began: Instant::now() }
+        Self(Instant::now())
     }
 
-    async fn await_pass(&mut self, cluster: &dyn Cluster) {
-        if self.pass.is_none()
-            && let Some(pass) = cluster.await_pass().await
-        {
-            *self = Self { pass: Some(pass), ..Self::begin() };
-        }
+    fn spent(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    /// For one attempt only, lest a transfer that waits for dead servers keep it from others.
+    async fn await_pass(&mut self, cluster: &dyn Cluster) -> Option<Pass> {
+        let asked = Instant::now();
+        let pass = cluster.await_pass().await;
+        self.0 += asked.elapsed();
+        pass
     }
 }
 

@@ -18,8 +18,8 @@ pub enum ToRelay {
     Heartbeat { epoch: u64 },
     /// File data is waiting, so much of it to come this way. Answered with an `Invitation`.
     Offer { bytes: u64 },
-    /// Objects are waiting to be moved. Answered with a `Pass`, the sooner if a reader waits.
-    AskPass { is_urgent: bool },
+    /// Objects are waiting to be moved. Answered with a `Pass`.
+    AskPass,
     /// The objects that a `Pass` admitted have been moved.
     ReturnPass,
 }

@@ -34,9 +34,9 @@ impl Passes {
     }
 
     /// Asking again costs no place in the line. One who has missed the answer gets it again.
-    pub fn ask(&mut self, session: SessionId, is_urgent: bool) {
+    pub fn ask(&mut self, session: SessionId) {
         self.line.replace(session);
-        if self.out.remove(&session).is_some() || is_urgent {
+        if self.out.remove(&session).is_some() {
             self.line.to_front(&session);
         }
     }

@@ -178,8 +178,8 @@ impl<W: Wires> Router<W> {
                     self.gate.offer(now, session, bytes as usize);
                     self.invite(now);
                 }
-                ToRelay::AskPass { is_urgent } => {
-                    self.passes.ask(session, is_urgent);
+                ToRelay::AskPass => {
+                    self.passes.ask(session);
                     self.admit(now);
                 }
                 ToRelay::ReturnPass => {

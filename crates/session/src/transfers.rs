@@ -10,8 +10,11 @@ use tokio::sync::oneshot;
 
 /// For how long after a sign of a crowd a transfer needs a pass.
 const WARINESS: Duration = Duration::from_secs(5);
-/// For how long a pass admits further transfers. It goes back when the last of them has ended.
+/// For how long a pass admits further transfers. Later ones need the next, for which they first
+/// let these end, unless nobody else was waiting.
 const OPEN: Duration = Duration::from_millis(250);
+/// As long as a relay counts it. Transfers that outlast it hold up no later ones.
+const LONGEST: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransferId(u64);
@@ -35,7 +38,7 @@ pub struct Transfers {
     all: BTreeMap<TransferId, Option<oneshot::Sender<()>>>,
     last: TransferId,
     wary_until: Time,
-    urgent_until: Time,
+    hurried_until: Time,
 }
 
 impl Transfers {
@@ -43,14 +46,16 @@ impl Transfers {
         self.wary_until = now + WARINESS;
     }
 
+    /// Nothing waits for a pass while a reader may be waiting for it.
     pub fn hurry(&mut self, now: Time) {
-        self.urgent_until = now + LEASE;
-        self.ask_again();
+        self.hurried_until = now + LEASE;
+        self.all.retain(|_, sender| sender.is_none());
     }
 
     /// `None` if it needs no pass.
     pub fn begin(&mut self, now: Time) -> Option<(TransferId, oneshot::Receiver<()>)> {
         let must_wait = match self.pass {
+            _ if now < self.hurried_until => return None,
             Pass::None if now >= self.wary_until => return None,
             Pass::Held { since, .. } => now - since >= OPEN,
             Pass::None | Pass::Asked => true,
@@ -79,14 +84,18 @@ impl Transfers {
 
     /// What the relay must be told next.
     pub fn poll(&mut self, now: Time) -> Option<ToRelay> {
-        let is_first_admitted = self.all.values().next().map(Option::is_none);
-        match (self.pass, is_first_admitted) {
-            (Pass::None, Some(_)) => {
+        let has_admitted = self.all.values().next().is_some_and(Option::is_none);
+        let has_waiting = self.all.values().next_back().is_some_and(Option::is_some);
+        match self.pass {
+            Pass::None if has_waiting => {
                 self.pass = Pass::Asked;
-                Some(ToRelay::AskPass { is_urgent: now < self.urgent_until })
+                Some(ToRelay::AskPass)
             }
-            (Pass::Held { has_line, .. }, None | Some(false)) => {
+            Pass::Held { since, has_line }
+                if !has_admitted || has_waiting && (!has_line || now - since >= LONGEST) =>
+            {
                 self.pass = Pass::None;
+                self.all.retain(|_, sender| sender.is_some());
                 if has_line {
                     self.note_crowd(now);
                 }

@@ -73,12 +73,13 @@ impl Objects {
         let (mut effort, mut backoff) = (Effort::begin(), BACKOFF);
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
         loop {
-            effort.await_pass(&*self.cluster).await;
+            let pass = effort.await_pass(&*self.cluster).await;
             let map = self.map();
             self.ask_around(&map, capability, row, &mut progress).await?;
+            drop(pass);
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            let is_too_late = effort.began.elapsed() > READ_PATIENCE || self.cluster.has_ended();
+            let is_too_late = effort.spent() > READ_PATIENCE || self.cluster.has_ended();
             if pieces.is_some() || hope < row.needed() || is_too_late {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {

@@ -39,7 +39,7 @@ impl Objects {
         let mut effort = Effort::begin();
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
-            effort.await_pass(&*self.cluster).await;
+            let pass = effort.await_pass(&*self.cluster).await;
             let map = self.map();
             let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
@@ -61,10 +61,11 @@ impl Objects {
                 Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
                 Err(Unplaceable::TooFewServers) => {}
             }
+            drop(pass);
             if self.cluster.has_ended() {
                 return Err(Errno::Io);
             }
-            if effort.began.elapsed() > WRITE_PATIENCE {
+            if effort.spent() > WRITE_PATIENCE {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }

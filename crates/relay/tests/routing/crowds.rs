@@ -135,7 +135,8 @@ async fn data_that_waits_for_a_dead_relay_goes_by_another() {
 #[tokio::test(start_paused = true)]
 async fn data_that_has_waited_long_gets_a_wider_window_but_never_more_than_the_relay_holds() {
     let (mut world, sessions, creates) = storm().await;
-    for session in sessions[..20].iter().cloned() {
+    for session in &sessions[..20] {
+        let session = session.clone();
         tokio::spawn(async move {
             session.await_invitation(4 << 20).await;
             change(&session, ShardId(2)).await
@@ -205,14 +206,13 @@ async fn passes_grow_more_while_they_come_back_promptly_and_fewer_while_they_do_
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_line_keeps_its_order_through_heartbeats_but_for_one_whom_a_reader_waits_for() {
+async fn the_line_keeps_its_order_through_heartbeats() {
     let world = World::start().await;
     let sessions = neighbours(&world, 30).await;
     let admitted = stand_in_line(&sessions).await;
     assert_eq!(move_objects(&admitted, Duration::from_secs(8)).await, (0..8).collect());
-    sessions[29].hurry();
     assert_eq!(move_objects(&admitted, Duration::from_secs(8)).await, (8..16).collect());
-    assert_eq!(move_objects(&admitted, MOMENT).await, (16..23).chain([29]).collect());
+    assert_eq!(move_objects(&admitted, MOMENT).await, (16..24).collect());
 }
 
 #[tokio::test(start_paused = true)]
@@ -230,4 +230,23 @@ async fn objects_wait_neither_for_a_dead_relay_nor_for_want_of_any() {
         let admitted = stand_in_line(&[session]).await;
         assert_eq!(move_objects(&admitted, Duration::from_secs(limit)).await.len(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_waits_for_dead_servers_holds_up_no_other_of_its_session() {
+    let (_world, session) = start().await;
+    session.suspect_crowd();
+    let _stuck = session.await_pass().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let next = tokio::time::timeout(Duration::from_secs(15), session.await_pass());
+    assert!(next.await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_a_reader_waits_for_go_within_the_lease_however_slow_the_crowd() {
+    let world = World::start().await;
+    let sessions = neighbours(&world, 9).await;
+    let admitted = stand_in_line(&sessions).await;
+    sessions[8].hurry();
+    assert!(move_objects(&admitted, Duration::from_millis(500)).await.contains(&8));
 }
