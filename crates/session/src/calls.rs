@@ -136,6 +136,10 @@ impl Calls {
         Some((call, next))
     }
 
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn get_mut(&mut self, seq: RequestSeq) -> Option<&mut Call> {
         self.open.get_mut(&seq)
     }

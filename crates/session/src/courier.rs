@@ -113,11 +113,12 @@ impl<W: Wires> Courier<W> {
 
     /// `may_dial` says whether the process can spare a connection for a shortcut.
     pub fn answered(&mut self, now: Time, leader: NodeId, reply: Reply, may_dial: bool) {
+        let open = self.calls.len();
         let Some(call) = self.calls.get_mut(reply.seq) else { return };
         if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
             return self.refused(now, reply.seq);
         }
-        let is_steady = self.routes.answered(now, call.shard, leader, call.first_sent);
+        let is_steady = self.routes.answered(now, call, leader, open);
         if is_steady && may_dial {
             self.connect(now, leader, Duration::ZERO);
         }

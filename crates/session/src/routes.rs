@@ -9,6 +9,8 @@ use shoal_config::RoutePolicy;
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::{HashMap, NodeId, SessionId, ShardId, Time};
 
+use crate::calls::Call;
+
 /// A session is *steady* once it has made so many round trips, one after another, within
 /// [`STEADY_WITHIN`]. A checkpoint, however many ranks it has, is only a few.
 const STEADY_ROUNDS: u32 = 16;
@@ -17,6 +19,9 @@ const STEADY_WITHIN: Duration = Duration::from_secs(2);
 /// one packet to the relay, where directly each would have its own.
 const LONE_CALLS: u32 = 4;
 const BURST_GAP: Duration = Duration::from_millis(1);
+/// With so many calls under way, and an answer this slow, the servers are saturated. The relay then
+/// gathers the replies, and so the next calls, into a few packets. A hop is nothing beside that.
+const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
 
 pub struct Routes {
     policy: RoutePolicy,
@@ -25,6 +30,7 @@ pub struct Routes {
     streak: Streak,
     last_call: Time,
     calls_in_a_row: u32,
+    has_backlog: bool,
 }
 
 #[derive(Default)]
@@ -39,7 +45,7 @@ struct Streak {
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
         let (leaders, streak, last_call) = Default::default();
-        Self { policy, leaders, streak, last_call, calls_in_a_row: 0 }
+        Self { policy, leaders, streak, last_call, calls_in_a_row: 0, has_backlog: false }
     }
 
     pub fn is_always_direct(&self) -> bool {
@@ -50,7 +56,7 @@ impl Routes {
     pub fn called(&mut self, now: Time) -> bool {
         let follows_closely = now - std::mem::replace(&mut self.last_call, now) < BURST_GAP;
         self.calls_in_a_row = if follows_closely { self.calls_in_a_row + 1 } else { 1 };
-        self.calls_in_a_row > LONE_CALLS && !self.is_always_direct()
+        (self.calls_in_a_row > LONE_CALLS || self.has_backlog) && !self.is_always_direct()
     }
 
     /// The server to send to instead of the relay, if there is a connection to it.
@@ -59,10 +65,13 @@ impl Routes {
         self.leaders.get(&shard).copied().or_else(intended)
     }
 
-    /// Notes an answer. Returns whether `leader` deserves a connection of its own.
-    pub fn answered(&mut self, now: Time, shard: ShardId, leader: NodeId, sent: Time) -> bool {
+    /// Notes an answer, to one of `open` calls. Returns whether `leader` deserves a connection of
+    /// its own.
+    pub fn answered(&mut self, now: Time, call: &Call, leader: NodeId, open: usize) -> bool {
+        let Call { shard, first_sent, .. } = *call;
         self.calls_in_a_row = 0;
-        let is_steady = self.streak.extend(now, sent);
+        self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
+        let is_steady = self.streak.extend(now, first_sent) && !self.has_backlog;
         let is_deserved = self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady;
         if is_deserved {
             self.leaders.insert(shard, leader);

@@ -316,6 +316,26 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn steady_traffic_stays_with_the_relay_only_if_it_is_both_deep_and_slow() {
+    for (depth, gap, is_relayed) in
+        [(10, MOMENT, true), (4, MOMENT, false), (10, MOMENT / 10, false)]
+    {
+        let mut world = World::start().await;
+        let (session, _) = world.open(RoutePolicy::Auto).await;
+        (0..depth).for_each(|_| drop(change(&session, SHARD)));
+        for _ in 0..300 {
+            world.answer_next().await;
+            sleep(gap).await;
+            drop(change(&session, SHARD));
+        }
+        arrivals(&mut world, MOMENT).await;
+        world.net.cut(ip(CLIENTS), Some(ip(0)));
+        drop(change(&session, SHARD));
+        assert_eq!(arrivals(&mut world, MOMENT).await.is_empty(), is_relayed, "{depth} {gap:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_servers_send_each_other_little() {
     let world = World::start().await;
     let before = world.packets_from_servers();
