@@ -40,6 +40,8 @@ RocksDB the same allocator too moved page faults into the saver and gained nothi
 **Cost.** A server's memory stays at its high-water mark. Up to 48 MiB more memory for each replica, and as much more log to apply after a crash.
 The work is put off, not saved, except for counters that a burst rewrites thousands of times.
 
+When the saver runs, and what else waits for a burst, has [since changed](closes.md).
+
 **Not done.** Running the saver at a low priority would hide it better, but under lasting load it
 would starve, and a leader with a backlog hands over: load alone would cause elections.
 
