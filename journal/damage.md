@@ -27,7 +27,12 @@ log still takes the table with it. Damage to the forty bytes that said whose the
 that is now in a file's name (`operations.md`).
 
 **Checked** by `nothing_is_lost_with_a_table_while_another_disk_is_old`, which plays the lost run at
-random: 1,000 seeds of five episodes each pass. With the log thrown away as before, seed 0 reads stale.
+random, in five episodes for each seed. With the log thrown away as before, seed 0 reads stale.
+
+A later run of more seeds failed at 150, 1,506 and 5,401. There the leader had cut its log beyond what
+the absent member had, so the lost table was the last copy of some entries, and the group rightly waited.
+The test had taken for granted that this cannot happen in 2 s. It now requires that wait in just that
+case, and excuses none of its first 150 seeds; two others found it as strict. 6,000 seeds pass.
 
 **A second reading** found no way to lose or resurrect an entry with one bad disk, nor did 600 seeds
 that lose a table amid moves and snapshots, and again in mid-loan. It found these:

@@ -54,6 +54,21 @@ Filling alone leaves it to clients, and gives way when they race. The trap in ma
 a commit also gives up its session's earlier objects: an ordinary compaction would have given up those
 of the very commit that it made room for.
 
+## A second reading
+
+This one asked what outlives the call that began it, and what waits for something that no longer
+matters. Both findings were first shown by a test that failed.
+
+| Finding | Effect | Test |
+|---|---|---|
+| A commit made for a reader or by the timer goes on to compact, and then gives up all of its session's earlier objects of the file. `close` did not wait for it. | If the file was opened and written again meanwhile, that `close` failed with `ESTALE`, and its writes were lost. | `a_compaction_that_nobody_waits_for_gives_up_nothing_of_the_files_next_opening` |
+| A reader with old extents asked for new ones only when its read had failed. | If the object was collected and one of its servers dead, it waited 65 s. | `nor_does_it_wait_for_a_dead_server_that_may_have_the_last_copy_of_what_was_overwritten` |
+
+**A close that outlasts its lease** was looked at again. Meanwhile other clients see the file as it was.
+That breaks no promise: the bytes are owed only once the close has returned, and it returns only after the
+commit, which recalls every cached copy first. Renewing the lease instead would cost a checkpoint a request
+for each client and shard, just when closes are slow. It stays a documented departure.
+
 ## Open
 
 - A listing's snapshot keeps the table's unsaved writes in memory for up to a minute. Snapshots are
