@@ -90,7 +90,8 @@ impl Client {
         }
         let change = Change::SetAttr { file, set, capability };
         let node = unpack!(self.change(file.shard(), caller, change).await?, Node(it) => it)?;
-        self.complete(caller, node.attr).await
+        // The change is made, even if the directory is gone before its stripes can be asked.
+        Ok(self.complete(caller, node.attr.clone()).await.unwrap_or(node.attr))
     }
 
     /// Sets an extended attribute, or with no `value` removes it.

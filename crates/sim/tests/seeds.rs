@@ -36,3 +36,8 @@ fn a_seed_replays_to_the_byte() {
         assert_eq!(shoal_sim::run(seed).ok(), shoal_sim::run(seed).ok(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_chmod_of_a_split_directory_that_is_removed_just_after_it_still_succeeds() {
+    pass(103_185..103_186);
+}
