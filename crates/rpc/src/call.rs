@@ -53,7 +53,6 @@ struct Dialer<Response> {
     endpoint: Endpoint,
     target: Target,
     lane: Lane,
-    patience: Duration,
     line: Mutex<Option<Arc<Line<Response>>>>,
 }
 
@@ -85,15 +84,8 @@ impl<Request, Response> Clone for Remote<Request, Response> {
 
 impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Remote<Request, Response> {
     pub fn new(endpoint: &Endpoint, target: Target, lane: Lane) -> Self {
-        let (endpoint, patience, line) = (endpoint.clone(), PATIENCE, Mutex::new(None));
-        Self(Arc::new(Dialer { endpoint, target, lane, patience, line }), PhantomData)
-    }
-
-    /// The same server, by a connection of its own that bears so much silence.
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        let Dialer { endpoint, target, lane, .. } = &*self.0;
-        let (endpoint, target, line) = (endpoint.clone(), target.clone(), Mutex::new(None));
-        Self(Arc::new(Dialer { endpoint, target, lane: *lane, patience, line }), PhantomData)
+        let dialer = Dialer { endpoint: endpoint.clone(), target, lane, line: Mutex::new(None) };
+        Self(Arc::new(dialer), PhantomData)
     }
 
     pub fn target(&self) -> &Target {
@@ -135,8 +127,7 @@ impl<Response: DeserializeOwned + Send + 'static> Dialer<Response> {
     fn open_line(&self) -> Arc<Line<Response>> {
         let calls = Mutex::new(Calls { next: 0, waiting: HashMap::default(), has_ended: false });
         let line = Arc::new(Line { outbox: Outbox::new(QUEUE_BYTES), calls });
-        let (endpoint, target) = (self.endpoint.clone(), self.target.clone());
-        tokio::spawn(line.clone().run(endpoint, target, self.lane, self.patience));
+        tokio::spawn(line.clone().run(self.endpoint.clone(), self.target.clone(), self.lane));
         line
     }
 }
@@ -150,14 +141,8 @@ impl<Response> Drop for Dialer<Response> {
 }
 
 impl<Response: DeserializeOwned> Line<Response> {
-    async fn run(
-        self: Arc<Self>,
-        endpoint: Endpoint,
-        target: Target,
-        lane: Lane,
-        patience: Duration,
-    ) {
-        let error = match endpoint.dial(&target, lane, &self.outbox, patience).await {
+    async fn run(self: Arc<Self>, endpoint: Endpoint, target: Target, lane: Lane) {
+        let error = match endpoint.dial(&target, lane, &self.outbox, PATIENCE).await {
             Ok(connection) => {
                 let Err(closed) = self.attend(connection).await;
                 CallError::Lost(closed.into())

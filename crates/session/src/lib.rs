@@ -140,8 +140,7 @@ impl Session {
 
     pub async fn open(endpoint: &Endpoint, options: Options) -> Result<(Self, Recalls), OpenError> {
         let request = manager::Request::OpenSession { host: options.name };
-        let answer =
-            Managers::new(endpoint, options.managers.clone()).call_in_crowd(&request).await?;
+        let answer = Managers::new(endpoint, options.managers.clone()).call(&request).await?;
         let manager::Answer::Session { id, secret, map } = answer else {
             return Err(ManagerError::Unexpected.into());
         };

@@ -13,9 +13,6 @@ use tokio::time::{sleep, timeout};
 /// As long as a failover may take.
 const CALL_LIMIT: Duration = Duration::from_secs(60);
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
-/// Time to have tried each manager once.
-const FIRST_TRY: Duration = Duration::from_secs(6);
-const CROWD_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Why a call to the managers has no answer.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -62,20 +59,6 @@ impl Managers {
     /// Keeps trying for a minute, unless the answer is final or the configuration is at fault.
     pub async fn call(&self, request: &Request) -> Result<Answer, ManagerError> {
         self.call_within(CALL_LIMIT, request).await
-    }
-
-    /// As [`Self::call`], for a request that a whole machine's clients may make at once. If none of
-    /// the managers answers soon, they are more likely swamped than dead, and to dial them anew every
-    /// few seconds would keep them so.
-    pub(crate) async fn call_in_crowd(self, request: &Request) -> Result<Answer, ManagerError> {
-        match self.call_within(FIRST_TRY, request).await {
-            Err(error) if error.may_pass() => {}
-            settled => return settled,
-        }
-        let remotes = self.remotes.iter().map(|it| it.with_patience(CROWD_PATIENCE)).collect();
-        let patient = Self { remotes, ..self.clone() };
-        drop(self);
-        patient.call_within(CALL_LIMIT - FIRST_TRY, request).await
     }
 
     pub async fn call_within(
