@@ -48,6 +48,11 @@ servers started by the guide's other recipe. A checkpoint from both clients veri
 did one after a host with a manager and a metadata server had been destroyed. Six seconds after a new
 machine took its name the cluster was healthy; sums matched, and `fsck` found nothing dangling or missing.
 
+At a7777a5 it was followed on twelve more, this time with the systemd units: systemd ran on each machine as the first process
+of a namespace. Only `ssh` and `scp` were replaced by other means, and `shoal init` ran from the unpacked package. Both checkpoints
+verified 20,000 files. A host with a manager and a metadata server was destroyed, `status` named both, and files were read and
+written without it. Its replacement was healthy after 5 s, and again after each of its units was restarted. Sums matched.
+
 Before that it was followed on nine separate virtual machines, with the package of 7e1b2b4: seven servers
 and two clients, `mount -t shoal`, and a checkpoint from both clients. A machine with a manager and a
 metadata server was destroyed. The checkpoint ran again without an error, and `status` named both. A

@@ -34,6 +34,22 @@ relays, and 2.7 s directly.
 client makes 100 requests a second but only 3 to each server, so it never qualified, and paid two
 hops for each. Steadiness is now judged for the session, and a burst is told by its shape.
 
+## A backlog goes by the relay
+
+Saturated throughput grew badly with the number of servers, and we had blamed uneven machines alone. Counting packets
+showed 1.8 each way for every create. A client with 50 ranks in a closed loop is steady, and each answer ends its "burst", so it
+sent every create straight to its leader. No server then had enough of one client's calls to gather the replies. Now a client with 8 calls open
+whose answers take 20 ms stays with its relay. On virtual machines of 4 cores, one run each:
+
+| | 4 servers, creates a second | 16 servers | packets into a server each second, at 16 |
+|---|---|---|---|
+| before | 164,000 | 451,000 | 42,000 to 55,000 |
+| before, lingering four times as long between servers | | 425,000 | 42,000 to 53,000 |
+| **by the relay** | 229,000 | 636,000; again, 657,000 | 10,500 to 11,000 |
+| by the relay, lingering three times as long | | 642,000 | 9,000 to 9,600 |
+
+It raised both ends, so the share of linear stayed at about 70%. Longer runs an hour later were a tenth lower at both.
+
 ## The relay repeats, not the client
 
 The plan was for a relay to tell its clients of a new leader, and for them to send again: 20,000
