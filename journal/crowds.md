@@ -1,7 +1,7 @@
 # A crowd takes turns at the object servers
 
 **The problem.** At full scale, a checkpoint of 68 KiB files on 300 object servers never finished. It made 1.2
-million connections, and the managers evicted some 19,000 clients that were alive. Load alone must never do
+million connections, and the managers logged some 19,000 evictions. Load alone must never do
 that. A limit on dials in each process (2bfc151) had not helped. There turned out to be two collapses, and
 [the second](#open-the-managers) is not cured.
 

@@ -43,7 +43,11 @@ turn, both gained, though that also has the [packed rows](bursts.md#packed-rows)
 **The window's size** was not settled cleanly. On 6 servers, 4 and 8 MiB could not be told apart. With 4, one
 recovery storm on a shared machine closed in 7.5 s against its limit of 5; with 8, runs on tmpfs took 4.3 to
 5.2 s. Those were of different commits and did not take turns. An offer also passes a full window after 1.5 s,
-which was meant to help a starved server and did not visibly do so.
+which was meant to help a starved server and did not visibly do so. It has [since been bounded](crowds.md#the-gate-had-the-same-flaw).
+
+Later we starved one of four virtual machines with eight busy loops, and ran four rounds twice for each setting, in turn. With
+a shard's window and the gate's at 1 and 8 MiB, 4 and 8, and 4 and 24, the median slowest close was 4.7, 5.1 and 4.5 s.
+There the windows made no difference that we could tell.
 
 ## Mounts
 
