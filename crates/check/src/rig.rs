@@ -2,6 +2,7 @@
 
 pub mod company;
 pub mod disk;
+pub mod metrics;
 pub mod network;
 pub mod sandbox;
 pub mod wall_clock;
@@ -45,6 +46,7 @@ pub struct Rig {
 pub struct Status {
     pub healthy: bool,
     pub problems: Vec<String>,
+    pub sessions: u64,
 }
 
 /// What `shoal fsck` says.
@@ -146,8 +148,10 @@ impl Rig {
     }
 
     pub fn status(&self) -> Status {
-        self.json("status")
-            .unwrap_or_else(|error| Status { healthy: false, problems: vec![error.to_string()] })
+        self.json("status").unwrap_or_else(|error| Status {
+            problems: vec![error.to_string()],
+            ..Status::default()
+        })
     }
 
     /// Starts a server, as its service manager would. A disk with flipped bytes that the server
@@ -187,7 +191,7 @@ impl Rig {
                 self.require(Promise::Heals, self.flawed.lock().contains(&node.name), how);
                 self.start_server(node)?;
             }
-            let Status { healthy, problems } = self.status();
+            let Status { healthy, problems, .. } = self.status();
             if healthy || began.elapsed() > HEALING_LIMIT {
                 self.verdict
                     .lock()

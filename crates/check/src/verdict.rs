@@ -34,6 +34,8 @@ pub enum Promise {
     Available,
     /// Servers stay up, and the cluster returns to health by itself.
     Heals,
+    /// Load alone has nobody taken for dead: no leader, no server and no client.
+    Calm,
     /// fsck finds no dangling name, no missing object and in the end no orphan.
     Tidy,
     /// A limit of a few seconds. It is a benchmark's figure, which a busy machine can break.

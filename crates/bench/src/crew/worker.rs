@@ -21,7 +21,8 @@ use crate::door::{Door, Library, Mount};
 use crate::replay::{Paths, Script};
 use crate::tally::Tally;
 
-const SESSIONS_AT_ONCE: usize = 32;
+/// How many of a worker's clients open or close their sessions at a time.
+pub const SESSIONS_AT_ONCE: usize = 32;
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 
 /// All that a worker is told when it starts.

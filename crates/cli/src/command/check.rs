@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use shoal_check::scenario::{self, Faults, Storm};
+use shoal_check::scenario::{self, Faults, Rush, Storm};
 use shoal_check::{Clock, Error, History, Repertoire, Role, Verdict, Way, sandbox};
 
 use crate::output::Output;
@@ -79,6 +79,19 @@ enum Check {
         clients: u32,
         #[arg(long, default_value_t = 403_200)]
         ranks: u64,
+    },
+    /// No faults: a crowd comes all at once to managers that share one core, writes, and leaves.
+    Rush {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 19_200)]
+        clients: u32,
+        /// How many metadata servers there are.
+        #[arg(long, default_value_t = 8)]
+        meta: usize,
+        /// How many object servers there are.
+        #[arg(long, default_value_t = 300)]
+        object: usize,
     },
     /// Leaders are parted from their peers but not from their readers, and cached directories go.
     StaleCaches {
@@ -186,6 +199,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Check::RecoveryStorm { stage, clients, ranks } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))
+        }
+        Check::Rush { stage, clients, meta, object } => {
+            stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))
         }
         Check::StaleCaches { stage, rounds } => {
             stage.play(|dir| scenario::stale_caches(dir, rounds))
