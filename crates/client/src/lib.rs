@@ -123,7 +123,7 @@ impl Client {
     /// The size of the object servers' disks together, before redundancy.
     pub async fn space(&self) -> Result<Space, Errno> {
         let session = self.tenure().await?.session.clone();
-        let answer = session.managers().call_within(SPACE_LIMIT, &manager::Request::Space).await;
+        let answer = session.ask_deputy(SPACE_LIMIT, &manager::Request::Space).await;
         let mut known = self.0.space.lock();
         if let Ok(manager::Answer::Space(space)) = answer {
             *known = Some(space);

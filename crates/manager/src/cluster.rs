@@ -47,6 +47,14 @@ impl Cluster {
         self.map.shards.len()
     }
 
+    /// Where clients may open sessions.
+    pub fn deputies(&self) -> Result<Vec<String>, Refusal> {
+        match self.born() {
+            0 => Err(Refusal::NotReady),
+            _ => Ok(self.map.deputies()),
+        }
+    }
+
     /// Whether a server is who the map says, or may join under this id and name.
     pub fn vet(&self, heartbeat: &Heartbeat) -> Result<(), Refusal> {
         let Heartbeat { id, profile, seen, .. } = heartbeat;

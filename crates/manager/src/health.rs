@@ -58,7 +58,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
 
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     let is_client = cluster.is_client();
-    let sessions = state.sessions.values().filter(|host| is_client(host)).count() as u64;
+    let sessions = state.sessions.values().filter(|it| is_client(&it.host)).count() as u64;
     Status { epoch: map.epoch, sessions, servers, shards, problems }
 }
 

@@ -7,6 +7,7 @@ mod cluster;
 mod health;
 mod machine;
 mod review;
+mod roll;
 mod server;
 mod shards;
 mod state;

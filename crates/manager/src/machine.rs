@@ -8,17 +8,17 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_config::ServerKeys;
 use shoal_machine::{Context, Machine, Read};
 use shoal_proto::manager::{
-    Answer, Heartbeat, Orders, Profile, Refusal, Reply, Report, Request, Seen, Verb,
+    Answer, Application, Heartbeat, Orders, Profile, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NameKey, NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
 use crate::cluster::Cluster;
-use crate::state::{Record, State};
+use crate::roll::Roll;
+use crate::state::{OpenSession, Record, State};
 use crate::survey::Survey;
 use crate::watch::Watch;
 use crate::{health, review};
@@ -31,14 +31,11 @@ const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
 const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
 /// The most requests that may wait for the next record, and the most that may wait for a status.
 const MAX_WAITING: usize = 1 << 15;
-/// The most bytes of a host's name that are kept.
-const MAX_HOST_BYTES: usize = 128;
 
 /// What all three managers must be given alike, but for the seed.
 #[derive(Clone)]
 pub struct Config {
     pub name_key: NameKey,
-    pub keys: ServerKeys,
     /// The servers of a new cluster. Once it has formed, the log knows better.
     pub founders: Vec<(NodeId, Profile)>,
     pub shards_per_server: u16,
@@ -80,7 +77,7 @@ struct Lead<Ticket> {
 
 /// A request that has to be logged.
 enum Wish {
-    Open(String),
+    Enrol(Vec<Application>, Vec<SessionId>),
     End(SessionId),
     Operate(String, Verb),
 }
@@ -135,8 +132,12 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     }
 
     fn handle(&mut self, cx: &mut Cx<'_, Ticket>, call: Call<Ticket>) {
-        // A deposed leader's orders could call a shard new after clients have used it.
         let reply = match (&mut self.lead, &self.state.cluster) {
+            // An old list does no harm, so followers take their share of a crowd.
+            (_, Some(cluster)) if call.request == Request::Deputies => {
+                Some((call.ticket, cluster.deputies().map(Answer::Deputies)))
+            }
+            // A deposed leader's orders could call a shard new after clients have used it.
             (Some(lead), Some(cluster)) if cx.is_confirmed => {
                 lead.take(cx.now, &self.state, cluster, call)
             }
@@ -155,7 +156,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
             return;
         }
         let (mut next, mut record) = (cluster.clone(), Record::default());
-        let replies = lead.grant(cx.now, &self.config, &self.state, &mut next, &mut record);
+        let replies = lead.grant(cx.now, &self.state, &mut next, &mut record);
         if is_review_due {
             lead.next_review = cx.now + REVIEW_PERIOD;
             lead.review(cx.now, &self.config, &self.state, &mut next, &mut record);
@@ -193,14 +194,12 @@ impl<Ticket> Lead<Ticket> {
             (Request::KeepAlive, Identity::Session(session)) => {
                 self.keep_alive(now, state, session).map(|()| Answer::Done)
             }
-            (Request::Map { .. } | Request::OpenSession { .. }, _) if cluster.born() == 0 => {
-                Err(Refusal::NotReady)
-            }
+            (Request::Map { .. }, _) if cluster.born() == 0 => Err(Refusal::NotReady),
             (Request::Map { known }, _) if known >= cluster.map.epoch => Ok(Answer::Done),
             (Request::Map { .. }, _) => Ok(Answer::Map(cluster.map.clone())),
             (Request::Space, _) => self.watch.space(&cluster.map).map(Answer::Space),
             (Request::Hosts(sessions), _) => {
-                let host = |session| Some((session, state.sessions.get(&session)?.clone()));
+                let host = |session| Some((session, state.sessions.get(&session)?.host.clone()));
                 let sessions = BTreeSet::from_iter(sessions);
                 Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
             }
@@ -210,9 +209,8 @@ impl<Ticket> Lead<Ticket> {
                 self.inquiries.push((ticket, self.round, now + STATUS_PATIENCE));
                 return None;
             }
-            (Request::OpenSession { mut host }, _) => {
-                host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
-                return wait(ticket, Wish::Open(host));
+            (Request::Enrol { opening, closing }, Identity::Server(_)) => {
+                return wait(ticket, Wish::Enrol(opening, closing));
             }
             (Request::EndSession(session), asker)
                 if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>
@@ -271,28 +269,17 @@ impl<Ticket> Lead<Ticket> {
     fn grant(
         &mut self,
         now: Time,
-        config: &Config,
         state: &State,
         cluster: &mut Cluster,
         record: &mut Record,
     ) -> Vec<(Ticket, Reply)> {
-        let ledger = &state.ledger;
+        let mut roll = Roll::new(now, state, &mut self.watch, record);
         let mut grant = |wish| match wish {
-            Wish::Open(host) => {
-                record.opened.push(host);
-                let id = SessionId(ledger.last_opened.0 + record.opened.len() as u64);
-                self.watch.hear_session(now, id);
-                let secret = config.keys.session_secret(id);
-                let map = state.cluster.as_ref().expect("it has formed").map.clone();
-                Ok(Answer::Session { id, secret, map })
+            Wish::Enrol(opening, closing) => {
+                closing.into_iter().for_each(|session| _ = roll.end(session));
+                Ok(Answer::Enrolled(opening.into_iter().map(|it| roll.open(it)).collect()))
             }
-            Wish::End(session) if ledger.fences.has_ended(session) => Ok(Answer::Done),
-            Wish::End(session) if state.sessions.contains_key(&session) => {
-                self.watch.forget_session(session);
-                record.ended.push(session);
-                Ok(Answer::Done)
-            }
-            Wish::End(_) => Err(Refusal::NoSuchSession),
+            Wish::End(session) => roll.end(session).map(|()| Answer::Done),
             Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
         };
         self.waiting.drain(..).map(|(ticket, wish)| (ticket, grant(wish))).collect()
@@ -345,7 +332,7 @@ impl<Ticket> Lead<Ticket> {
         // These are already forgotten, and would pass for silent.
         let closing = BTreeSet::from_iter(record.ended.iter().copied());
         let is_client = cluster.is_client();
-        for (&session, host) in &state.sessions {
+        for (&session, OpenSession { host, .. }) in &state.sessions {
             if self.watch.is_overdue(now, session) && !closing.contains(&session) {
                 if is_client(host) {
                     tracing::warn!(%session, host, "evicting a silent client");

@@ -93,7 +93,6 @@ fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
         |Member { id, name, role, address, domain }| (id, Profile { name, role, address, domain });
     Config {
         name_key: config.cluster.name_key(),
-        keys: endpoint.server_keys().expect("the endpoint is a server's"),
         founders: config.founders.iter().cloned().map(founder).collect(),
         shards_per_server: config.shards_per_server,
         seed: endpoint.env().random(),

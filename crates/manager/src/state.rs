@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use shoal_machine::{Read, Store};
+use shoal_proto::manager::Nonce;
 use shoal_proto::map::Fences;
 use shoal_proto::{SessionId, codec};
 
@@ -25,6 +26,9 @@ pub struct Record {
     pub ended: Vec<SessionId>,
     /// Every shard has logged these fences.
     pub logged: Option<Arc<Fences>>,
+    /// What each of the new sessions was applied for with.
+    #[serde(deserialize_with = "if_present")]
+    pub nonces: BTreeMap<SessionId, Nonce>,
 }
 
 #[derive(Default)]
@@ -32,8 +36,17 @@ pub struct State {
     /// Absent until the first leader has formed the cluster.
     pub cluster: Option<Cluster>,
     pub ledger: Ledger,
-    /// The open sessions, and the host of each.
-    pub sessions: BTreeMap<SessionId, String>,
+    pub sessions: BTreeMap<SessionId, OpenSession>,
+    /// The same sessions, by their nonces.
+    pub applicants: BTreeMap<Nonce, SessionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OpenSession {
+    id: SessionId,
+    pub host: String,
+    #[serde(deserialize_with = "if_present")]
+    nonce: Option<Nonce>,
 }
 
 /// Which sessions there have been.
@@ -48,38 +61,41 @@ pub struct Ledger {
 
 impl State {
     pub fn load(store: &dyn Read) -> Self {
-        let mut sessions = BTreeMap::new();
-        store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
-            sessions.extend([decode::<(SessionId, String)>(row)]);
-            ControlFlow::Continue(())
-        });
-        Self {
+        let mut state = Self {
             cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
-            sessions,
-        }
+            ..Self::default()
+        };
+        store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
+            state.admit(decode(row));
+            ControlFlow::Continue(())
+        });
+        state
     }
 
     pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
-        let Record { cluster, opened, ended, logged } = decode(entry);
-        let ledger = &mut self.ledger;
+        let Record { cluster, opened, ended, logged, nonces } = decode(entry);
         if let Some(cluster) = cluster {
             store.put(CLUSTER_KEY, &codec::encode(&cluster));
             self.cluster = Some(cluster);
         }
         for host in opened {
-            ledger.last_opened.0 += 1;
-            let session = ledger.last_opened;
-            store.put(&session_key(session), &codec::encode(&(session, &host)));
-            self.sessions.insert(session, host);
+            self.ledger.last_opened.0 += 1;
+            let id = self.ledger.last_opened;
+            let session = OpenSession { id, host, nonce: nonces.get(&id).copied() };
+            store.put(&session_key(id), &codec::encode(&session));
+            self.admit(session);
         }
+        let ledger = &mut self.ledger;
         if !ended.is_empty() || logged.is_some() {
             let fences = Arc::make_mut(&mut ledger.fences);
             fences.version += 1;
             for session in ended {
                 fences.ended.insert(session.0..session.0 + 1);
                 store.delete(&session_key(session));
-                self.sessions.remove(&session);
+                if let Some(nonce) = self.sessions.remove(&session).and_then(|open| open.nonce) {
+                    self.applicants.remove(&nonce);
+                }
             }
             if let Some(logged) = logged {
                 fences.settled = logged.ended.clone();
@@ -88,6 +104,18 @@ impl State {
         }
         store.put(LEDGER_KEY, &codec::encode(ledger));
     }
+
+    fn admit(&mut self, session: OpenSession) {
+        self.applicants.extend(session.nonce.map(|nonce| (nonce, session.id)));
+        self.sessions.insert(session.id, session);
+    }
+}
+
+/// For a last field, which disks from before it was added lack.
+fn if_present<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 fn session_key(session: SessionId) -> Vec<u8> {

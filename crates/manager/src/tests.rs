@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_config::ServerKeys;
 use shoal_machine::{Context, Machine, MemoryStore};
 use shoal_proto::manager::*;
 use shoal_proto::map::{Fences, Role};
-use shoal_proto::{NameKey, NodeId, SessionId, ShardId, Term, Time, Timestamp};
+use shoal_proto::{NameKey, NodeId, SessionId, ShardId, Term, Time, Timestamp, codec};
 use shoal_rpc::Identity;
 
 use crate::{Call, Config, Manager};
 
 const STEP: Duration = Duration::from_millis(50);
+const DEPUTY: Identity = Identity::Server(NodeId(1));
 const OPERATOR: Identity = Identity::Server(NodeId(0));
 
 /// A metadata server that does at once what it is told.
@@ -30,6 +30,7 @@ struct World {
     now: Time,
     term: u64,
     records: usize,
+    applications: u128,
     replies: Vec<Reply>,
     servers: BTreeMap<u32, Server>,
     silent: BTreeSet<u32>,
@@ -42,17 +43,26 @@ fn profile(id: u32) -> Profile {
     Profile { role: Role::Meta, address: format!("{name}:7001"), domain: name.clone(), name }
 }
 
+fn enrol(nonces: impl IntoIterator<Item = u128>) -> Request {
+    let apply = |nonce: u128| Application { nonce: Nonce(nonce.to_le_bytes()), host: "c".into() };
+    Request::Enrol { opening: nonces.into_iter().map(apply).collect(), closing: Vec::new() }
+}
+
+fn enrolled<const N: usize>(sessions: [u64; N]) -> Reply {
+    Ok(Answer::Enrolled(sessions.map(SessionId).into()))
+}
+
 impl World {
     fn new(servers: u32) -> Self {
         let founders = (0..servers).map(|id| (NodeId(id), profile(id))).collect();
-        let keys = ServerKeys::from_seed(1);
-        let config = Config { name_key: NameKey(1), keys, founders, shards_per_server: 2, seed: 9 };
+        let config = Config { name_key: NameKey(1), founders, shards_per_server: 2, seed: 9 };
         let mut world = Self {
             manager: Manager::new(config),
             store: MemoryStore::default(),
             now: Time::default(),
             term: 0,
             records: 0,
+            applications: 0,
             replies: Vec::new(),
             servers: (0..servers).map(|id| (id, Server::default())).collect(),
             silent: BTreeSet::new(),
@@ -156,8 +166,9 @@ impl World {
     }
 
     fn open(&mut self) -> SessionId {
-        match self.ask(Identity::Guest, Request::OpenSession { host: "c1".into() }) {
-            Ok(Answer::Session { id, .. }) => id,
+        self.applications += 1;
+        match self.ask(DEPUTY, enrol([u128::MAX - self.applications])) {
+            Ok(Answer::Enrolled(sessions)) => sessions[0],
             other => panic!("{other:?}"),
         }
     }
@@ -213,21 +224,59 @@ fn no_client_learns_of_a_shard_that_may_still_be_started_from_nothing() {
 fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
     let mut world = World::formed(3);
     let records = world.records;
-    for _ in 0..20_000 {
-        world.send(Identity::Guest, Request::OpenSession { host: "c".into() });
+    for batch in 0..100 {
+        world.send(DEPUTY, enrol(batch * 200..(batch + 1) * 200));
     }
     world.step();
-    let ids = world.replies.drain(..).map(|reply| match reply {
-        Ok(Answer::Session { id, .. }) => id.0,
+    let ids = world.replies.drain(..).flat_map(|reply| match reply {
+        Ok(Answer::Enrolled(sessions)) => sessions,
         other => panic!("{other:?}"),
     });
-    assert!(ids.eq(1..=20_000));
+    assert!(ids.eq((1..=20_000).map(SessionId)));
     assert_eq!(world.records, records + 1);
 
     world.ask(OPERATOR, Request::EndSession(SessionId(20_000))).unwrap();
     world.fail_over();
     assert_eq!(world.open(), SessionId(20_001));
     assert_eq!(world.status().sessions, 20_000);
+}
+
+#[test]
+fn a_repeated_application_gets_the_same_session_until_that_ends_whoever_leads() {
+    let mut world = World::formed(3);
+    assert_eq!(world.ask(DEPUTY, enrol([7, 8, 7])), enrolled([1, 2, 1]));
+    world.fail_over();
+    world.run(25);
+    assert_eq!(world.ask(DEPUTY, enrol([9, 8])), enrolled([3, 2]));
+
+    world.run(10);
+    assert_eq!(world.ask(DEPUTY, enrol([7, 8])), enrolled([4, 2]), "a repeat is a sign of life");
+}
+
+#[test]
+fn a_session_that_was_stored_without_a_nonce_is_still_open() {
+    let mut world = World::formed(3);
+    let record = codec::encode(&(None::<()>, vec!["c"], Vec::<SessionId>::new(), None::<()>));
+    world.turn(|manager, cx| {
+        manager.follow(cx);
+        manager.apply(cx, &record);
+        cx.store.put(b"s\0\0\0\0\0\0\0\x01", &codec::encode(&(SessionId(1), "c")));
+    });
+    world.fail_over();
+    assert_eq!(world.ask(Identity::Session(SessionId(1)), Request::KeepAlive), Ok(Answer::Done));
+}
+
+#[test]
+fn a_follower_names_the_deputies_that_are_up() {
+    let mut world = World::formed(3);
+    world.silent.insert(1);
+    world.run(4);
+    world.turn(|manager, cx| manager.follow(cx));
+    let deputies = [0, 2].map(|id| profile(id).address);
+    assert_eq!(
+        world.ask(Identity::Guest, Request::Deputies),
+        Ok(Answer::Deputies(deputies.into()))
+    );
 }
 
 #[test]
@@ -343,6 +392,8 @@ fn a_client_may_end_only_its_own_session_and_operate_on_nothing() {
     for asker in [Identity::Guest, Identity::Session(mine)] {
         assert_eq!(world.ask(asker, Request::EndSession(theirs)), Err(Refusal::Denied));
         assert_eq!(world.ask(asker, drain.clone()), Err(Refusal::Denied));
+        let close = Request::Enrol { opening: Vec::new(), closing: vec![theirs] };
+        assert_eq!(world.ask(asker, close), Err(Refusal::Denied));
     }
     assert_eq!(world.ask(Identity::Session(mine), Request::EndSession(mine)), Ok(Answer::Done));
 }

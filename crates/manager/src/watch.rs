@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::time::{DOWN_AFTER, EVICTION_TIMEOUT};
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
-/// The silence after which a server is marked down.
-pub const DOWN_AFTER: Duration = Duration::from_secs(3);
 /// The silence after which what a server holds is made again elsewhere. It outlasts a restart.
 pub const GONE_AFTER: Duration = Duration::from_secs(60);
 /// A gap this long between two looks means that the leader itself was away.

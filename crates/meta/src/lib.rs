@@ -6,7 +6,6 @@
 //!                             └──────── Steward ───────┘── heartbeats ──▶ managers
 //! ```
 
-mod detour;
 mod home;
 mod host;
 mod steward;
@@ -21,7 +20,7 @@ use shoal_node::{Error, Peers};
 use shoal_relay::Relay;
 use shoal_replica::{Platform, Replicas};
 use shoal_rpc::{Endpoint, Lane};
-use shoal_session::{Gossip, Managers};
+use shoal_session::{Deputy, Gossip};
 use steward::Steward;
 
 /// Each replica has a thread besides.
@@ -52,9 +51,9 @@ pub async fn serve(
 
     let gossip = Gossip::new(&endpoint);
     let steward = Steward::new(&endpoint, config, &host, &replicas, home, gossip.clone());
-    let maps = gossip.serve(listener.open(Lane::Gossip));
-    let managers = Managers::new(&endpoint, &config.managers);
-    let detours = detour::serve(listener.open(Lane::Detour), managers);
-    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), detours, maps);
+    let deputy = Deputy::new(&endpoint, &config.managers, gossip.clone());
+    let (calls, maps) =
+        (deputy.serve(listener.open(Lane::Deputy)), gossip.serve(listener.open(Lane::Gossip)));
+    tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), calls, maps);
     Ok(())
 }

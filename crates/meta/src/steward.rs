@@ -15,8 +15,6 @@ use shoal_shard::{Input, Shard};
 use crate::Home;
 use crate::host::{Host, group_of, shard_of};
 
-/// How many other servers are asked to pass on a heartbeat that does not get through.
-const DETOURS: usize = 3;
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
 const CLIENT_BURST_BYTES: usize = 640 << 10;
@@ -117,7 +115,7 @@ impl<'a, H: Home> Steward<'a, H> {
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
         let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
-        self.reporter.set_detours(others.map(|(_, node)| &*node.address).take(DETOURS).collect());
+        self.reporter.set_detours(others.map(|(_, node)| &*node.address).collect());
         self.shards = self.shards.max(map.shards.len() as u16);
         self.host.relay.set_map(map);
     }

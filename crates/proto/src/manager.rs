@@ -1,7 +1,9 @@
 //! What clients, servers and operators ask of the managers.
 //!
-//! Each request has one reply. Only the leader answers; any request may be sent again. An
-//! operator is anyone with a server's key.
+//! Each request has one reply, and may be sent again. An operator is anyone with a server's key.
+//!
+//! What every client needs it asks of a **deputy**: any metadata server, which asks the managers on
+//! behalf of many. Of the managers only the leader answers, except to say who the deputies are.
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
@@ -20,11 +22,15 @@ pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// A repeat opens another session, which nobody keeps alive. Answer: `Session`.
-    OpenSession { host: String },
+    /// Answer: `Deputies`, the addresses of those that are up.
+    Deputies,
+    /// To a deputy. Answer: `Session`.
+    OpenSession(Application),
+    /// From a deputy. Answer: `Enrolled`, a session for each application.
+    Enrol { opening: Vec<Application>, closing: Vec<SessionId> },
     /// The asking session's heartbeat, when no relay can pass it on. Answer: `Done`.
     KeepAlive,
-    /// From the session itself, or from an operator to evict it. Answer: `Done`.
+    /// From the session itself, also to a deputy, or from an operator to evict it. Answer: `Done`.
     EndSession(SessionId),
     /// Answer: `Map`, or `Done` if there is none later than this epoch. Epochs start at 1.
     Map { known: u64 },
@@ -32,13 +38,26 @@ pub enum Request {
     Heartbeat(Box<Heartbeat>),
     /// Held until the servers have reported afresh, for two seconds at most. Answer: `Status`.
     Status,
-    /// Answer: `Space`, the sum of what the object servers last reported.
+    /// Also to a deputy. Answer: `Space`, the sum of what the object servers last reported.
     Space,
     /// Answer: `Sessions`, those of these that are open.
     Hosts(Vec<SessionId>),
     /// From an operator, about the server of this name. Answer: `Done`.
     Operate { server: String, verb: Verb },
 }
+
+/// A client's wish for a session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Application {
+    pub nonce: Nonce,
+    /// What operators see the session as.
+    pub host: String,
+}
+
+/// Drawn by a client, so that however often it applies it gets one session, and leaves none behind
+/// to be evicted. It is as secret as that session's own secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Nonce(pub [u8; 16]);
 
 /// What an operator may do to a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +80,8 @@ pub type Reply = Result<Answer, Refusal>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
+    Deputies(Vec<String>),
+    Enrolled(Vec<SessionId>),
     Session { id: SessionId, secret: [u8; 32], map: Arc<ClusterMap> },
     Map(Arc<ClusterMap>),
     Orders(Box<Orders>),

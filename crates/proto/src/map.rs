@@ -26,6 +26,13 @@ impl ClusterMap {
     pub fn is_up(&self, server: NodeId) -> bool {
         self.nodes.get(&server).is_some_and(|node| node.up)
     }
+
+    /// The addresses of the metadata servers that are up or, if none is, of all: some may be back.
+    pub fn deputies(&self) -> Vec<String> {
+        let metas = self.nodes.values().filter(|node| node.role == Role::Meta);
+        let is_any_up = metas.clone().any(|node| node.up);
+        metas.filter(|node| node.up == is_any_up).map(|node| node.address.clone()).collect()
+    }
 }
 
 /// A server, as the managers see it.

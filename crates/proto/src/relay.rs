@@ -39,8 +39,9 @@ pub enum FromRelay {
     Recall { shard: ShardId },
     /// Carries the [`ClusterMap`](crate::map::ClusterMap).
     Map,
-    /// A relay that is not in touch with the managers cannot keep the session alive.
-    Heartbeat { is_in_touch: bool },
+    /// Not safe if the managers may be hearing other relays and not this one, and so be counting
+    /// its sessions as silent.
+    Heartbeat { is_safe: bool },
     /// A request waits for a leader that this relay has not heard for long. Another relay may.
     Stranded,
     /// The session is over.

@@ -14,6 +14,8 @@ pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(1100);
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.
 pub const EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The silence after which the managers mark a server down.
+pub const DOWN_AFTER: Duration = Duration::from_secs(3);
 /// How often a client reports the files that it has held open for this long.
 pub const OPEN_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long unlinked or overwritten data outlives the last sign of a reader. It outlasts a report

@@ -34,6 +34,8 @@ pub enum Hop {
     },
     /// The sender leads these.
     Leading(Vec<(ShardId, Term)>),
+    /// The managers have not answered the sender for long.
+    OutOfTouch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

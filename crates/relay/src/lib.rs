@@ -17,6 +17,7 @@ mod pacer;
 mod passes;
 mod router;
 mod storm;
+mod touch;
 mod wiring;
 
 use std::sync::Arc;
@@ -100,8 +101,8 @@ impl Relay {
         self.driver.turn(|router, _| router.take_heard())
     }
 
-    /// To be called after every heartbeat that the managers answer. Without, sessions soon send
-    /// their heartbeats to the managers themselves.
+    /// To be called after every heartbeat that the managers answer. Without, sessions soon turn
+    /// to other relays, unless most of those go unanswered too.
     pub fn manager_answered(&self, fences: Arc<Fences>) {
         self.driver.turn(|router, now| router.manager_answered(now, fences));
     }

@@ -19,13 +19,12 @@ use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
 use crate::pacer::{Linger, Urgency};
 use crate::passes::Passes;
+use crate::touch::Touch;
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
 /// A change of leader is announced at once. Repeats only show that the leader is still there.
 const ANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(1);
-/// For this long after the managers last answered, they are taken to hear us.
-const IN_TOUCH: Duration = Duration::from_secs(4);
 
 /// A connection to another metadata server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -116,7 +115,7 @@ pub struct Router<W> {
     releases: usize,
     map: Option<(u64, Bytes)>,
     fences: Arc<Fences>,
-    in_touch_until: Time,
+    touch: Touch,
     announced: Time,
 }
 
@@ -135,7 +134,7 @@ impl<W: Wires> Router<W> {
             releases: 0,
             map: None,
             fences: Arc::default(),
-            in_touch_until: Time::default(),
+            touch: Touch::default(),
             announced: Time::default(),
         }
     }
@@ -190,8 +189,7 @@ impl<W: Wires> Router<W> {
                     if let Some((_, map)) = self.map.as_ref().filter(|(ours, _)| *ours > epoch) {
                         self.wires.send_client(session, FromRelay::Map, map, Urgency::Now);
                     }
-                    let is_in_touch = now < self.in_touch_until;
-                    self.tell(session, FromRelay::Heartbeat { is_in_touch });
+                    self.tell(session, FromRelay::Heartbeat { is_safe: self.touch.is_safe(now) });
                 }
             }
         }
@@ -250,6 +248,7 @@ impl<W: Wires> Router<W> {
             Hop::Leading(shards) => {
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
+            Hop::OutOfTouch => self.touch.hear_complaint(now, server),
         }
     }
 
@@ -306,6 +305,10 @@ impl<W: Wires> Router<W> {
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
         }
+        if self.touch.is_lost(now) {
+            self.touch.hear_complaint(now, self.me);
+            self.wires.tell_servers(&Hop::OutOfTouch);
+        }
         let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
             self.tell(session, FromRelay::Stranded);
@@ -317,6 +320,7 @@ impl<W: Wires> Router<W> {
         let is_news = self.map.as_ref().is_none_or(|(epoch, _)| map.epoch > *epoch);
         if is_news {
             self.map = Some((map.epoch, codec::encode(map).into()));
+            self.touch.set_map(map);
         }
         is_news
     }
@@ -326,7 +330,7 @@ impl<W: Wires> Router<W> {
     }
 
     pub fn manager_answered(&mut self, now: Time, fences: Arc<Fences>) {
-        self.in_touch_until = now + IN_TOUCH;
+        self.touch.hear_managers(now);
         if fences.version > self.fences.version {
             self.wires.tell_clients(|session| fences.has_ended(session), FromRelay::Ended);
             self.fences = fences;

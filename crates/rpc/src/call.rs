@@ -40,6 +40,15 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Whether the caller's patience ran out.
+    pub fn is_silence(&self) -> bool {
+        match self {
+            Self::Unreachable(error) => matches!(**error, DialError::Silent),
+            Self::Lost(closed) => matches!(**closed, Closed::Silent),
+            Self::TooLarge => false,
+        }
+    }
+
     /// Whether only an operator can put it right.
     pub fn is_misconfiguration(&self) -> bool {
         matches!(self, Self::Unreachable(error) if error.is_misconfiguration())
@@ -53,6 +62,7 @@ struct Dialer<Response> {
     endpoint: Endpoint,
     target: Target,
     lane: Lane,
+    patience: Duration,
     line: Mutex<Option<Arc<Line<Response>>>>,
 }
 
@@ -84,8 +94,13 @@ impl<Request, Response> Clone for Remote<Request, Response> {
 
 impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Remote<Request, Response> {
     pub fn new(endpoint: &Endpoint, target: Target, lane: Lane) -> Self {
-        let dialer = Dialer { endpoint: endpoint.clone(), target, lane, line: Mutex::new(None) };
-        Self(Arc::new(dialer), PhantomData)
+        Self::patient(endpoint, target, lane, PATIENCE)
+    }
+
+    /// One that bears more silence than [`PATIENCE`].
+    pub fn patient(endpoint: &Endpoint, target: Target, lane: Lane, patience: Duration) -> Self {
+        let (endpoint, line) = (endpoint.clone(), Mutex::new(None));
+        Self(Arc::new(Dialer { endpoint, target, lane, patience, line }), PhantomData)
     }
 
     pub fn target(&self) -> &Target {
@@ -127,7 +142,8 @@ impl<Response: DeserializeOwned + Send + 'static> Dialer<Response> {
     fn open_line(&self) -> Arc<Line<Response>> {
         let calls = Mutex::new(Calls { next: 0, waiting: HashMap::default(), has_ended: false });
         let line = Arc::new(Line { outbox: Outbox::new(QUEUE_BYTES), calls });
-        tokio::spawn(line.clone().run(self.endpoint.clone(), self.target.clone(), self.lane));
+        let (endpoint, target) = (self.endpoint.clone(), self.target.clone());
+        tokio::spawn(line.clone().run(endpoint, target, self.lane, self.patience));
         line
     }
 }
@@ -141,8 +157,14 @@ impl<Response> Drop for Dialer<Response> {
 }
 
 impl<Response: DeserializeOwned> Line<Response> {
-    async fn run(self: Arc<Self>, endpoint: Endpoint, target: Target, lane: Lane) {
-        let error = match endpoint.dial(&target, lane, &self.outbox, PATIENCE).await {
+    async fn run(
+        self: Arc<Self>,
+        endpoint: Endpoint,
+        target: Target,
+        lane: Lane,
+        patience: Duration,
+    ) {
+        let error = match endpoint.dial(&target, lane, &self.outbox, patience).await {
             Ok(connection) => {
                 let Err(closed) = self.attend(connection).await;
                 CallError::Lost(closed.into())

@@ -37,8 +37,9 @@ pub enum Lane {
     Session,
     Manager,
     Object,
-    /// From a metadata server that cannot reach the managers to one that may.
-    Detour,
+    /// To a metadata server, for it to ask the managers: from clients, and from other metadata
+    /// servers that cannot reach them.
+    Deputy,
     /// From a server that cannot reach the managers to one that may have a later map.
     Gossip,
 }
@@ -51,12 +52,11 @@ impl Lane {
             | Self::Control
             | Self::Forward
             | Self::Bulk
-            | Self::Detour
             | Self::Gossip => {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),
-            Self::Manager | Self::Object => true,
+            Self::Manager | Self::Object | Self::Deputy => true,
         }
     }
 }

@@ -103,7 +103,7 @@ impl Env {
     }
 
     /// Bytes that nobody without the seed can foresee.
-    pub(crate) fn draw<const N: usize>(&self) -> [u8; N] {
+    pub fn draw<const N: usize>(&self) -> [u8; N] {
         let draw = self.0.draws.fetch_add(1, Relaxed);
         let hash = blake3::keyed_hash(&self.0.seed, &draw.to_le_bytes());
         *hash.as_bytes().first_chunk().expect("no more than a hash is drawn at once")

@@ -192,13 +192,6 @@ impl<W: Wires> Courier<W> {
         stranded.into_iter().for_each(|seq| self.send(now, seq, self.links.relay));
     }
 
-    /// Gives up a relay that answers us, but that the managers do not hear.
-    pub fn leave_relay_if_down(&mut self, now: Time) {
-        if !self.map.nodes.get(&self.links.relay).is_some_and(|relay| relay.up) {
-            self.leave(now, self.links.relay);
-        }
-    }
-
     /// Gives up a server that answers, but is of no use. A new relay is given time first: the
     /// trouble may be the same wherever we go.
     pub fn leave(&mut self, now: Time, server: NodeId) {

@@ -42,7 +42,7 @@ pub struct Shared {
     pub ended: CancellationToken,
     /// Told when a call becomes due sooner than the keeper thinks.
     pub rescheduled: Notify,
-    /// Set when a relay that is in touch with the managers answers a heartbeat.
+    /// Set when a relay answers that a heartbeat keeps the session from eviction.
     pub is_vouched_for: AtomicBool,
     pub sent: AtomicU64,
     relinked: Notify,
@@ -183,8 +183,8 @@ impl Shared {
                 self.with(|courier, _| courier.wires.recalls.try_send((shard, locks)));
             }
             FromRelay::Map => self.learn_map(codec::decode(&payload)?),
-            FromRelay::Heartbeat { is_in_touch } => self.is_vouched_for.store(is_in_touch, Relaxed),
-            FromRelay::Stranded => {
+            FromRelay::Heartbeat { is_safe: true } => self.is_vouched_for.store(true, Relaxed),
+            FromRelay::Heartbeat { is_safe: false } | FromRelay::Stranded => {
                 self.with(|courier, now| courier.leave(now, server));
             }
             FromRelay::Ended => self.end(),

@@ -49,6 +49,10 @@ impl Gossip {
         *self.latest.lock() = Some(edition);
     }
 
+    pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {
+        self.latest.lock().as_ref().map(|latest| latest.map.clone())
+    }
+
     /// Answers other servers, until the future is dropped.
     pub async fn serve(self, incoming: Incoming) {
         let answer = move |_, Question { formation, epoch }, _| {

@@ -48,8 +48,8 @@ async fn show_life(shared: &Shared) {
     }
 }
 
-/// Goes round a relay that is gone, or cut off from the managers. Its trouble must not cost its
-/// sessions their unflushed writes.
+/// The last resort, when no relay that was tried could vouch for the session. Their trouble must not
+/// cost it its unflushed writes.
 async fn tell_managers(shared: &Shared) {
     match shared.managers.round(&Request::KeepAlive).await {
         Ok(_) => {
@@ -57,7 +57,6 @@ async fn tell_managers(shared: &Shared) {
             if let Ok(Answer::Map(map)) = shared.managers.round(&Request::Map { known }).await {
                 shared.learn_map(map);
             }
-            shared.with(|courier, now| courier.leave_relay_if_down(now));
         }
         Err(ManagerError::Refused(Refusal::NoSuchSession)) => shared.end(),
         Err(error) => tracing::debug!(session = %shared.id, %error, "cannot send a heartbeat"),

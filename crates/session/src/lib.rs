@@ -3,16 +3,20 @@
 //!
 //! The `courier` decides, with the help of `calls`, `links` and `routes`; `bulk` and `transfers`
 //! hold file data back in a crowd. The `driver` and the `keeper` give it connections and time.
+//!
+//! Servers have the managers' other callers here too: the [`Reporter`] and the [`Deputy`].
 
 mod bulk;
 mod calls;
 mod courier;
+mod deputy;
 mod driver;
 mod gossip;
 mod inspect;
 mod keeper;
 mod links;
 mod managers;
+mod opening;
 mod reporter;
 mod routes;
 mod transfers;
@@ -21,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use deputy::Deputy;
 pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
 pub use reporter::Reporter;
@@ -123,6 +128,8 @@ struct Owner {
     shared: Arc<Shared>,
     /// Held by the one task that is asking for a newer map.
     refreshing: Mutex<()>,
+    /// Drawn when they are first needed, and again once they have failed.
+    deputies: parking_lot::Mutex<Option<Managers>>,
     _keeper: AbortOnDropHandle<()>,
 }
 
@@ -139,8 +146,7 @@ impl Session {
     }
 
     pub async fn open(endpoint: &Endpoint, options: Options) -> Result<(Self, Recalls), OpenError> {
-        let request = manager::Request::OpenSession { host: options.name };
-        let answer = Managers::new(endpoint, options.managers.clone()).call(&request).await?;
+        let answer = Box::pin(opening::apply(endpoint, &options.managers, options.name)).await?;
         let manager::Answer::Session { id, secret, map } = answer else {
             return Err(ManagerError::Unexpected.into());
         };
@@ -149,7 +155,8 @@ impl Session {
         let (shared, recalls) = Shared::start(id, endpoint, managers, options.route, map)
             .ok_or(ManagerError::Unexpected)?;
         let keeper = AbortOnDropHandle::new(tokio::spawn(keeper::run(shared.clone())));
-        let session = Self(Arc::new(Owner { shared, refreshing: Mutex::new(()), _keeper: keeper }));
+        let (refreshing, deputies) = Default::default();
+        let session = Self(Arc::new(Owner { shared, refreshing, deputies, _keeper: keeper }));
         let _ = timeout(CONNECT_LIMIT, session.0.shared.connected()).await;
         Ok((session, Recalls(recalls)))
     }
@@ -231,8 +238,19 @@ impl Session {
         self.endpoint().env()
     }
 
+    /// For operators' questions. What all clients may ask at once goes to [`Self::ask_deputy`].
     pub fn managers(&self) -> &Managers {
         &self.0.shared.managers
+    }
+
+    pub async fn ask_deputy(
+        &self,
+        limit: Duration,
+        request: &manager::Request,
+    ) -> Result<manager::Answer, ManagerError> {
+        let draw = || Managers::by_deputies(self.endpoint(), self.map().deputies());
+        let deputies = self.0.deputies.lock().get_or_insert_with(draw).clone();
+        deputies.call_within(limit, request).await.inspect_err(|_| *self.0.deputies.lock() = None)
     }
 
     /// It may be a heartbeat period old.
@@ -283,8 +301,9 @@ impl Session {
         }
         self.0.shared.end();
         let request = manager::Request::EndSession(self.id());
-        if let Err(error) = self.managers().call_within(CLOSE_LIMIT, &request).await {
+        if let Err(error) = self.ask_deputy(CLOSE_LIMIT, &request).await {
             tracing::debug!(session = %self.id(), %error, "left the session to be evicted");
         }
+        *self.0.deputies.lock() = None;
     }
 }

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_proto::manager::{Answer, Refusal, Reply, Request};
+use shoal_proto::map::Role;
 use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
 /// As long as a failover may take.
-const CALL_LIMIT: Duration = Duration::from_secs(60);
+pub const CALL_LIMIT: Duration = Duration::from_secs(60);
+/// How many deputies a client turns to, one after another.
+const DEPUTIES: usize = 3;
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
 /// Why a call to the managers has no answer.
@@ -19,8 +22,8 @@ const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration
 pub enum ManagerError {
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("cannot reach the manager at {address}: {cause}")]
-    Unreachable { address: String, cause: CallError },
+    #[error("cannot reach the {role} server at {address}: {cause}")]
+    Unreachable { role: Role, address: String, cause: CallError },
     #[error("no manager leads; a majority of them must be up")]
     NoLeader,
     #[error("the managers did not answer in time")]
@@ -29,10 +32,11 @@ pub enum ManagerError {
     Unexpected,
 }
 
-/// The three managers, as one. Clones share their connections.
+/// The three managers, or some of their deputies, as one. Clones share their connections.
 #[derive(Clone)]
 pub struct Managers {
     env: Env,
+    role: Role,
     remotes: Arc<[Remote<Request, Reply>]>,
     /// The one to try first.
     likely_leader: Arc<AtomicUsize>,
@@ -43,17 +47,24 @@ impl Managers {
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        Self::by_lane(endpoint, addresses, Lane::Manager)
+        Self::at(endpoint, addresses, Role::Manager, Lane::Manager)
     }
 
-    pub(crate) fn by_lane(
+    /// The managers by way of a few of these metadata servers, drawn by chance.
+    pub(crate) fn by_deputies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
+        fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut addresses);
+        Self::at(endpoint, addresses.into_iter().take(DEPUTIES), Role::Meta, Lane::Deputy)
+    }
+
+    fn at(
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
+        role: Role,
         lane: Lane,
     ) -> Self {
         let remote = |address| Remote::new(endpoint, Target::any(address), lane);
         let remotes = addresses.into_iter().map(remote).collect();
-        Self { env: endpoint.env().clone(), remotes, likely_leader: Arc::default() }
+        Self { env: endpoint.env().clone(), role, remotes, likely_leader: Arc::default() }
     }
 
     /// Keeps trying for a minute, unless the answer is final or the configuration is at fault.
@@ -93,10 +104,9 @@ impl Managers {
                     self.likely_leader.store(index, Relaxed);
                     return Ok(reply?);
                 }
-                Err(_) if matches!(obstacle, ManagerError::NoLeader) || !obstacle.may_pass() => {}
                 Err(cause) => {
-                    obstacle =
-                        ManagerError::Unreachable { address: remote.target().to_string(), cause };
+                    let (role, address) = (self.role, remote.target().to_string());
+                    obstacle.keep_more_telling(ManagerError::Unreachable { role, address, cause });
                 }
             }
         }
@@ -105,6 +115,14 @@ impl Managers {
 }
 
 impl ManagerError {
+    /// That one server cannot be reached says little, if another has answered or will never answer.
+    pub(crate) fn keep_more_telling(&mut self, later: Self) {
+        let is_telling = matches!(self, Self::NoLeader | Self::Refused(_)) || !self.may_pass();
+        if !(is_telling && matches!(later, Self::Unreachable { .. })) {
+            *self = later;
+        }
+    }
+
     pub(crate) fn may_pass(&self) -> bool {
         match self {
             Self::Refused(refusal) => *refusal == Refusal::NotReady,

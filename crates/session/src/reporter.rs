@@ -8,7 +8,7 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::{
     Answer, Heartbeat, Orders, Profile, REPORT_PERIOD, Report, Request, Seen, Space,
 };
-use shoal_rpc::{Endpoint, Lane};
+use shoal_rpc::Endpoint;
 use tokio::time::sleep;
 
 use crate::{ManagerError, Managers};
@@ -49,7 +49,7 @@ impl Reporter {
 
     /// Names the metadata servers that may pass heartbeats on.
     pub fn set_detours(&mut self, addresses: Vec<&str>) {
-        self.detour = Some(Managers::by_lane(&self.endpoint, addresses, Lane::Detour));
+        self.detour = Some(Managers::by_deputies(&self.endpoint, addresses));
     }
 
     /// Waits until the next heartbeat is due.

@@ -15,6 +15,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{Change, Intent, Query, Refusal, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Name, Rights, manager, object};
 use shoal_rpc::{Closed, Endpoint, Lane, Outbox, PATIENCE, Remote, Target};
+use shoal_session::Managers;
 use shoal_testkit::{TestCluster, cluster, run};
 
 use crate::library::{read, root, write_new};
@@ -113,11 +114,12 @@ async fn no_request_that_a_client_can_make_up_harms_a_server() {
             && !matches!(
                 request,
                 manager::Request::EndSession(_)
-                    | manager::Request::OpenSession { .. }
+                    | manager::Request::OpenSession(_)
                     | manager::Request::Status
             )
         {
             let _ = session.managers().call(&request).await;
+            let _ = session.ask_deputy(Managers::PATIENCE, &request).await;
         }
     };
     stream::iter(0..30_000).for_each_concurrent(32, attack).await;
@@ -133,8 +135,10 @@ async fn a_client_has_no_say_over_servers_or_other_sessions() {
     let drain = manager::Request::Operate { server: "meta0".into(), verb: manager::Verb::Drain };
 
     for request in [manager::Request::EndSession(victim.session().id()), drain] {
-        let refusal = attacker.managers().call(&request).await.unwrap_err();
-        assert_eq!(refusal.to_string(), manager::Refusal::Denied.to_string());
+        let directly = attacker.managers().call(&request).await;
+        for refusal in [directly, attacker.ask_deputy(Managers::PATIENCE, &request).await] {
+            assert_eq!(refusal.unwrap_err().to_string(), manager::Refusal::Denied.to_string());
+        }
     }
     expect_service(&victim, "/file").await;
 }

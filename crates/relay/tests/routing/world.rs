@@ -13,7 +13,7 @@ use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request, ToShard};
 use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
-use shoal_session::{Options, Recalls, Session};
+use shoal_session::{Deputy, Edition, Gossip, Options, Recalls, Session};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -60,6 +60,7 @@ pub struct Manager {
     pub heard: HashMap<SessionId, Instant>,
     /// A server whose heartbeats do not arrive.
     pub deaf_to: Option<u8>,
+    /// Those that clients have made themselves.
     pub requests: u64,
     sessions: u64,
 }
@@ -80,9 +81,9 @@ impl World {
         let server = |host| Endpoint::server(env(host), CLUSTER, NodeId(host.into()), keys.clone());
         let manager = Arc::new(Mutex::new(Manager::new()));
         let mut listeners = vec![server(MANAGER).listen(address(MANAGER)).unwrap()];
-        let (state, secrets) = (manager.clone(), keys.clone());
+        let state = manager.clone();
         tokio::spawn(listeners[0].open(Lane::Manager).serve(move |caller, request, _| {
-            std::future::ready((state.lock().answer(caller, request, &secrets), Bytes::new()))
+            std::future::ready((state.lock().answer(caller, request), Bytes::new()))
         }));
 
         let ((delivered, deliveries), mut relays) = (mpsc::unbounded_channel(), Vec::new());
@@ -91,7 +92,10 @@ impl World {
             let listener = endpoint.listen(address(host)).unwrap();
             let relay = Relay::start(&endpoint, &listener, shards);
             relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
-            tokio::spawn(report(host, relay.clone(), manager.clone()));
+            let maps = Gossip::new(&endpoint);
+            let deputy = Deputy::new(&endpoint, &[address(MANAGER).to_string()], maps.clone());
+            tokio::spawn(deputy.serve(listener.open(Lane::Deputy)));
+            tokio::spawn(report(host, relay.clone(), maps, manager.clone()));
             listeners.push(listener);
             relays.push(relay);
         }
@@ -134,7 +138,7 @@ impl World {
     }
 }
 
-async fn report(host: u8, relay: Relay, manager: Arc<Mutex<Manager>>) {
+async fn report(host: u8, relay: Relay, maps: Gossip, manager: Arc<Mutex<Manager>>) {
     loop {
         if manager.lock().deaf_to != Some(host) {
             let mut manager = manager.lock();
@@ -142,6 +146,7 @@ async fn report(host: u8, relay: Relay, manager: Arc<Mutex<Manager>>) {
                 .heard
                 .extend(relay.take_heartbeats().into_iter().map(|id| (id, Instant::now())));
             relay.set_map(manager.map.clone());
+            maps.hold(Edition { formation: None, map: manager.map.clone() });
             relay.manager_answered(manager.fences.clone());
         }
         sleep(REPORT_PERIOD).await;
@@ -170,22 +175,14 @@ impl Manager {
         Self { map, fences, heard, deaf_to: None, requests: 0, sessions: 0 }
     }
 
-    fn answer(
-        &mut self,
-        caller: Identity,
-        request: manager::Request,
-        keys: &ServerKeys,
-    ) -> manager::Reply {
-        self.requests += 1;
+    fn answer(&mut self, caller: Identity, request: manager::Request) -> manager::Reply {
+        self.requests += u64::from(!matches!(caller, Identity::Server(_)));
         match (request, caller) {
-            (manager::Request::OpenSession { .. }, _) => {
-                let id = SessionId(self.sessions);
-                self.sessions += 1;
-                Ok(manager::Answer::Session {
-                    id,
-                    secret: keys.session_secret(id),
-                    map: self.map.clone(),
-                })
+            (manager::Request::Deputies, _) => Ok(manager::Answer::Deputies(self.map.deputies())),
+            (manager::Request::Enrol { opening, .. }, _) => {
+                let first = self.sessions;
+                self.sessions += opening.len() as u64;
+                Ok(manager::Answer::Enrolled((first..self.sessions).map(SessionId).collect()))
             }
             (manager::Request::KeepAlive, Identity::Session(id)) => {
                 self.heard.insert(id, Instant::now());

@@ -1,0 +1,142 @@
+//! A metadata server, standing in for the managers.
+//!
+//! Clients open and close their sessions here. A deputy has one call to the managers under way for
+//! all of them, so a crowd of any size waits at the many deputies, and the three managers see a few
+//! large requests.
+//!
+//! It also passes on the heartbeats of other metadata servers that cannot reach the managers. Such a
+//! server may well go on leading its shards. Were it left without orders, they would log no fences,
+//! and so no evicted client's locks would be freed anywhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_config::ServerKeys;
+use shoal_proto::SessionId;
+use shoal_proto::manager::{Answer, Application, Refusal, Reply, Request};
+use shoal_rpc::{Endpoint, Identity, Incoming};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Gossip, ManagerError, Managers};
+
+/// More clients than one process has files for.
+const QUEUED: usize = 1 << 15;
+/// Small enough that a record with a batch from every deputy keeps no manager from its heartbeats.
+const BATCH: usize = 256;
+/// Time for an election. After it clients are sent on, in case only this deputy is cut off.
+const BATCH_PATIENCE: Duration = Duration::from_secs(3);
+/// Short, so that the sender has time to try another way.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(500);
+/// The most bytes of a host's name that are kept.
+const MAX_HOST_BYTES: usize = 128;
+
+/// Answers on [`Lane::Deputy`](shoal_rpc::Lane::Deputy).
+pub struct Deputy {
+    keys: ServerKeys,
+    managers: Managers,
+    maps: Gossip,
+}
+
+enum Errand {
+    Open(Application),
+    Close(SessionId),
+    Space,
+}
+
+/// Dropping it sends the client on to another deputy.
+type Ticket = oneshot::Sender<Answer>;
+
+impl Deputy {
+    /// # Panics
+    ///
+    /// If `endpoint` is not a server's.
+    pub fn new(endpoint: &Endpoint, managers: &[String], maps: Gossip) -> Self {
+        let keys = endpoint.server_keys().expect("only a server can be a deputy");
+        Self { keys, managers: Managers::new(endpoint, managers), maps }
+    }
+
+    /// Runs until the future is dropped.
+    pub async fn serve(self, incoming: Incoming) {
+        let (deputy, (queue, queued)) = (Arc::new(self), mpsc::channel(QUEUED));
+        let clerk = deputy.clone();
+        let calls = incoming.serve(move |asker, request, _| {
+            let (deputy, queue) = (deputy.clone(), queue.clone());
+            async move { (deputy.answer(&queue, asker, request).await, Bytes::new()) }
+        });
+        tokio::join!(biased; calls, clerk.run_errands(queued));
+    }
+
+    async fn answer(
+        &self,
+        queue: &mpsc::Sender<(Errand, Ticket)>,
+        asker: Identity,
+        request: Request,
+    ) -> Reply {
+        let errand = match (request, asker) {
+            (heartbeat @ Request::Heartbeat(_), Identity::Server(_)) => {
+                return match self.managers.call_within(HEARTBEAT_PATIENCE, &heartbeat).await {
+                    Err(ManagerError::Refused(refusal)) => Err(refusal),
+                    outcome => outcome.or(Err(Refusal::NotLeader)),
+                };
+            }
+            (Request::OpenSession(Application { nonce, mut host }), _) => {
+                self.maps.map().filter(|map| !map.shards.is_empty()).ok_or(Refusal::NotLeader)?;
+                host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
+                Errand::Open(Application { nonce, host })
+            }
+            (Request::EndSession(session), Identity::Session(own)) if session == own => {
+                Errand::Close(session)
+            }
+            (Request::Space, _) => Errand::Space,
+            _ => return Err(Refusal::Denied),
+        };
+        let (ticket, answer) = oneshot::channel();
+        let _ = queue.try_send((errand, ticket));
+        answer.await.or(Err(Refusal::NotLeader))
+    }
+
+    async fn run_errands(&self, mut queued: mpsc::Receiver<(Errand, Ticket)>) {
+        let mut batch = Vec::new();
+        while queued.recv_many(&mut batch, BATCH).await > 0 {
+            if self.run_batch(std::mem::take(&mut batch)).await.is_none() {
+                // The rest would fare no better, and must not be run after their clients have left.
+                while queued.try_recv().is_ok() {}
+            }
+        }
+    }
+
+    /// `None` if the managers did not answer.
+    async fn run_batch(&self, batch: Vec<(Errand, Ticket)>) -> Option<()> {
+        let (mut openers, mut closers, mut measurers) = (Vec::new(), Vec::new(), Vec::new());
+        for (errand, ticket) in batch {
+            match errand {
+                Errand::Open(application) => openers.push((application, ticket)),
+                Errand::Close(session) => closers.push((session, ticket)),
+                Errand::Space => measurers.push(ticket),
+            }
+        }
+        if !(openers.is_empty() && closers.is_empty()) {
+            let (opening, openers): (_, Vec<_>) = openers.into_iter().unzip();
+            let (closing, closers): (_, Vec<_>) = closers.into_iter().unzip();
+            let Answer::Enrolled(sessions) = self.call(Request::Enrol { opening, closing }).await?
+            else {
+                return None;
+            };
+            closers.into_iter().for_each(|ticket| _ = ticket.send(Answer::Done));
+            for (ticket, id) in openers.into_iter().zip(sessions) {
+                let (secret, map) = (self.keys.session_secret(id), self.maps.map()?);
+                let _ = ticket.send(Answer::Session { id, secret, map });
+            }
+        }
+        if !measurers.is_empty() {
+            let space = self.call(Request::Space).await?;
+            measurers.into_iter().for_each(|ticket| _ = ticket.send(space.clone()));
+        }
+        Some(())
+    }
+
+    async fn call(&self, request: Request) -> Option<Answer> {
+        self.managers.call_within(BATCH_PATIENCE, &request).await.ok()
+    }
+}

@@ -1,0 +1,75 @@
+//! How a client comes by a session, at the least cost to the managers.
+//!
+//! It knows only their addresses, so it has one brief exchange with any one of them, to learn who
+//! their deputies are. All the waiting, and the map, are then a deputy's business.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_proto::manager::{Answer, Application, Nonce, Refusal, Reply, Request};
+use shoal_proto::map::Role;
+use shoal_rpc::{Backoff, Endpoint, Lane, PATIENCE, Remote, Target};
+use tokio::time::{sleep, timeout};
+
+use crate::managers::CALL_LIMIT;
+use crate::{ManagerError, Managers};
+
+/// How long the same few deputies are tried.
+const DEPUTIES_LIMIT: Duration = Duration::from_secs(15);
+/// When one manager after another is silent they are more likely swamped than dead, and to hang up
+/// is to waste what they have done for us. So the patience doubles, up to this.
+const MOST_PATIENCE: Duration = Duration::from_secs(15);
+const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
+
+/// Keeps trying for a minute, unless the configuration is at fault.
+pub async fn apply(
+    endpoint: &Endpoint,
+    managers: &[String],
+    host: String,
+) -> Result<Answer, ManagerError> {
+    let request = Request::OpenSession(Application { nonce: Nonce(endpoint.env().draw()), host });
+    let (mut obstacle, mut pauses) = (ManagerError::TimedOut, BETWEEN_ROUNDS);
+    let mut managers = managers.to_vec();
+    fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut managers);
+    let mut patience = PATIENCE;
+    let rounds = async {
+        loop {
+            for manager in &managers {
+                let attempt = async {
+                    let deputies = find_deputies(endpoint, manager, &mut patience).await?;
+                    deputies.call_within(DEPUTIES_LIMIT, &request).await
+                };
+                match attempt.await {
+                    Ok(answer) => return Ok(answer),
+                    Err(failure) => obstacle.keep_more_telling(failure),
+                }
+            }
+            if !obstacle.may_pass() {
+                return Err(obstacle.clone());
+            }
+            sleep(pauses.next(endpoint.env())).await;
+        }
+    };
+    timeout(CALL_LIMIT, rounds).await.unwrap_or(Err(obstacle))
+}
+
+async fn find_deputies(
+    endpoint: &Endpoint,
+    address: &str,
+    patience: &mut Duration,
+) -> Result<Managers, ManagerError> {
+    let manager =
+        Remote::<_, Reply>::patient(endpoint, Target::any(address), Lane::Manager, *patience);
+    match manager.call(&Request::Deputies, Bytes::new()).await {
+        Ok((Ok(Answer::Deputies(addresses)), _)) => Ok(Managers::by_deputies(endpoint, addresses)),
+        Ok((Ok(_), _)) => Err(ManagerError::Unexpected),
+        Ok((Err(Refusal::NotLeader), _)) => Err(ManagerError::NoLeader),
+        Ok((Err(refusal), _)) => Err(refusal.into()),
+        Err(cause) => {
+            if cause.is_silence() {
+                *patience = MOST_PATIENCE.min(*patience * 2);
+            }
+            Err(ManagerError::Unreachable { role: Role::Manager, address: address.into(), cause })
+        }
+    }
+}
