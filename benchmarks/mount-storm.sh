@@ -49,14 +49,14 @@ sessions() { "$shoal" status --config "$dir/client.toml" --json | jq .sessions |
 
 elected=$(logged elected) marked=$(logged up=false) ticks=$(cpu_ticks) began=$SECONDS status=0
 timeout 120 "$shoal" bench checkpoint --config "$dir/client.toml" --clients "$clients" --ranks "$clients" \
-    --bytes 0 --workers "$workers" --pause $((away ? away + 40 : 0)) --json >"$dir/result" &
+    --bytes 0 --workers "$workers" --pause $((away ? away + 40 : 0)) --json >"$dir/result" 2>"$dir/errors" &
 bench=$!
 if ((away)); then
     until (($(sessions) + 0 > clients)); do sleep 1; done
     nft reset counters >/dev/null
     kill -STOP "${pids[@]:0:2}" && sleep "$away" && kill -CONT "${pids[@]:0:2}"
 fi
-wait $bench || status=$?
+wait $bench || { status=$? && head -1 "$dir/errors"; }
 echo "$((SECONDS - began)) s in all, status $status. The managers: $((($(cpu_ticks) - ticks) * 10)) ms of CPU," \
     "$(counted dials packets) dials, $(counted received packets) packets in, $(($(counted sent bytes) >> 20)) MiB out."
 

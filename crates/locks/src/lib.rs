@@ -15,11 +15,8 @@ use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
 #[cfg(test)]
 mod tests;
 
-/// Beyond this many locks, replies come without any but `Write` locks.
-const MAX_LOCKS: usize = 1 << 20;
-/// Beyond this many, those who keep asking for more are to give their oldest back. Otherwise the
-/// table would fill with locks on files that were read once, and leave none for anybody's paths.
-const SCARCE_LOCKS: usize = MAX_LOCKS / 4 * 3;
+/// How many locks a server's shard has room for.
+pub const LOCK_ROOM: usize = 1 << 20;
 /// How long a recall goes unanswered before it is sent again.
 const RECALL_PATIENCE: Duration = Duration::from_millis(250);
 /// How long after its lease has lapsed a client can still revalidate its locks.
@@ -78,6 +75,8 @@ struct Lease {
 
 /// Who holds which cache lock, and until when each holder may trust it.
 pub struct LockTable {
+    /// Beyond this many locks, replies come without any but `Write` locks.
+    room: usize,
     last_stamp: Stamp,
     last_round: Round,
     leases: HashMap<SessionId, Lease>,
@@ -100,8 +99,9 @@ pub struct LockTable {
 }
 
 impl LockTable {
-    pub fn new(term: Term) -> Self {
+    pub fn new(term: Term, room: usize) -> Self {
         Self {
+            room,
             last_stamp: Stamp { term, serial: 0 },
             last_round: Round::default(),
             leases: HashMap::default(),
@@ -142,12 +142,15 @@ impl LockTable {
             recall_at: now,
         });
         lease.ends = now + LEASE_WITH_DRIFT;
-        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce: self.held.len() > SCARCE_LOCKS })
+        // Those who keep asking for more are then to give their oldest back. Otherwise the table
+        // would fill with locks on files that were read once, and leave none for anybody's paths.
+        let is_scarce = self.held.len() > self.room / 4 * 3;
+        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce })
     }
 
     fn may_grant(&self, session: SessionId, key: LockKey) -> bool {
         let is_free = || {
-            self.held.len() < MAX_LOCKS
+            self.held.len() < self.room
                 && Scope::around(key).all(|scope| !self.withheld.contains_key(&scope))
         };
         match key {
@@ -338,7 +341,7 @@ impl LockTable {
             self.held.remove(&lock);
         }
         if self.sweep_from.is_none() {
-            let is_crowded = self.held.len() > MAX_LOCKS / 2;
+            let is_crowded = self.held.len() > self.room / 2;
             let patience = if is_crowded { Duration::ZERO } else { IDLE_LEASE };
             self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
         }

@@ -10,7 +10,7 @@ fn at(millis: u64) -> Time {
 }
 
 fn table_with_holder() -> (LockTable, Grant) {
-    let mut table = LockTable::new(Term(3));
+    let mut table = LockTable::new(Term(3), LOCK_ROOM);
     let grant = table.grant(at(0), HOLDER, [KEY]).unwrap();
     assert_eq!(grant.locks[..], [KEY]);
     (table, grant)
@@ -76,7 +76,7 @@ fn readers_get_no_lock_on_what_is_about_to_change() {
 
 #[test]
 fn only_a_files_sole_writer_may_cache_it() {
-    let mut table = LockTable::new(Term(1));
+    let mut table = LockTable::new(Term(1), LOCK_ROOM);
     let (inode, write) = (LockKey::Inode(FileId(9)), LockKey::Write(FileId(9)));
     table.grant(at(0), HOLDER, [write]).unwrap();
     assert_eq!(table.grant(at(0), HOLDER, [inode]).unwrap().locks[..], [inode]);
@@ -95,7 +95,8 @@ fn an_idle_clients_locks_are_forgotten() {
 fn a_table_says_that_locks_are_scarce_before_it_refuses_any() {
     let (mut table, grant) = table_with_holder();
     assert!(!grant.is_scarce);
-    let names = (0..SCARCE_LOCKS as u64).map(|hash| LockKey::Name(FileId::ROOT, NameHash(hash)));
+    let names =
+        (0..LOCK_ROOM as u64 / 4 * 3).map(|hash| LockKey::Name(FileId::ROOT, NameHash(hash)));
     table.grant(at(0), OTHER, names);
     let grant = table.grant(at(0), HOLDER, [LockKey::Access(FileId::ROOT)]).unwrap();
     assert!(grant.is_scarce && grant.locks.len() == 1);

@@ -19,6 +19,11 @@ pub trait Home {
     fn keep(&self, edition: Edition);
 
     fn space(&self) -> Space;
+
+    /// A simulation shrinks it, to reach with few files what a server reaches with millions.
+    fn lock_room(&self) -> usize {
+        shoal_shard::LOCK_ROOM
+    }
 }
 
 /// A real data directory.

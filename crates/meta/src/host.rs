@@ -71,7 +71,7 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(endpoint: &Endpoint, config: &NodeConfig, relay: Relay) -> Self {
+    pub fn new(endpoint: &Endpoint, config: &NodeConfig, relay: Relay, lock_room: usize) -> Self {
         let keys = endpoint.server_keys().expect("the endpoint is a server's");
         Self {
             relay,
@@ -86,6 +86,7 @@ impl Host {
                 shards: 1,
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,
+                lock_room,
                 seed: 0,
             },
         }

@@ -192,6 +192,13 @@ impl<W: Wires> Courier<W> {
         stranded.into_iter().for_each(|seq| self.send(now, seq, self.links.relay));
     }
 
+    /// Gives up a relay that the managers do not hear. They hear most, so a few tries find one.
+    pub fn flee(&mut self, now: Time, server: NodeId) {
+        if server == self.links.relay && self.links.may_move_again(now) {
+            self.lost(now, server, false);
+        }
+    }
+
     /// Gives up a server that answers, but is of no use. A new relay is given time first: the
     /// trouble may be the same wherever we go.
     pub fn leave(&mut self, now: Time, server: NodeId) {

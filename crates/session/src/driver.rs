@@ -184,7 +184,10 @@ impl Shared {
             }
             FromRelay::Map => self.learn_map(codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true } => self.is_vouched_for.store(true, Relaxed),
-            FromRelay::Heartbeat { is_safe: false } | FromRelay::Stranded => {
+            FromRelay::Heartbeat { is_safe: false } => {
+                self.with(|courier, now| courier.flee(now, server));
+            }
+            FromRelay::Stranded => {
                 self.with(|courier, now| courier.leave(now, server));
             }
             FromRelay::Ended => self.end(),

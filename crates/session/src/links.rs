@@ -10,6 +10,8 @@ use smallvec::SmallVec;
 const REDIAL: (Duration, u32) = (Duration::from_millis(10), 7);
 /// A relay that has served for this long wipes out the memory of earlier losses.
 pub const SETTLED: Duration = Duration::from_secs(10);
+/// How many relays a session gives up of its own accord before it lets one settle.
+const QUICK_MOVES: u32 = 3;
 /// Longer than any lease, so that no recall is still to come over a connection this idle.
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -72,6 +74,10 @@ impl Links {
 
     pub fn has_settled(&self, now: Time) -> bool {
         now - self.relay_since >= SETTLED
+    }
+
+    pub fn may_move_again(&self, now: Time) -> bool {
+        self.has_settled(now) || self.losses < QUICK_MOVES
     }
 
     /// Returns how long to wait before dialling the next.

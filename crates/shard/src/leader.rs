@@ -100,7 +100,7 @@ impl Leader {
             txns: HashMap::default(),
             waits: Waits::default(),
             log: Log::default(),
-            locks: LockTable::new(term),
+            locks: LockTable::new(term, config.lock_room),
             claims: Claims::default(),
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),

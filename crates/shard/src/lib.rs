@@ -32,6 +32,7 @@ mod waits;
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
+pub use shoal_locks::LOCK_ROOM;
 use shoal_machine::{Context, Machine, MemoryStore, Read};
 use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
@@ -50,6 +51,8 @@ pub struct Config {
     pub capability_key: CapabilityKey,
     /// Whether a client's root counts as nobody.
     pub squash_root: bool,
+    /// How many cache locks it keeps track of.
+    pub lock_room: usize,
     /// For the jitter of retries.
     pub seed: u64,
 }

@@ -61,15 +61,8 @@ fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     }
 }
 
-fn part(cluster: &Cluster, these: &[Host], from: &[Host]) {
-    for (&one, &other) in these.iter().flat_map(|one| from.iter().map(move |other| (one, other))) {
-        cluster.world.network.set_cut(one, other, true);
-        cluster.world.network.set_cut(other, one, true);
-    }
-}
-
 fn part_from_managers(cluster: &Cluster, these: &[Host]) {
-    part(cluster, these, &cluster.hosts_of(Some(Role::Manager)));
+    cluster.part(these, &cluster.hosts_of(Some(Role::Manager)));
 }
 
 fn kill_managers(cluster: &mut Cluster) {
@@ -112,7 +105,7 @@ fn a_server_whose_map_nobody_can_get_is_written_around() {
     tell(|cluster, writer, reader| {
         let holder = cluster.hosts_of(Some(Role::Object))[0];
         tell_only(cluster, &[holder]);
-        part(cluster, &[holder], &cluster.hosts_of(None));
+        cluster.part(&[holder], &cluster.hosts_of(None));
         writer.save(cluster);
         reader.check(cluster);
     });

@@ -11,7 +11,7 @@ use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
 
-use crate::server::{self, Drive};
+use crate::server::{self, Drive, Strain};
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
 
@@ -22,6 +22,7 @@ pub struct Cluster {
     pub clients: Vec<Host>,
     /// How long a healthy disk takes to sync.
     pub sync_time: Millis,
+    strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,
     shards_per_server: u16,
@@ -56,6 +57,7 @@ impl Cluster {
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
+            strain: (seed >= crate::FIRST_STRAINED_SEED).then(|| Strain::draw(rng)),
         };
         cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
         cluster
@@ -94,10 +96,12 @@ impl Cluster {
         }
         let Some(Server { drive, .. }) = self.servers.get(&host) else {
             let (workload, rng) = (self.workload.clone(), self.world.rng.fork());
-            return self.start_client(host, move |client| workload.run(host, client, rng));
+            let hoards = self.strain.is_some();
+            return self.start_client(host, move |client| workload.run(host, client, rng, hoards));
         };
         drive.set_sync_time(self.sync_time);
-        let (config, keys, drive) = (self.config(host), self.keys.clone(), drive.clone());
+        let (config, keys, drive) =
+            (self.config(host), self.keys.clone(), drive.under(self.strain));
         self.world.start(host, |env| server::serve(env, config, keys, drive));
     }
 
@@ -109,14 +113,12 @@ impl Cluster {
             [RoutePolicy::Auto, RoutePolicy::Relay, RoutePolicy::Direct][self.world.rng.usize(..3)];
         let name = self.world.name(host).to_owned();
         let options = Options {
-            session: shoal_session::Options { managers: self.roster.managers(), route, name },
+            session: shoal_session::Options { managers: self.managers(), route, name },
             // One small block lives with the inode, and more go to the object servers.
             data: shoal_data::Settings { inline_bytes: SMALL_BLOCK_BYTES, ..Default::default() },
             pool: None,
         };
-        let (id, keys) = (self.roster.cluster, self.keys.client());
-        self.world.start(host, |env| async move {
-            let endpoint = Endpoint::guest(env, id, keys);
+        self.start_guest(host, async move |endpoint| {
             loop {
                 if let Ok(client) = Client::start(endpoint.clone(), options.clone()).await {
                     return main(client).await;
@@ -125,12 +127,33 @@ impl Cluster {
         });
     }
 
+    /// Starts a process that has the clients' key.
+    pub fn start_guest(&mut self, host: Host, main: impl AsyncFnOnce(Endpoint) + 'static) {
+        let (id, keys) = (self.roster.cluster, self.keys.client());
+        self.world.start(host, |env| main(Endpoint::guest(env, id, keys)));
+    }
+
+    pub fn managers(&self) -> Vec<String> {
+        self.roster.managers()
+    }
+
     /// Ends a process, and with it whatever its disk had not synced.
     pub fn kill(&mut self, host: Host) {
         self.world.kill(host);
         match self.servers.get_mut(&host) {
             Some(server) => server.drive = server.drive.after_power_loss(&mut self.world.rng),
             None => self.workload.history.borrow_mut().abandon(host),
+        }
+    }
+
+    /// Nothing passes between the two sides from now on.
+    #[cfg(test)]
+    pub fn part(&self, these: &[Host], from: &[Host]) {
+        for (&one, &other) in
+            these.iter().flat_map(|one| from.iter().map(move |other| (one, other)))
+        {
+            self.world.network.set_cut(one, other, true);
+            self.world.network.set_cut(other, one, true);
         }
     }
 

@@ -7,6 +7,8 @@
 mod absence;
 mod audit;
 mod cluster;
+#[cfg(test)]
+mod crowd;
 mod faults;
 mod history;
 mod linearize;
@@ -35,6 +37,8 @@ use world::Millis;
 /// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
 /// they always have.
 pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
+/// From this seed on, the servers are also in bursts, and short of cache locks.
+pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 
 /// How long faults are drawn for.
 const STORM: Millis = 20_000;

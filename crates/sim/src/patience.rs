@@ -1,6 +1,7 @@
 //! What a client does by the clock, which on real processes would take minutes to see.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
 use shoal_proto::map::Role;
-use shoal_proto::meta::{Answer, Intent, NewNode, Query};
+use shoal_proto::meta::{Answer, Intent, NewNode, Query, SetAttr};
 use shoal_proto::{Caller, FileId, Kind, Name};
 use tokio::time::{Instant, sleep};
 
@@ -108,6 +109,20 @@ fn a_listing_that_is_read_slowly_keeps_its_snapshot() {
             count += 1;
         }
         assert_eq!(count, 7000);
+    });
+}
+
+#[test]
+fn a_chmod_succeeds_though_its_split_directory_is_gone_before_the_stripes_are_asked() {
+    tell(async |client, root| {
+        let dir = client.paths(root).mkdir("/dir", 0o755).await.unwrap().file;
+        client.split(root, dir, 2).await.unwrap();
+        let set = SetAttr { mode: Some(0o700), ..SetAttr::default() };
+        let mut chmod = pin!(client.set_attr(root, dir, set));
+        assert!(chmod.as_mut().now_or_never().is_none());
+        sleep(Duration::from_secs(5)).await;
+        client.paths(root).rmdir("/dir").await.unwrap();
+        assert_eq!(chmod.await.map(|attr| attr.access.mode), Ok(0o700));
     });
 }
 

@@ -23,6 +23,20 @@ use crate::world::Millis;
 
 const SPACE: Space = Space { total_bytes: 1 << 40, free_bytes: 1 << 39 };
 
+/// What a server has to bear in a checkpoint or under analysis, and the workload is too small for.
+#[derive(Clone, Copy)]
+pub struct Strain {
+    /// How many cache locks a shard has room for.
+    lock_room: usize,
+}
+
+impl Strain {
+    /// From next to no locks, up to enough that hoarders have to give theirs back.
+    pub fn draw(rng: &mut Rng) -> Self {
+        Self { lock_room: [4, 30, 1200][rng.usize(..3)] }
+    }
+}
+
 /// All that a server of any role keeps.
 #[derive(Clone)]
 pub struct Drive {
@@ -30,6 +44,7 @@ pub struct Drive {
     map: Arc<Mutex<Option<Edition>>>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
+    strain: Option<Strain>,
 }
 
 impl Drive {
@@ -39,6 +54,7 @@ impl Drive {
             map: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
+            strain: None,
         }
     }
 
@@ -52,7 +68,12 @@ impl Drive {
             map,
             fragments,
             sync_time: Arc::default(),
+            strain: None,
         }
+    }
+
+    pub fn under(&self, strain: Option<Strain>) -> Self {
+        Self { strain, ..self.clone() }
     }
 
     pub fn set_sync_time(&self, time: Millis) {
@@ -76,9 +97,23 @@ impl Drive {
             self.replicas.sync();
         }
     }
+
+    /// Has followers put off applying for most of the time, now for less than they can and now more.
+    async fn keep_bursting(self, env: Env) {
+        loop {
+            for (is_in_burst, millis) in [(true, 3000), (false, 300)] {
+                self.replicas.set_in_burst(is_in_burst);
+                sleep(env.jitter(Duration::from_millis(millis))).await;
+            }
+        }
+    }
 }
 
 impl Home for Drive {
+    fn lock_room(&self) -> usize {
+        self.strain.map_or(shoal_shard::LOCK_ROOM, |strain| strain.lock_room)
+    }
+
     fn recall(&self) -> Option<Edition> {
         self.map.lock().clone()
     }
@@ -94,6 +129,9 @@ impl Home for Drive {
 
 pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive) {
     tokio::spawn(drive.clone().keep_syncing());
+    if drive.strain.is_some() {
+        tokio::spawn(drive.clone().keep_bursting(env.clone()));
+    }
     let platform = Arc::new(Tasks { env: env.clone(), disk: drive.replicas.clone() });
     let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
     let end = match config.role {

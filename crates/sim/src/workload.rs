@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use futures_util::future::{OptionFuture, join_all};
 use shoal_client::Client;
 use shoal_proto::meta::RenameMode;
-use shoal_proto::{Entry, Errno, FileId, Kind};
+use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Name};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -20,6 +21,7 @@ pub const SMALL_BLOCK_BYTES: usize = 1000;
 /// Two of these are erasure-coded. They cost time, so few runs have them.
 const LARGE_BLOCK_BYTES: usize = 140_000;
 const KINDS_OF_OP: usize = 20;
+const HOARDED_AT_ONCE: usize = 20;
 
 /// What all clients share. They tell each other of inodes out of band, as programs pass on paths.
 #[derive(Clone)]
@@ -94,13 +96,27 @@ impl Workload {
         self.pace.set(Pace::Stopped);
     }
 
-    /// Three programs on one client.
-    pub async fn run(self, host: Host, client: Client, mut rng: Rng) {
+    /// Three programs on one client, and perhaps a fourth that hoards locks.
+    pub async fn run(self, host: Host, client: Client, mut rng: Rng, hoards: bool) {
         let data = Mutex::new(());
         let mut program = |habit| self.program(host, &client, &data, habit, rng.fork());
-        tokio::join!(biased; program(Habit::Work), program(Habit::Work), program(Habit::Watch));
+        let hoarder = OptionFuture::from(hoards.then(|| self.hoard(&client)));
+        tokio::join!(biased; program(Habit::Work), program(Habit::Work), program(Habit::Watch), hoarder);
         // A mount stays up when its programs end, and still answers recalls.
         std::future::pending().await
+    }
+
+    /// Looks for ever new names that nobody makes, and so is granted a lock on the absence of each.
+    async fn hoard(&self, client: &Client) {
+        for round in (0..).take_while(|_| self.pace.get() != Pace::Stopped) {
+            let look = async |number| {
+                let name = Name::new(format!("absent {round} {number}")).expect("it is a name");
+                assert!(client.lookup(&Caller::root(), FileId::ROOT, &name).await.is_err());
+            };
+            join_all((0..HOARDED_AT_ONCE).map(look)).await;
+            sleep(Duration::from_millis(if self.pace.get() == Pace::Busy { 100 } else { 2000 }))
+                .await;
+        }
     }
 
     async fn program(

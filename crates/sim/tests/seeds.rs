@@ -1,7 +1,7 @@
 //! A slice of the seeds. `cargo run --release -p shoal-sim -- 0 10000` runs more.
 
 use parking_lot::Mutex;
-use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, Fault, Summary};
+use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, Summary};
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -28,6 +28,12 @@ fn every_promise_is_kept_under_random_faults() {
 fn every_promise_is_kept_when_tables_are_lost_too() {
     let total = pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30);
     assert!(total.faults[&Fault::LostTable] >= 10, "{total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() {
+    let total = pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30);
+    assert!(total.changes > 1000, "it did too little: {total:?}");
 }
 
 #[test]

@@ -61,7 +61,15 @@ pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
 
 fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
     let capability_key = CapabilityKey([1; 32]);
-    Shard::new(Config { id, name_key: NAME_KEY, shards, capability_key, squash_root: false, seed })
+    Shard::new(Config {
+        id,
+        name_key: NAME_KEY,
+        shards,
+        capability_key,
+        squash_root: false,
+        lock_room: shoal_shard::LOCK_ROOM,
+        seed,
+    })
 }
 
 impl World {

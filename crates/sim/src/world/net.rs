@@ -38,6 +38,9 @@ struct State {
     cuts: BTreeSet<(Host, Host)>,
     dark: BTreeSet<Host>,
     digest: u64,
+    /// How often each host has been connected to by each other.
+    #[cfg(test)]
+    connections: BTreeMap<(Host, Host), usize>,
 }
 
 struct Pipe {
@@ -97,6 +100,8 @@ impl Network {
             cuts: BTreeSet::new(),
             dark: BTreeSet::new(),
             digest: 0,
+            #[cfg(test)]
+            connections: BTreeMap::new(),
         })))
     }
 
@@ -136,6 +141,11 @@ impl Network {
     /// A hash of every byte that has arrived anywhere, and when.
     pub fn digest(&self) -> u64 {
         self.0.lock().digest
+    }
+
+    #[cfg(test)]
+    pub fn connections(&self, from: Host, to: Host) -> usize {
+        self.0.lock().connections.get(&(from, to)).copied().unwrap_or(0)
     }
 
     /// Delivers what is due, and says to whom.
@@ -183,6 +193,8 @@ impl Port {
         if state.is_cut(self.host, peer) || state.is_cut(peer, self.host) {
             return None;
         }
+        #[cfg(test)]
+        state.connections.entry((self.host, peer)).and_modify(|count| *count += 1).or_insert(1);
         let incoming = state.next_pipe;
         state.next_pipe += 2;
         for (id, from, to) in [(incoming, peer, self.host), (incoming ^ 1, self.host, peer)] {
