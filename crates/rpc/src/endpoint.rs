@@ -45,6 +45,11 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// Whether no file operation, and no server, waits for such a connection.
+    pub(crate) fn can_wait(self, peer: Identity) -> bool {
+        matches!(self, Self::Manager | Self::Deputy) && !matches!(peer, Identity::Server(_))
+    }
+
     pub(crate) fn admits(self, peer: Identity) -> bool {
         match self {
             Self::Consensus

@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::keyring::Keys;
 use crate::tls::{self, Binding};
+use crate::turnstile::Turnstile;
 use crate::{Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
@@ -176,6 +177,7 @@ pub(crate) async fn introduce(
 pub(crate) async fn admit(
     mut stream: Box<dyn Stream>,
     endpoint: &Endpoint,
+    turnstile: &Turnstile,
     is_served: impl FnOnce(Lane) -> bool,
 ) -> Result<Admitted, DialError> {
     let hello: Hello = match receive(&mut *stream).await {
@@ -203,6 +205,10 @@ pub(crate) async fn admit(
             return Err(rejection.into());
         }
     };
+
+    if hello.lane.can_wait(hello.identity) {
+        turnstile.pass(&mut *stream).await?;
+    }
 
     let mut binding = None;
     if endpoint.requires_tls {

@@ -24,6 +24,7 @@ mod system;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod turnstile;
 
 pub use call::{CallError, Remote};
 pub use connection::{Closed, Connection};

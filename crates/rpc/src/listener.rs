@@ -18,6 +18,7 @@ use crate::env::Counted;
 use crate::frame::Inbox;
 use crate::handshake::Admitted;
 use crate::seats::{SWEEP_PERIOD, Seat, Seats};
+use crate::turnstile::Turnstile;
 use crate::{Accept, Closed, Connection, Endpoint, Identity, Lane, Stream, handshake, liveness};
 
 /// Generous, since a dialer may be one of thousands in a process that all connect at once.
@@ -72,6 +73,7 @@ impl Listener {
 
 async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
     let (seats, mut handshakes) = (Arc::new(Seats::default()), JoinSet::new());
+    let turnstile = Arc::new(Turnstile::default());
     let mut sweeps = interval(SWEEP_PERIOD);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -88,7 +90,8 @@ async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
         let is_short_of_files = match accepted {
             Ok(stream) => {
                 let (seat, counted) = (seats.take(), endpoint.env().count_connection());
-                handshakes.spawn(greet(endpoint.clone(), lanes.clone(), stream, seat, counted));
+                let (lanes, turnstile) = (lanes.clone(), turnstile.clone());
+                handshakes.spawn(greet(endpoint.clone(), lanes, turnstile, stream, seat, counted));
                 endpoint.env().is_out_of_connections()
             }
             Err(error) => {
@@ -106,12 +109,13 @@ async fn accept(endpoint: Endpoint, mut socket: Box<dyn Accept>, lanes: Lanes) {
 async fn greet(
     endpoint: Endpoint,
     lanes: Lanes,
+    turnstile: Arc<Turnstile>,
     stream: Box<dyn Stream>,
     seat: Seat,
     counted: Counted,
 ) {
     let is_served = |lane| lanes.lock().contains_key(&lane);
-    let handshake = Box::pin(handshake::admit(stream, &endpoint, is_served));
+    let handshake = Box::pin(handshake::admit(stream, &endpoint, &turnstile, is_served));
     let outcome = tokio::select! {
         biased;
         () = seat.outbox().closed() => None,

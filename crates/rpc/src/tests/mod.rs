@@ -70,7 +70,7 @@ impl World {
 
     fn echo_as(&self, server: &Endpoint) -> Listener {
         let listener = server.listen(address(SERVER)).unwrap();
-        for lane in [Lane::Object, Lane::Consensus] {
+        for lane in [Lane::Object, Lane::Consensus, Lane::Manager] {
             let served = self.served.clone();
             tokio::spawn(listener.open(lane).serve(move |caller, delay: Duration, payload| {
                 served.lock().push(caller);

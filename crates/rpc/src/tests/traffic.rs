@@ -142,3 +142,16 @@ async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order(
         assert_eq!(arrivals.recv().await, Some(number));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_dials_a_manager_behind_a_crowd_of_clients_is_served_before_most() {
+    const CLIENTS: usize = CONNECTION_LIMIT - 10;
+    let (world, mut calls) = (World::new(), JoinSet::new());
+    let _manager = world.echo();
+    for caller in std::iter::repeat_n(world.guest(2), CLIENTS).chain([world.server(3)]) {
+        calls.spawn(async move { ping(&Echo::new(&caller, target(SERVER), Lane::Manager)).await });
+    }
+    assert!(calls.join_all().await.iter().all(Result::is_ok));
+    let ahead = world.served().iter().take_while(|caller| **caller == Identity::Guest).count();
+    assert!(ahead < CLIENTS / 4, "{ahead} clients came first");
+}
