@@ -163,7 +163,7 @@ impl Client {
         intent: Intent,
     ) -> Result<(Entry, Option<Node>), Errno> {
         let cached = || {
-            let found = self.peek(|cache, now| cache.lookup(now, dir, name))?;
+            let found = self.0.tenure.read().look_up(dir, name)?;
             let may_search = found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE);
             Some(may_search.map(|()| Answer::Found(found)))
         };
@@ -213,8 +213,8 @@ impl Client {
 
     /// Only the same user shares a request, so that its refusal holds for all who do.
     ///
-    /// A lapsed lease gets no request of its own: asking the question again renews it in the same
-    /// round trip, and with it every other lock on that shard.
+    /// A lease that has lapsed gets no request of its own: asking the question again renews it in
+    /// the same round trip, and with it every other lock on that shard.
     async fn share(
         &self,
         caller: &Caller,

@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Weak};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_data::Data;
 use shoal_proto::lock::{LockKey, Release};
-use shoal_proto::meta::{Answer, Change, Query, Refusal};
-use shoal_proto::{Caller, ShardId, Time};
+use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
+use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
 use shoal_session::{OpenError, Outcome, Recalls, Session};
 use tokio::runtime::Handle;
@@ -84,6 +85,25 @@ impl Tenure {
             cache.take_releases(shard)
         });
         self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change))
+    }
+
+    /// What the cache knows of a name. Leases are kept up only from here, so an idle client sends
+    /// nothing.
+    pub fn look_up(self: &Arc<Self>, dir: FileId, name: &Name) -> Option<Found> {
+        let (found, due) =
+            self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_upkeep(now)));
+        if !due.is_empty() {
+            self.keep_up(due);
+        }
+        found
+    }
+
+    fn keep_up(self: &Arc<Self>, shards: Vec<ShardId>) {
+        let tenure = self.clone();
+        self.runtime.spawn(async move {
+            let renew = |shard| tenure.learn(shard, Topic::Upkeep, tenure.session.keep_up(shard));
+            join_all(shards.into_iter().map(renew)).await;
+        });
     }
 
     /// The caller gets the answer itself, not what the cache makes of it, and so finishes even if

@@ -11,7 +11,7 @@ use crate::{NodeId, RequestSeq, ShardId};
 pub enum ToRelay {
     /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
     /// again to each new leader of the shard, until one answers.
-    Request { shard: ShardId, seq: RequestSeq, is_create: bool },
+    Request { shard: ShardId, seq: RequestSeq, purpose: Purpose },
     /// Carries a list of [`Release`](crate::lock::Release)s.
     Release { shard: ShardId },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
@@ -22,6 +22,16 @@ pub enum ToRelay {
     AskPass,
     /// The objects that a `Pass` admitted have been moved.
     ReturnPass,
+}
+
+/// All that a relay knows of what a request asks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Other,
+    Create,
+    /// Renews a lease that has not yet lapsed. Nobody waits for it.
+    Upkeep,
 }
 
 /// From a metadata server to a session that is connected to it.

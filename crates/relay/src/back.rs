@@ -5,13 +5,14 @@ use shoal_rpc::Lane;
 use smallvec::SmallVec;
 
 use crate::front::HOLD;
+use crate::pacer::Haste;
 
 /// How a request came.
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub relay: NodeId,
     pub lane: Lane,
-    pub is_lone: bool,
+    pub haste: Haste,
 }
 
 type Origins = SmallVec<[Origin; 1]>;
@@ -48,7 +49,7 @@ impl Back {
 
     pub fn take(&mut self, session: SessionId, seq: RequestSeq) -> Origins {
         let noted = self.unanswered.remove(&(session, seq)).map(|(origins, ..)| origins);
-        let latest = |relay| Origin { relay, lane: Lane::Forward, is_lone: false };
+        let latest = |relay| Origin { relay, lane: Lane::Forward, haste: Haste::Burst };
         noted.unwrap_or_else(|| self.relay_of(session).map(latest).into_iter().collect())
     }
 

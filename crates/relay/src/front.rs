@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{Histogram, histogram};
+use shoal_proto::relay::Purpose;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 
-use crate::pacer::Linger;
+use crate::pacer::{Haste, Linger};
 use crate::storm::{self, Storm};
 
 /// The most that is held, for one session and for all. Anything more is refused as an overload.
@@ -30,13 +31,25 @@ pub type Key = (SessionId, RequestSeq);
 pub struct Arrival {
     pub seq: RequestSeq,
     pub shard: ShardId,
-    pub is_create: bool,
+    pub purpose: Purpose,
     pub request: Bytes,
 }
 
+/// Requests that come together are a burst only if they are of one class.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Small,
+    Large,
+    Upkeep,
+}
+
 impl Arrival {
-    pub fn is_large(&self) -> bool {
-        self.request.len() > SMALL_BYTES
+    pub fn class(&self) -> Class {
+        match self.purpose {
+            _ if self.request.len() > SMALL_BYTES => Class::Large,
+            Purpose::Upkeep => Class::Upkeep,
+            Purpose::Create | Purpose::Other => Class::Small,
+        }
     }
 }
 
@@ -45,8 +58,8 @@ pub struct Held {
     pub request: Bytes,
     pub lane: Lane,
     pub place: Place,
-    /// It came by itself, so its client probably does nothing but wait for it.
-    pub is_lone: bool,
+    pub haste: Haste,
+    class: Class,
     is_create: bool,
     burst: u64,
     since: Time,
@@ -58,7 +71,7 @@ pub enum Place {
     With(NodeId),
 }
 
-/// Requests of one size that came in one read. Their replies should go back in one packet.
+/// Requests of one class that came in one read. Their replies should go back in one packet.
 #[derive(Clone, Copy)]
 struct Burst {
     unanswered: usize,
@@ -86,6 +99,8 @@ pub struct Front {
     held: HashMap<Key, Held>,
     clients: HashMap<SessionId, Tally>,
     bytes: usize,
+    /// How many of those held are upkeep.
+    upkeep: usize,
     bursts: HashMap<u64, Burst>,
     last_burst: u64,
     latency: Histogram,
@@ -97,6 +112,7 @@ impl Front {
             held: HashMap::default(),
             clients: HashMap::default(),
             bytes: 0,
+            upkeep: 0,
             bursts: HashMap::default(),
             last_burst: 0,
             storm: Storm::default(),
@@ -104,8 +120,9 @@ impl Front {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.held.len()
+    /// How many requests somebody waits for.
+    pub fn awaited(&self) -> usize {
+        self.held.len() - self.upkeep
     }
 
     /// Returns the requests that it now holds, and those for which there was no room.
@@ -119,13 +136,13 @@ impl Front {
         let (mut taken, mut refused) = (Vec::with_capacity(size), Vec::new());
         self.last_burst += 1;
         for arrival in burst {
-            let (key, is_large) = ((session, arrival.seq), arrival.is_large());
+            let (key, class) = ((session, arrival.seq), arrival.class());
             self.remove(key);
             if !self.take_room(session, &arrival) {
                 refused.push(arrival.seq);
                 continue;
             }
-            let is_stormy = !is_large && size >= storm::BURST_SIZE;
+            let is_stormy = class == Class::Small && size >= storm::BURST_SIZE;
             let burst =
                 self.bursts.entry(self.last_burst).or_insert(Burst { unanswered: 0, is_stormy });
             if burst.is_stormy {
@@ -133,16 +150,23 @@ impl Front {
             }
             burst.unanswered += 1;
             taken.push(arrival.seq);
-            if arrival.is_create {
+            let is_create = arrival.purpose == Purpose::Create;
+            if is_create {
                 self.storm.note_create(session);
             }
+            let haste = match class {
+                Class::Upkeep => Haste::Upkeep,
+                _ if size == 1 && !self.is_deep(session) => Haste::Lone,
+                _ => Haste::Burst,
+            };
             let held = Held {
                 shard: arrival.shard,
                 request: arrival.request,
-                lane: if is_large { Lane::Bulk } else { Lane::Forward },
+                lane: if class == Class::Large { Lane::Bulk } else { Lane::Forward },
                 place: Place::AwaitingLeader,
-                is_lone: size == 1 && !self.is_deep(session),
-                is_create: arrival.is_create,
+                haste,
+                class,
+                is_create,
                 burst: self.last_burst,
                 since: now,
             };
@@ -160,12 +184,15 @@ impl Front {
         let (held, burst) = self.remove(key)?;
         if burst.is_stormy {
             self.storm.note_headway(now);
-        } else if held.is_lone && held.is_create {
+        } else if held.haste == Haste::Lone && held.is_create {
             self.storm.note_straggler(now);
         }
-        self.latency.record(now - held.since);
-        let company = match burst.unanswered {
-            0 => self.is_deep(session).then_some(Linger::Company),
+        if held.haste != Haste::Upkeep {
+            self.latency.record(now - held.since);
+        }
+        let company = match (burst.unanswered, held.haste) {
+            (0, _) => self.is_deep(session).then_some(Linger::Company),
+            (_, Haste::Upkeep) => Some(Linger::Leisure),
             _ => Some(Linger::Gather),
         };
         let (bytes, is_create) = (held.request.len(), held.is_create);
@@ -194,7 +221,8 @@ impl Front {
 
     fn take_room(&mut self, session: SessionId, arrival: &Arrival) -> bool {
         // The last of the room is kept for small requests.
-        let all_bytes = if arrival.is_large() { ALL_BYTES / 2 } else { ALL_BYTES };
+        let class = arrival.class();
+        let all_bytes = if class == Class::Large { ALL_BYTES / 2 } else { ALL_BYTES };
         if self.held.len() >= ALL_REQUESTS || self.bytes >= all_bytes {
             return false;
         }
@@ -203,9 +231,10 @@ impl Front {
             return false;
         }
         tally.requests += 1;
-        tally.small_requests += usize::from(!arrival.is_large());
+        tally.small_requests += usize::from(class == Class::Small);
         tally.bytes += arrival.request.len();
         self.bytes += arrival.request.len();
+        self.upkeep += usize::from(class == Class::Upkeep);
         true
     }
 
@@ -214,9 +243,10 @@ impl Front {
         let held = self.held.remove(&key)?;
         let tally = self.clients.get_mut(&session).expect("every held request is counted");
         tally.requests -= 1;
-        tally.small_requests -= usize::from(held.lane != Lane::Bulk);
+        tally.small_requests -= usize::from(held.class == Class::Small);
         tally.bytes -= held.request.len();
         self.bytes -= held.request.len();
+        self.upkeep -= usize::from(held.class == Class::Upkeep);
         if tally.requests == 0 {
             self.clients.remove(&session);
         }

@@ -3,15 +3,16 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
+use crate::pacer::Haste;
+
 /// The head of a frame. The payload is as the client or the shard encoded it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
-    /// `is_lone` says that it is no part of a burst.
     Request {
         session: SessionId,
         shard: ShardId,
         seq: RequestSeq,
-        is_lone: bool,
+        haste: Haste,
     },
     /// Goes back over the connection that the request came by, so that the relay knows when a
     /// reply may have been lost.

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
 const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
@@ -15,6 +17,36 @@ const LONGEST: Duration = Duration::from_millis(10);
 const COMPANY_FACTOR: u32 = 6;
 /// How much longer a part of a client's replies waits for the rest.
 const GATHER_FACTOR: u32 = 16;
+/// Well within what is left of a lease when its upkeep is sent.
+const LEISURE: Duration = Duration::from_millis(100);
+
+/// How badly a request's client wants the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Haste {
+    /// It came by itself, so its client probably does nothing but wait for it.
+    Lone,
+    Burst,
+    /// Nobody waits for it, so it lingers even on an idle server.
+    Upkeep,
+}
+
+impl Haste {
+    pub fn to_leader(self, load: usize) -> Urgency {
+        match self {
+            Self::Lone => Linger::Brief.urgency(load),
+            Self::Burst => Linger::Batch.urgency(load),
+            Self::Upkeep => Linger::Leisure.urgency(load),
+        }
+    }
+
+    pub fn to_relay(self, load: usize) -> Urgency {
+        match self {
+            // They came together, and are answered together.
+            Self::Upkeep => Urgency::After(Linger::Brief),
+            _ => self.to_leader(load),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -32,17 +64,16 @@ pub enum Linger {
     Company,
     /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
+    /// Upkeep, which goes along with anything else.
+    Leisure,
 }
 
 impl Linger {
-    pub const ALL: [Self; 4] = [Self::Brief, Self::Batch, Self::Company, Self::Gather];
-
-    pub fn between_servers(is_lone: bool) -> Self {
-        if is_lone { Self::Brief } else { Self::Batch }
-    }
+    pub const ALL: [Self; 5] =
+        [Self::Brief, Self::Batch, Self::Company, Self::Gather, Self::Leisure];
 
     pub fn urgency(self, load: usize) -> Urgency {
-        if load < BUSY { Urgency::Now } else { Urgency::After(self) }
+        if load < BUSY && self != Self::Leisure { Urgency::Now } else { Urgency::After(self) }
     }
 
     pub fn span(self, load: usize) -> Duration {
@@ -53,6 +84,7 @@ impl Linger {
             Self::Batch => batch,
             Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,
+            Self::Leisure => LEISURE,
         }
     }
 }

@@ -141,7 +141,7 @@ impl<W: Wires> Router<W> {
 
     /// How many requests this server has under way.
     pub fn load(&self) -> usize {
-        self.front.len().max(self.back.len())
+        self.front.awaited().max(self.back.len())
     }
 
     /// Takes all that one read brought, so that a burst is known for one from its first request.
@@ -155,12 +155,12 @@ impl<W: Wires> Router<W> {
             return self.tell(session, FromRelay::Ended);
         }
         self.heard.insert(session);
-        let (mut small, mut large) = (Vec::new(), Vec::new());
+        let mut bursts: [Vec<Arrival>; 3] = Default::default();
         for (head, payload) in messages {
             match head {
-                ToRelay::Request { shard, seq, is_create } => {
-                    let arrival = Arrival { seq, shard, is_create, request: payload };
-                    if arrival.is_large() { &mut large } else { &mut small }.push(arrival);
+                ToRelay::Request { shard, seq, purpose } => {
+                    let arrival = Arrival { seq, shard, purpose, request: payload };
+                    bursts[arrival.class() as usize].push(arrival);
                 }
                 ToRelay::Release { shard } => {
                     self.releases += 1;
@@ -193,7 +193,7 @@ impl<W: Wires> Router<W> {
                 }
             }
         }
-        for burst in [small, large] {
+        for burst in bursts {
             let (taken, refused) = self.front.hold(now, session, burst);
             taken.into_iter().for_each(|seq| self.forward(now, (session, seq)));
             refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
@@ -226,8 +226,8 @@ impl<W: Wires> Router<W> {
         payload: Bytes,
     ) {
         match hop {
-            Hop::Request { session, shard, seq, is_lone } => {
-                self.back.note(now, session, seq, shard, Origin { relay: server, lane, is_lone });
+            Hop::Request { session, shard, seq, haste } => {
+                self.back.note(now, session, seq, shard, Origin { relay: server, lane, haste });
                 self.wires.deliver(shard, Sender::Requester(session, seq), payload);
             }
             Hop::Reply { session, seq, fate } => {
@@ -256,8 +256,8 @@ impl<W: Wires> Router<W> {
     pub fn emit(&mut self, now: Time, shard: ShardId, output: Emitted) {
         match output {
             Emitted::Reply(session, seq, fate, payload) => {
-                for Origin { relay, lane, is_lone } in self.back.take(session, seq) {
-                    let urgency = Linger::between_servers(is_lone).urgency(self.load());
+                for Origin { relay, lane, haste } in self.back.take(session, seq) {
+                    let urgency = haste.to_relay(self.load());
                     let hop = Hop::Reply { session, seq, fate };
                     self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), urgency);
                 }
@@ -363,11 +363,11 @@ impl<W: Wires> Router<W> {
     fn forward(&mut self, now: Time, key @ (session, seq): Key) {
         let load = self.load();
         let Some(held) = self.front.get_mut(key) else { return };
-        let Held { shard, lane, is_lone, .. } = *held;
+        let Held { shard, lane, haste, .. } = *held;
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
-        let (hop, request) = (Hop::Request { session, shard, seq, is_lone }, held.request.clone());
-        let urgency = Linger::between_servers(is_lone).urgency(load);
+        let (hop, request) = (Hop::Request { session, shard, seq, haste }, held.request.clone());
+        let urgency = haste.to_leader(load);
         self.pass(now, Wire::Dialled(leader, lane), hop, request, urgency);
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::lock::Release;
 use shoal_proto::meta::{Body, Change, Query, Request};
+use shoal_proto::relay::Purpose;
 use shoal_proto::{Caller, HashMap, NodeId, RequestSeq, ShardId, Slot, Time, codec};
 use tokio::sync::oneshot;
 
@@ -27,13 +28,14 @@ pub struct Errand {
 pub enum Ask {
     Query(Query),
     Change(Change),
+    Upkeep,
 }
 
 pub struct Call {
     pub shard: ShardId,
     /// Encoded once, so that every copy is the same request.
     pub request: Bytes,
-    pub is_create: bool,
+    pub purpose: Purpose,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -61,6 +63,8 @@ impl Call {
 pub struct Calls {
     last_seq: RequestSeq,
     open: BTreeMap<RequestSeq, Call>,
+    /// How many of those are upkeep.
+    upkeep: usize,
     /// Only of shards with a change under way.
     slots: HashMap<ShardId, Slots>,
 }
@@ -90,10 +94,15 @@ impl Slots {
 impl Calls {
     /// Returns the call to send now, unless it must wait for a slot.
     pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
-        let is_create = matches!(errand.ask, Ask::Change(Change::Create { .. }));
+        let purpose = match errand.ask {
+            Ask::Change(Change::Create { .. }) => Purpose::Create,
+            Ask::Upkeep => Purpose::Upkeep,
+            _ => Purpose::Other,
+        };
         let may_give_up = !matches!(errand.ask, Ask::Change(Change::Lock { .. }));
         let (slot, body) = match errand.ask {
             Ask::Query(query) => (None, Body::Query(query)),
+            Ask::Upkeep => (None, Body::Query(Query::Renew { open: Vec::new() })),
             Ask::Change(change) => {
                 let slots = self.slots.entry(errand.shard).or_default();
                 let Some(slot) = slots.take() else {
@@ -109,7 +118,7 @@ impl Calls {
         let call = Call {
             shard,
             request: codec::encode(&Request { seq, caller, released, body }).into(),
-            is_create,
+            purpose,
             first_sent: now,
             via: None,
             due: now,
@@ -118,6 +127,7 @@ impl Calls {
             slot,
             may_give_up,
         };
+        self.upkeep += usize::from(purpose == Purpose::Upkeep);
         self.open.insert(seq, call);
         Some(seq)
     }
@@ -125,6 +135,7 @@ impl Calls {
     /// Returns the call, if it was still open, and another to send if its slot was waited for.
     pub fn finish(&mut self, now: Time, seq: RequestSeq) -> Option<(Call, Option<RequestSeq>)> {
         let call = self.open.remove(&seq)?;
+        self.upkeep -= usize::from(call.purpose == Purpose::Upkeep);
         let Some(slot) = call.slot else { return Some((call, None)) };
         let slots = self.slots.get_mut(&call.shard).expect("a change holds a slot");
         slots.free(slot);
@@ -136,8 +147,9 @@ impl Calls {
         Some((call, next))
     }
 
-    pub fn len(&self) -> usize {
-        self.open.len()
+    /// How many of them somebody waits for.
+    pub fn awaited(&self) -> usize {
+        self.open.len() - self.upkeep
     }
 
     pub fn get_mut(&mut self, seq: RequestSeq) -> Option<&mut Call> {

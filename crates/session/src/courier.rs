@@ -8,7 +8,7 @@ use shoal_config::RoutePolicy;
 use shoal_proto::lock::Release;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
-use shoal_proto::relay::{ToRelay, Weather};
+use shoal_proto::relay::{Purpose, ToRelay, Weather};
 use shoal_proto::time::LEASE;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
@@ -113,12 +113,12 @@ impl<W: Wires> Courier<W> {
 
     /// `may_dial` says whether the process can spare a connection for a shortcut.
     pub fn answered(&mut self, now: Time, leader: NodeId, reply: Reply, may_dial: bool) {
-        let open = self.calls.len();
+        let open = self.calls.awaited();
         let Some(call) = self.calls.get_mut(reply.seq) else { return };
         if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
             return self.refused(now, reply.seq);
         }
-        let is_steady = self.routes.answered(now, call, leader, open);
+        let is_steady = call.purpose != Purpose::Upkeep && self.routes.answered(now, call, leader, open);
         if is_steady && may_dial {
             self.connect(now, leader, Duration::ZERO);
         }
@@ -272,7 +272,8 @@ impl<W: Wires> Courier<W> {
             return self.fail(now, seq, Errno::TooLarge);
         }
         let shard = call.shard;
-        let server = if self.routes.called(now) { self.links.relay } else { self.route(shard) };
+        let has_company = call.purpose == Purpose::Upkeep || self.routes.called(now);
+        let server = if has_company { self.links.relay } else { self.route(shard) };
         self.send(now, seq, server);
     }
 
@@ -280,7 +281,7 @@ impl<W: Wires> Courier<W> {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
         call.due = now + SILENCE.mul_f64(self.skew);
-        let head = ToRelay::Request { shard: call.shard, seq, is_create: call.is_create };
+        let head = ToRelay::Request { shard: call.shard, seq, purpose: call.purpose };
         if !self.wires.send(server, head, &call.request) {
             self.refused(now, seq);
         }

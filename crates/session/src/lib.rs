@@ -183,6 +183,11 @@ impl Session {
         self.call(Errand { shard, caller, released, ask: Ask::Change(change) })
     }
 
+    /// Renews a lease that has a while to run. That is slow, and costs the servers hardly a packet.
+    pub fn keep_up(&self, shard: ShardId) -> impl Future<Output = Outcome> + Send + use<> {
+        self.call(Errand { shard, caller: Caller::root(), released: Vec::new(), ask: Ask::Upkeep })
+    }
+
     fn call(&self, errand: Errand) -> impl Future<Output = Outcome> + Send + use<> {
         let (waiter, outcome) = oneshot::channel();
         self.0.shared.with(|courier, now| courier.begin(now, errand, waiter));

@@ -83,6 +83,7 @@ impl Fact {
 pub enum Topic {
     Name(FileId, Name),
     Listing(FileId),
+    Upkeep,
     Other,
 }
 

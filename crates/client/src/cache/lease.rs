@@ -1,5 +1,7 @@
 //! A session's standing with one shard.
 
+use std::time::Duration;
+
 use hashlink::LinkedHashMap;
 use shoal_proto::Time;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
@@ -7,6 +9,11 @@ use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::time::LEASE;
 
 use super::fact::Fact;
+
+/// A lease is worth keeping up for this long after a path led through its shard.
+const WORTH_KEEPING: Duration = Duration::from_secs(2);
+/// Its upkeep is due when this much of it is left: time for the next round, and for the answer.
+const UPKEEP_MARGIN: Duration = Duration::from_millis(450);
 
 /// A lock, and what it vouches for.
 pub struct Held {
@@ -25,6 +32,8 @@ pub struct Lease {
     released_through: Option<Stamp>,
     /// Dropped, and waiting for a request to ride on.
     untold: Vec<Release>,
+    kept_until: Time,
+    is_upkeep_under_way: bool,
 }
 
 impl Lease {
@@ -36,6 +45,24 @@ impl Lease {
 
     pub fn end(&self) -> Time {
         self.end
+    }
+
+    pub fn note_descent(&mut self, now: Time) {
+        self.kept_until = now + WORTH_KEEPING;
+    }
+
+    pub fn is_worth_keeping(&self, now: Time) -> bool {
+        now < self.kept_until
+    }
+
+    /// Whether to send its upkeep now. One at a time, so that a slow shard gets fewer.
+    pub fn begin_upkeep(&mut self, now: Time) -> bool {
+        let is_due = self.is_worth_keeping(now) && self.end <= now + UPKEEP_MARGIN;
+        is_due && !std::mem::replace(&mut self.is_upkeep_under_way, true)
+    }
+
+    pub fn end_upkeep(&mut self) {
+        self.is_upkeep_under_way = false;
     }
 
     /// Whether the shard still knows of a lock with this stamp.

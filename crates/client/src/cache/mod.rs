@@ -10,6 +10,8 @@ mod lease;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
@@ -21,6 +23,10 @@ use lease::{Held, Lease};
 
 /// A session keeps so many of a shard's locks however scarce they are: enough for its paths.
 const FEWEST_LOCKS: usize = 256;
+/// A session whose paths lead through so many shards keeps their leases up, in rounds this far
+/// apart. Each that lapsed would cost a path one more round trip, and both ends a packet.
+const MANY_SHARDS: usize = 8;
+const UPKEEP_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Cache {
     pub hints: Hints,
@@ -33,6 +39,7 @@ pub struct Cache {
     /// The sum of [`Fact::weight`] over those.
     weight: usize,
     capacity: usize,
+    next_upkeep: Time,
 }
 
 impl Cache {
@@ -46,6 +53,7 @@ impl Cache {
             urgent: Vec::new(),
             weight: 0,
             capacity,
+            next_upkeep: Time::default(),
         }
     }
 
@@ -63,8 +71,24 @@ impl Cache {
             _ => Some(self.subdir(now, shard, dir, name)?),
         };
         let access = self.access(now, shard, dir)?;
+        if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
+            self.leases.get_mut(&shard)?.note_descent(now);
+        }
         let dir = DirView { access, stripes: self.hints.stripes(dir) };
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
+    }
+
+    /// The shards whose leases should be renewed now. The reply to each is about [`Topic::Upkeep`].
+    pub fn begin_upkeep(&mut self, now: Time) -> Vec<ShardId> {
+        if now < self.next_upkeep {
+            return Vec::new();
+        }
+        self.next_upkeep = now + UPKEEP_PERIOD;
+        if self.leases.values().filter(|lease| lease.is_worth_keeping(now)).count() < MANY_SHARDS {
+            return Vec::new();
+        }
+        let leases = self.leases.iter_mut();
+        leases.filter_map(|(shard, lease)| lease.begin_upkeep(now).then_some(*shard)).collect()
     }
 
     /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
@@ -125,6 +149,9 @@ impl Cache {
         grant: Option<(Grant, Time)>,
     ) {
         self.hints.handle_reply(now, topic, result);
+        if let Topic::Upkeep = topic {
+            self.leases.entry(shard).or_default().end_upkeep();
+        }
         let Some((mut grant, first_sent)) = grant else { return };
         let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
         if grant.is_scarce {
