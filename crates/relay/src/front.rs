@@ -181,11 +181,12 @@ impl Front {
 
     pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
         self.storm.pass_time(now);
+        if self.held.get(&key)?.is_create {
+            self.storm.note_creation(now);
+        }
         let (held, burst) = self.remove(key)?;
         if burst.is_stormy {
             self.storm.note_headway(now);
-        } else if held.haste == Haste::Lone && held.is_create {
-            self.storm.note_straggler(now);
         }
         if held.haste != Haste::Upkeep {
             self.latency.record(now - held.since);
@@ -255,6 +256,9 @@ impl Front {
         let burst = *burst;
         if burst.is_stormy {
             self.storm.note_departure(burst.unanswered == 0);
+        }
+        if held.is_create {
+            self.storm.forget_create();
         }
         if burst.unanswered == 0 {
             self.bursts.remove(&held.burst);

@@ -13,8 +13,9 @@ const LULL: Duration = Duration::from_millis(50);
 /// What is left of the bursts is no storm once none of it has been answered for this long. It waits
 /// for a dead server, and the others may as well take data meanwhile.
 const STANDSTILL: Duration = Duration::from_millis(100);
-/// The kernel makes a mount's creates one at a time, so they trail the bursts. They keep the storm
-/// going, but only for this long, since any steady writer looks the same.
+/// The last creates keep a storm going, since data would hold them up most: those of a slow server,
+/// and a mount's, which the kernel makes one at a time. But only for this long, since any steady
+/// writer looks the same.
 const LONGEST_TAIL: Duration = Duration::from_millis(500);
 /// There is a *crowd* while so many sessions have made files in this tick or the last. They need no
 /// bursts and no slow answers for that: the first few's data could slow the rest to a trickle.
@@ -25,8 +26,10 @@ pub struct Storm {
     /// How many such bursts await answers, and how many answers.
     bursts: usize,
     requests: usize,
+    /// How many creates await answers, in bursts or not.
+    creates: usize,
     last_headway: Time,
-    last_seen_in_bursts: Time,
+    tail_ends: Time,
     until: Time,
     creators: HashSet<SessionId>,
     creators_before: usize,
@@ -34,7 +37,9 @@ pub struct Storm {
 
 impl Storm {
     pub fn is_on(&self, now: Time) -> bool {
-        self.rages(now) || now < self.until
+        let awaits_creates = self.creates > 0 && now < self.last_headway + STANDSTILL;
+        let has_tail = now < self.until || awaits_creates;
+        self.rages(now) || has_tail && now < self.tail_ends
     }
 
     fn rages(&self, now: Time) -> bool {
@@ -64,9 +69,15 @@ impl Storm {
     }
 
     pub fn note_create(&mut self, session: SessionId) {
+        self.creates += 1;
         if self.creators.len() < CREATORS {
             self.creators.insert(session);
         }
+    }
+
+    /// A create has been answered or dropped.
+    pub fn forget_create(&mut self) {
+        self.creates -= 1;
     }
 
     pub fn tick(&mut self) {
@@ -76,14 +87,14 @@ impl Storm {
     /// To be called before a departure.
     pub fn pass_time(&mut self, now: Time) {
         if self.rages(now) {
-            (self.last_seen_in_bursts, self.until) = (now, now + LULL);
+            (self.until, self.tail_ends) = (now + LULL, now + LONGEST_TAIL);
         }
     }
 
-    /// A create that came by itself has been answered.
-    pub fn note_straggler(&mut self, now: Time) {
-        if now < self.until {
-            self.until = (now + LULL).min(self.last_seen_in_bursts + LONGEST_TAIL);
+    /// To be called before the departure of a create that has been answered.
+    pub fn note_creation(&mut self, now: Time) {
+        if self.is_on(now) {
+            (self.last_headway, self.until) = (now, now + LULL);
         }
     }
 }
