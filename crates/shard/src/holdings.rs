@@ -55,6 +55,9 @@ impl Turn<'_, '_> {
         file: FileId,
         session: SessionId,
     ) -> Result<(), Blocked> {
+        if self.cx.now < self.leader.writers_known_from {
+            return Err(self.block_until(id, self.leader.writers_known_from));
+        }
         let scope = Scope::One(LockKey::Write(file));
         holdings.flushing.take_if(|(flushing, _)| *flushing != file);
         let recall = || (file, self.leader.locks.recall(self.cx.now, scope, Some(session)));

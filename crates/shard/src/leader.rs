@@ -59,6 +59,8 @@ pub struct Leader {
     pub last_serial: u64,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
     pub changes_from: Time,
+    /// Until then a client may have writes that it has not yet taken our `Write` lock for.
+    pub writers_known_from: Time,
     pub jitter: fastrand::Rng,
 
     pub ops: HashMap<OpId, Box<Op>>,
@@ -86,7 +88,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time) -> Self {
+    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time, now: Time) -> Self {
         // No leader grants anything before the shard is formatted.
         let old_leases = if namespace.is_formatted() { LEASE_WITH_DRIFT } else { Duration::ZERO };
         Self {
@@ -94,6 +96,7 @@ impl Leader {
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
             changes_from: vacant_since + old_leases,
+            writers_known_from: now + old_leases,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
             unanswered: HashSet::default(),
@@ -319,6 +322,9 @@ impl Turn<'_, '_> {
     ) {
         let Asker { session, seq } = asker;
         let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
+        // Whoever cached an inode would not come and ask, and so not see an unknown writer's bytes.
+        let knows_writers = self.cx.now >= self.leader.writers_known_from;
+        let locks = locks.into_iter().filter(|key| knows_writers || !matches!(key, LockKey::Inode(_)));
         let grant =
             may_lease.then(|| self.leader.locks.grant(self.cx.now, session, locks)).flatten();
         self.cx

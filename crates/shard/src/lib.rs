@@ -115,7 +115,7 @@ impl Machine for Shard {
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since));
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since, cx.now));
         self.turn(cx).expect("just now").take_over();
         cx.outputs.push(Output::Leading(term));
     }
