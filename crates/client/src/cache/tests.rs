@@ -215,3 +215,34 @@ fn while_locks_are_scarce_a_reader_keeps_those_that_it_uses_and_gives_back_the_r
     let released = std::iter::from_fn(|| cache.poll_release()).map(|(_, locks)| locks.len());
     assert_eq!(released.sum::<usize>(), 8001 - (FEWEST_LOCKS + 1));
 }
+
+/// A cache that has, from time 0, a subdirectory in a directory on each of so many shards.
+fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
+    let mut cache = cache();
+    let dirs = Vec::from_iter((0..shards).map(|at| FileId::minted(ShardId(at), HOME, 1)));
+    for &dir in &dirs {
+        let locks = [cache.locate(dir, &name("sub")).1, LockKey::Access(dir)];
+        let Ok(Answer::Found(file)) = found(Stripes::ONE) else { unreachable!() };
+        let entry = Some(Entry { file: FILE, kind: Kind::Directory });
+        let answer = Ok(Answer::Found(Found { entry, node: None, ..file }));
+        let (topic, grant) = (Topic::Name(dir, name("sub")), (grant(1, 1, &locks), at(0)));
+        cache.handle_reply(at(0), dir.shard(), &topic, &answer, Some(grant));
+        assert!(cache.lookup(at(0), dir, &name("sub")).is_some());
+    }
+    (cache, dirs)
+}
+
+#[test]
+fn leases_are_kept_up_only_while_paths_lead_through_many_shards() {
+    assert_eq!(roamer(7).0.begin_upkeep(at(600)), []);
+    assert_eq!(roamer(8).0.begin_upkeep(at(2100)), []);
+
+    let (mut cache, dirs) = roamer(8);
+    assert_eq!(cache.begin_upkeep(at(300)), []);
+    assert_eq!(cache.begin_upkeep(at(600)).len(), 8);
+    let renewal = Some((grant(1, 2, &[]), at(600)));
+    cache.handle_reply(at(700), HOME, &Topic::Upkeep, &Ok(Answer::Done), renewal);
+    assert!(cache.lookup(at(1200), dirs[0], &name("sub")).is_some());
+    // The others have yet to answer.
+    assert_eq!(cache.begin_upkeep(at(1200)), [HOME]);
+}

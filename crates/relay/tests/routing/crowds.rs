@@ -90,6 +90,20 @@ async fn a_mount_that_creates_one_file_after_another_prolongs_a_storm_but_not_fo
 }
 
 #[tokio::test(start_paused = true)]
+async fn data_waits_for_the_last_creates_of_a_slow_server() {
+    let (mut world, sessions, others) = storm().await;
+    (0..5).for_each(|_| drop(create(&sessions[39])));
+    let last = arrivals(&mut world, 2 * MOMENT).await;
+    write_in_turn(&sessions[..1]);
+    others.iter().for_each(|other| world.reply(other, Ok(Answer::Done)));
+    for create in last {
+        assert_eq!(arrivals(&mut world, 7 * MOMENT).await.len(), 0);
+        world.reply(&create, Ok(Answer::Done));
+    }
+    assert_eq!(arrivals(&mut world, 8 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_storm_holds_back_no_data_for_long_and_none_of_those_who_have_no_part_in_it() {
     let (mut world, sessions, _unanswered) = storm().await;
     write_in_turn(&[sessions[0].clone(), world.open(RoutePolicy::Relay).await.0]);

@@ -336,6 +336,31 @@ async fn steady_traffic_stays_with_the_relay_only_if_it_is_both_deep_and_slow() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_upkeep_of_many_sessions_shares_its_packets_and_comes_back_in_time() {
+    const SESSIONS: u64 = 200;
+    let (mut world, mut sessions, mut calls) = (World::start().await, Vec::new(), Vec::new());
+    for _ in 0..SESSIONS {
+        sessions.push(world.open(RoutePolicy::Auto).await.0);
+    }
+    let before = world.packets_from_servers();
+    for ten in sessions.chunks(10) {
+        for (session, shard) in ten.iter().flat_map(|it| (0..SERVERS).map(move |at| (it, at))) {
+            calls.push(tokio::spawn(session.keep_up(ShardId(shard.into()))));
+        }
+        let arrived = arrivals(&mut world, MOMENT / 2).await;
+        arrived.iter().for_each(|upkeep| world.reply(upkeep, Ok(Answer::Done)));
+    }
+    for _ in 0..12 {
+        let arrived = arrivals(&mut world, MOMENT).await;
+        arrived.iter().for_each(|upkeep| world.reply(upkeep, Ok(Answer::Done)));
+    }
+    assert!(calls.iter().all(|call| call.is_finished()));
+    // Each session gets its own relay's answer, and then all the others.
+    let between_servers = world.packets_from_servers() - before - 2 * SESSIONS;
+    assert!(between_servers < SESSIONS / 2, "{between_servers}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_servers_send_each_other_little() {
     let world = World::start().await;
     let before = world.packets_from_servers();
