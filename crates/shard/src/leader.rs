@@ -16,7 +16,7 @@ use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, Report, 
 use shoal_proto::time::LEASE_WITH_DRIFT;
 use shoal_proto::{Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time};
 
-use crate::change::{ChangeOp, Deliveries};
+use crate::change::{ChangeOp, Deliveries, Lines};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::heat::Heat;
@@ -72,6 +72,7 @@ pub struct Leader {
     pub log: Log,
     pub locks: LockTable,
     pub claims: Claims,
+    pub lines: Lines,
     /// What each prepared transaction would change.
     pub doubts: BTreeSet<(LockKey, Ticket)>,
     pub deliveries: Deliveries,
@@ -105,6 +106,7 @@ impl Leader {
             log: Log::default(),
             locks: LockTable::new(term, config.lock_room),
             claims: Claims::default(),
+            lines: Lines::default(),
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),
             listings: Listings::default(),

@@ -11,6 +11,7 @@
 //! record find its facts outdated, or a shard vote against, it lets go of all and tries again.
 
 mod coordinator;
+mod lines;
 mod reply;
 mod split;
 
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use coordinator::Ballot;
 pub use coordinator::Deliveries;
+pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
 use shoal_proto::data::Extent;
@@ -26,7 +28,7 @@ use shoal_proto::meta::{Change, Refusal};
 use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp};
 use smallvec::SmallVec;
 
-use crate::claims::{Age, ClaimSet};
+use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Op, Turn};
@@ -60,6 +62,8 @@ pub struct ChangeOp {
     since: Timestamp,
     began: Time,
     attempts: u32,
+    /// What it stands in line for.
+    line: Option<Subject>,
     /// It has been counted towards its directory's split.
     is_counted: bool,
     inquiry: Option<Box<Inquiry>>,
@@ -131,6 +135,7 @@ impl Turn<'_, '_> {
             serial: self.leader.last_serial,
             began: self.cx.now,
             attempts: 0,
+            line: None,
             is_counted: false,
             inquiry: None,
             claimed_at: 0,
@@ -138,6 +143,9 @@ impl Turn<'_, '_> {
     }
 
     pub fn advance_change(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        if op.line.is_some_and(|subject| !self.leader.lines.is_first(subject, id)) {
+            return Err(Blocked);
+        }
         match op.stage {
             Stage::Planning { not_before } if self.cx.now < not_before => {
                 Err(self.block_until(id, not_before))
@@ -350,7 +358,7 @@ impl Turn<'_, '_> {
             }
             Applied::Fenced => self.finish(op, Err(Refusal::Evicted), SmallVec::new()),
             Applied::Superseded => {
-                self.let_go(&mut op.holdings);
+                self.retire(op);
                 if let Task::Request { asker, .. } = op.task {
                     self.forget(asker);
                 }
@@ -368,7 +376,19 @@ impl Turn<'_, '_> {
         let not_before =
             self.cx.now + at_least + Duration::from_micros(self.leader.jitter.u64(0..=limit));
         (op.stage, op.inquiry) = (Stage::Planning { not_before }, None);
+        if let (Task::Request { change, .. }, 0) = (&op.task, op.attempts) {
+            op.line = Lines::subject(change, self.config.name_key);
+            op.line.into_iter().for_each(|subject| self.leader.lines.join(subject, id));
+        }
         op.attempts += 1;
         self.block_until(id, not_before)
+    }
+
+    /// Every change ends here.
+    fn retire(&mut self, op: &mut ChangeOp) {
+        self.let_go(&mut op.holdings);
+        if let Some(next) = op.line.take().and_then(|subject| self.leader.lines.advance(subject)) {
+            self.leader.waits.wake(next);
+        }
     }
 }

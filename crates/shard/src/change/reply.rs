@@ -84,7 +84,7 @@ impl Turn<'_, '_> {
     ) {
         // A later change in the same entry still withholds its own locks, so none of these is
         // granted on something that the store has already moved past.
-        self.let_go(&mut op.holdings);
+        self.retire(op);
         if let Task::Request { asker, .. } = op.task {
             self.reply(asker, answer, locks);
         }

@@ -228,3 +228,21 @@ fn a_new_shard_splits_a_directory_before_it_has_heard_that_it_is_counted() {
     assert_eq!(world.change(Change::Split { dir, stripes: 0 }), Ok(Answer::Done));
     world.assert_sound();
 }
+
+#[test]
+fn a_crowd_that_renames_onto_one_name_takes_turns() {
+    const RANKS: usize = 600;
+    let mut world = World::new(8, 1);
+    let dir = world.split_dir(ROOT, "run");
+    let names = Vec::from_iter((0..RANKS).map(|rank| format!("r{rank}")));
+    names.iter().for_each(|name| drop(world.make(dir, name, Kind::File)));
+    world.pass(2 * time::LEASE);
+
+    world.peer_messages = 0;
+    let calls = Vec::from_iter(names.iter().map(|name| world.begin(rename(dir, name, dir, "last"))));
+    calls.iter().for_each(|call| assert_eq!(world.finish(call).0, Ok(Answer::Done)));
+    let each = world.peer_messages / RANKS;
+    assert!(each < 20, "{each} messages between shards for each");
+    assert_eq!(world.list(dir), ["last"]);
+    world.assert_sound();
+}

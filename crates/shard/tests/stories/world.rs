@@ -32,13 +32,14 @@ pub struct Call {
 }
 
 pub struct World {
-    pub now: Time,
+    now: Time,
     /// The chance that a message between shards is lost, and that it is delivered twice.
     pub unreliability: f64,
     pub random: fastrand::Rng,
     pub session: SessionId,
     pub caller: Caller,
     pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
+    pub peer_messages: usize,
     servers: Vec<Server>,
     in_flight: VecDeque<(ShardId, Input)>,
     replies: HashMap<RequestSeq, Reply>,
@@ -87,6 +88,7 @@ impl World {
             session: SessionId(1),
             caller: Caller::root(),
             recalls: Vec::new(),
+            peer_messages: 0,
             servers: (0..shards).map(server).collect(),
             in_flight: VecDeque::new(),
             replies: HashMap::default(),
@@ -163,6 +165,7 @@ impl World {
         for output in outputs {
             match output {
                 Output::Peer(to, message) => {
+                    self.peer_messages += 1;
                     let mut chance = || usize::from(self.random.f64() < self.unreliability);
                     for _ in 0..1 + chance() - chance() {
                         self.in_flight.push_back((to, Input::Peer(id, message.clone())));
