@@ -23,6 +23,8 @@ impl Options {
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log))
             .with_writer(stderr)
+            // It would tell of a full disk on standard error too, and panic when that failed.
+            .log_internal_errors(false)
             .with_ansi(stderr().is_terminal());
         if self.log_json {
             logs.json().init();

@@ -118,7 +118,8 @@ impl<W: Wires> Courier<W> {
         if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
             return self.refused(now, reply.seq);
         }
-        let is_steady = call.purpose != Purpose::Upkeep && self.routes.answered(now, call, leader, open);
+        let is_steady =
+            call.purpose != Purpose::Upkeep && self.routes.answered(now, call, leader, open);
         if is_steady && may_dial {
             self.connect(now, leader, Duration::ZERO);
         }

@@ -89,7 +89,13 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time, now: Time) -> Self {
+    pub fn new(
+        config: &Config,
+        namespace: &Namespace,
+        term: Term,
+        vacant_since: Time,
+        now: Time,
+    ) -> Self {
         // No leader grants anything before the shard is formatted.
         let old_leases = if namespace.is_formatted() { LEASE_WITH_DRIFT } else { Duration::ZERO };
         Self {
@@ -326,7 +332,8 @@ impl Turn<'_, '_> {
         let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
         // Whoever cached an inode would not come and ask, and so not see an unknown writer's bytes.
         let knows_writers = self.cx.now >= self.leader.writers_known_from;
-        let locks = locks.into_iter().filter(|key| knows_writers || !matches!(key, LockKey::Inode(_)));
+        let locks =
+            locks.into_iter().filter(|key| knows_writers || !matches!(key, LockKey::Inode(_)));
         let grant =
             may_lease.then(|| self.leader.locks.grant(self.cx.now, session, locks)).flatten();
         self.cx

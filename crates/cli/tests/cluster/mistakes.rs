@@ -73,3 +73,9 @@ async fn a_wrong_key_a_wrong_cluster_and_a_long_name_are_refused() {
     root(&client).mkdir([b'n'; 255], 0o755).await.unwrap();
     expect_unharmed(&cluster).await;
 }
+
+#[test]
+fn a_log_that_cannot_be_written_stops_nothing() {
+    let (cluster, full) = (cluster!(), fs::File::create("/dev/full").unwrap());
+    assert!(cluster.shoal("fsck --log trace").stderr(full).status().unwrap().success());
+}

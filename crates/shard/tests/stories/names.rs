@@ -239,7 +239,8 @@ fn a_crowd_that_renames_onto_one_name_takes_turns() {
     world.pass(2 * time::LEASE);
 
     world.peer_messages = 0;
-    let calls = Vec::from_iter(names.iter().map(|name| world.begin(rename(dir, name, dir, "last"))));
+    let calls =
+        Vec::from_iter(names.iter().map(|name| world.begin(rename(dir, name, dir, "last"))));
     calls.iter().for_each(|call| assert_eq!(world.finish(call).0, Ok(Answer::Done)));
     let each = world.peer_messages / RANKS;
     assert!(each < 20, "{each} messages between shards for each");
