@@ -32,7 +32,7 @@ pub trait Disk: Send + Sync {
 
     fn is_short_of_space(&self) -> bool;
 
-    /// The log is taking a burst, so work that nobody waits for should follow later.
+    /// The log is taking a burst, with room to spare, so work that nobody waits for should follow later.
     fn is_in_burst(&self) -> bool;
 
     /// Its log or its table has been emptied because it was damaged.

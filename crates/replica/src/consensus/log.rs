@@ -13,8 +13,12 @@ use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
 
 /// Entries that are synced and applied stay in memory up to this, for followers a little behind.
 const CACHED_BYTES: usize = 2 << 20;
+/// How much may wait there for the end of a burst.
+const WAITING_BYTES: usize = 144 << 20;
 /// Past this, entries leave memory once they are synced, and are read back to be applied.
-const MOST_CACHED_BYTES: usize = 48 << 20;
+const MOST_CACHED_BYTES: usize = WAITING_BYTES + (16 << 20);
+/// Past this, it takes no more until the disk has caught up.
+const BACKLOG_BYTES: usize = MOST_CACHED_BYTES + (48 << 20);
 
 pub struct CachedLog {
     disk: Box<dyn Log>,
@@ -189,12 +193,12 @@ impl CachedLog {
     /// Whether the entries after `applied` can wait to be applied. They must fit in memory, and a
     /// change of membership among them would keep the replica from taking over.
     pub fn can_wait(&self, applied: u64) -> bool {
-        self.cached_bytes < MOST_CACHED_BYTES / 4 * 3 && self.last_reshaping <= applied
+        self.cached_bytes < WAITING_BYTES && self.last_reshaping <= applied
     }
 
     /// So much waits for the disk that a follower should take no more.
     pub fn is_backlogged(&self) -> bool {
-        self.cached_bytes > 2 * MOST_CACHED_BYTES && !self.unsynced.is_empty()
+        self.cached_bytes > BACKLOG_BYTES && !self.unsynced.is_empty()
     }
 
     /// How long the oldest unsynced write has waited.

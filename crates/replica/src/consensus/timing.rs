@@ -27,7 +27,7 @@ pub const PROBATION: Duration = millis(3000);
 /// A follower is caught up while it has applied what was committed one to two of these ago.
 pub const ALLOWED_LAG: Duration = millis(500);
 /// For this long from the start of a burst, a follower syncs its entries and applies none.
-pub const YIELD: Duration = millis(3000);
+pub const YIELD: Duration = millis(6000);
 /// But after this much silence from its leader it applies them, to be ready for the election.
 pub const UNEASE: Duration = millis(300);
 /// How often a replica in doubt asks the others.

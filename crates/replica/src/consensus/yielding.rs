@@ -12,18 +12,27 @@ pub struct Yielding {
     pub is_on: bool,
     /// When a leader was last heard.
     pub led_at: Time,
+    /// It is kept until all that was put off has been applied. Otherwise bursts with short breaks
+    /// could pile up more than there is time for between a leader's death and the election.
     burst_since: Option<Time>,
+    put_off_through: u64,
 }
 
 impl Consensus {
     pub(super) fn tick_yielding(&mut self, now: Time) {
         let is_needed = self.leadership.is_some() || !self.is_whole() || !self.questions.is_empty();
-        let Yielding { is_on, led_at, burst_since } = &mut self.yielding;
-        *burst_since = burst_since.or(Some(now)).filter(|_| self.disk.is_in_burst());
-        *is_on = burst_since.is_some_and(|since| now < since + timing::YIELD)
+        let (is_in_burst, applied) = (self.disk.is_in_burst(), self.applied.position.index);
+        let Yielding { is_on, led_at, burst_since, put_off_through } = &mut self.yielding;
+        *burst_since =
+            burst_since.or(Some(now)).filter(|_| is_in_burst || applied < *put_off_through);
+        *is_on = is_in_burst
+            && burst_since.is_some_and(|since| now < since + timing::YIELD)
             && now < *led_at + timing::UNEASE
             && !is_needed
-            && self.raft.store().can_wait(self.applied.position.index);
+            && self.raft.store().can_wait(applied);
+        if *is_on {
+            *put_off_through = self.raft.raft_log.committed;
+        }
     }
 
     /// How far it has applied, or would have if it were not yielding. That is no lag to report.

@@ -4,37 +4,67 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::consensus::timing;
+
 /// So much log within one window is a burst. A server's share of a checkpoint is several times that.
 const WINDOW_BYTES: usize = 512 << 10;
 const WINDOW: Duration = Duration::from_millis(100);
 /// A burst outlasts a pause of this long, such as that between its creates and its data.
 const LULL: Duration = Duration::from_millis(500);
+/// What is put off waits in memory, and keeps its log on the disk.
+const MOST_ABSORBED_BYTES: u64 = 1 << 30;
 
-#[derive(Default)]
-pub struct Burst(Mutex<Meter>);
+pub struct Burst {
+    capacity_bytes: usize,
+    meter: Mutex<Meter>,
+}
 
 #[derive(Default)]
 struct Meter {
     window_ends: Option<Instant>,
+    window_bytes: usize,
+    latest: Option<Span>,
+}
+
+/// One burst, so far.
+struct Span {
+    began: Instant,
+    ends: Instant,
     bytes: usize,
-    burst_ends: Option<Instant>,
 }
 
 impl Burst {
+    pub fn new(disk_bytes: u64) -> Self {
+        let capacity_bytes = (disk_bytes / 16).min(MOST_ABSORBED_BYTES) as usize;
+        Self { capacity_bytes, meter: Mutex::default() }
+    }
+
     /// Notes a write to the log.
     pub fn note(&self, now: Instant, bytes: usize) {
-        let mut meter = self.0.lock();
-        if meter.window_ends < Some(now) {
-            (meter.window_ends, meter.bytes) = (Some(now + WINDOW), 0);
+        let Meter { window_ends, window_bytes, latest } = &mut *self.meter.lock();
+        if *window_ends < Some(now) {
+            (*window_ends, *window_bytes) = (Some(now + WINDOW), 0);
         }
-        meter.bytes += bytes;
-        if meter.bytes >= WINDOW_BYTES {
-            meter.burst_ends = Some(now + LULL);
+        *window_bytes += bytes;
+        latest.take_if(|span| now >= span.ends);
+        if *window_bytes >= WINDOW_BYTES {
+            latest.get_or_insert(Span { began: now, ends: now, bytes: 0 }).ends = now + LULL;
+        }
+        if let Some(span) = latest {
+            span.bytes += bytes;
         }
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        Some(now) < self.0.lock().burst_ends
+        self.meter.lock().latest.as_ref().is_some_and(|span| now < span.ends)
+    }
+
+    /// It is on, and so far short and small enough to be left to the log alone. One that goes
+    /// beyond that is a lasting load, which the table has to keep up with.
+    pub fn is_absorbed(&self, now: Instant) -> bool {
+        self.meter.lock().latest.as_ref().is_some_and(|span| {
+            now < span.ends.min(span.began + timing::YIELD) && span.bytes < self.capacity_bytes
+        })
     }
 }
 
@@ -44,7 +74,7 @@ mod tests {
 
     #[test]
     fn a_trickle_is_no_burst_however_long_and_a_burst_outlasts_a_short_pause() {
-        let (burst, mut now) = (Burst::default(), Instant::now());
+        let (burst, mut now) = (Burst::new(u64::MAX), Instant::now());
         for _ in 0..100 {
             now += WINDOW / 2;
             burst.note(now, WINDOW_BYTES / 4);
@@ -53,5 +83,21 @@ mod tests {
         burst.note(now, WINDOW_BYTES);
         assert!(burst.is_on(now + LULL / 2));
         assert!(!burst.is_on(now + LULL));
+    }
+
+    #[test]
+    fn each_burst_is_absorbed_until_it_is_too_long_or_too_large() {
+        let (burst, mut now) = (Burst::new(u64::MAX), Instant::now());
+        let mut absorbed_writes = |bytes| {
+            now += LULL;
+            let is_absorbed = |_: &u32| {
+                now += WINDOW;
+                burst.note(now, bytes);
+                burst.is_absorbed(now)
+            };
+            (0..1000).filter(is_absorbed).count() as u32
+        };
+        assert_eq!(absorbed_writes(WINDOW_BYTES) * WINDOW, timing::YIELD);
+        assert_eq!(absorbed_writes(MOST_ABSORBED_BYTES as usize / 10), 10);
     }
 }

@@ -12,7 +12,7 @@ use super::burst::Burst;
 use super::layer::CHUNK_BYTES;
 
 /// A larger burst is saved as it comes, and uses its memory again.
-const MOST_BYTES: usize = 384 << 20;
+const MOST_BYTES: usize = 896 << 20;
 /// Less is not worth it, and a server with few clients should stay small.
 const STEP_BYTES: usize = 32 << 20;
 

@@ -12,8 +12,9 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 use shoal_proto::codec;
 
 use super::burst::Burst;
+use super::files::LogFiles;
 use super::folder::{Folder, OpenError, Part};
-use super::zeroed::ZeroedFiles;
+
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
 
@@ -28,7 +29,7 @@ pub struct SharedLog {
 }
 
 struct Files {
-    engine: Engine<ZeroedFiles>,
+    engine: Engine<LogFiles>,
     bytes_written: AtomicU64,
     burst: Arc<Burst>,
     folder: Arc<Folder>,
@@ -62,12 +63,10 @@ impl SharedLog {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let engine =
-            Engine::open_with_file_system(config, Arc::new(ZeroedFiles)).map_err(|error| {
-                match error {
-                    Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
-                    other => OpenError::Damaged(other.to_string()),
-                }
+        let engine = Engine::open_with_file_system(config, Arc::new(LogFiles::new(burst.clone())))
+            .map_err(|error| match error {
+                Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
+                other => OpenError::Damaged(other.to_string()),
             })?;
         let files = Arc::new(Files { engine, bytes_written: 0.into(), burst, folder });
         let (queue, writes) = mpsc::channel();

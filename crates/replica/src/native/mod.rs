@@ -3,19 +3,20 @@
 //! Each group has a thread. One more syncs the shared log, and one tidies the disk.
 
 mod burst;
+mod files;
 mod folder;
 mod headroom;
 mod layer;
 mod log;
 mod overlay;
 mod table;
+mod tidy;
 mod tuning;
-mod zeroed;
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Weak};
 use std::task::{Wake, Waker};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
@@ -30,23 +31,12 @@ use self::folder::{Folder, Part};
 use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::table::SharedTable;
-use self::tuning::BlobCollector;
 use crate::disk::{Disk, Log, Table};
 use crate::{GroupId, Platform, Work};
 
-const TIDY_PERIOD: Duration = Duration::from_millis(250);
-/// The table is flushed after this long or this much log, whichever comes first. That bounds the
-/// log's size, and the part of it that a restart has to apply again.
-const FLUSH_PERIOD: Duration = Duration::from_secs(20);
-const FLUSH_LOG_BYTES: u64 = 128 << 20;
-/// The whole table is read after a start, and again after this long. Damage that waits for a reader
-/// costs a copy that is still counted on, and may show just as another is lost.
-const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
-/// How long the scrub reads for in each [`TIDY_PERIOD`].
-const SCRUB_SLICE: Duration = Duration::from_millis(50);
-
 /// Hundreds of times what RocksDB needs, having no log of its own to replay.
 const OPENING_CPU_TIME: Duration = Duration::from_secs(10);
+const WATCHDOG_PERIOD: Duration = Duration::from_millis(250);
 
 /// This machine, and a folder on its disk.
 pub struct Native {
@@ -70,7 +60,7 @@ impl Native {
         let disk = Arc::new(NativeDisk::open(folder)?);
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
-        spawn("tidy".into(), move || tidy(&clock, &weak));
+        spawn("tidy".into(), move || tidy::run(&clock, &weak));
         Ok(Self { env, headroom: Headroom::new(disk.burst.clone()), disk })
     }
 }
@@ -118,7 +108,7 @@ fn spawn<T: Send + 'static>(
 
 impl NativeDisk {
     fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        let burst = Arc::new(Burst::default());
+        let burst = Arc::new(Burst::new(folder.space().total_bytes));
         // The log is first, since it takes the table with it.
         let log =
             open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, burst.clone()))?;
@@ -153,7 +143,7 @@ fn condemn_if_spinning(folder: Arc<Folder>) -> impl Sized {
     let used = move || ClockId::from_raw(clock).now().map_or(Duration::ZERO, Duration::from);
     let (limit, (guard, dropped)) = (used() + OPENING_CPU_TIME, mpsc::channel::<()>());
     spawn("watchdog".into(), move || {
-        while dropped.recv_timeout(TIDY_PERIOD) == Err(RecvTimeoutError::Timeout) {
+        while dropped.recv_timeout(WATCHDOG_PERIOD) == Err(RecvTimeoutError::Timeout) {
             if used() > limit {
                 folder.condemn(Part::Table, "RocksDB does not finish opening it");
             }
@@ -181,37 +171,10 @@ impl Disk for NativeDisk {
     }
 
     fn is_in_burst(&self) -> bool {
-        self.burst.is_on(Instant::now())
+        self.burst.is_absorbed(Instant::now())
     }
 
     fn has_replaced_damage(&self) -> bool {
         self.folder.has_replaced_damage()
-    }
-}
-
-/// Watches the free space, flushes the table, frees the log behind it and dead blobs, and scrubs,
-/// until the disk is closed.
-fn tidy(clock: &Env, disk: &Weak<NativeDisk>) {
-    let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
-    let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
-    let mut blob_collector = BlobCollector::default();
-    while let Some(disk) = disk.upgrade() {
-        disk.folder.check_space();
-        let (now, bytes) = (clock.now(), disk.log.bytes_written());
-        if now >= flushed_at + FLUSH_PERIOD || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
-            disk.table.start_flush();
-            (flushed_at, flushed_bytes) = (now, bytes);
-        }
-        disk.log.purge();
-        disk.table.steer(&mut blob_collector);
-        if now >= scrub_due {
-            let until = clock.now() + SCRUB_SLICE;
-            match disk.table.scrub(&scrub_from, || clock.now() >= until) {
-                Some(next) => scrub_from = next,
-                None => (scrub_due, scrub_from) = (now + SCRUB_PERIOD, Vec::new()),
-            }
-        }
-        drop(disk);
-        thread::sleep(TIDY_PERIOD);
     }
 }

@@ -31,7 +31,9 @@ use crate::disk::{Applied, Position, Row, Table};
 
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
-const BURST_BYTES: u64 = 48 << 20;
+const OVERLAY_BYTES: u64 = 48 << 20;
+/// While a burst is absorbed it takes in so many times as much.
+const BURST_STRETCH: usize = 3;
 /// For so many checkpoints, saving waits for a burst to end.
 const BURST_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
@@ -95,7 +97,7 @@ impl SharedTable {
         GroupTable {
             view,
             applied: record.applied,
-            burst_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, BURST_BYTES)
+            overlay_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, OVERLAY_BYTES)
                 as usize,
             unsaved: None,
             saving: None,
@@ -244,12 +246,17 @@ impl Read for View {
 struct GroupTable {
     view: View,
     applied: Applied,
-    burst_bytes: usize,
+    overlay_bytes: usize,
     /// For how many checkpoints something has been applied and not saved, if anything has.
     unsaved: Option<u32>,
-    /// A thread that gives RocksDB the overlay's oldest layers, and returns them. There is one at a
-    /// time, so batches arrive in order.
-    saving: Option<JoinHandle<Vec<Arc<Layer>>>>,
+    /// There is one at a time, so batches arrive in order.
+    saving: Option<Saving>,
+}
+
+/// A thread that gives RocksDB the overlay's oldest layers, and returns them.
+struct Saving {
+    thread: JoinHandle<Vec<Arc<Layer>>>,
+    bytes: usize,
 }
 
 impl GroupTable {
@@ -258,10 +265,10 @@ impl GroupTable {
             return;
         }
         let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
-        let layers = self.view.overlay.seal();
+        let (bytes, layers) = (self.view.overlay.bytes(), self.view.overlay.seal());
         let (record_key, record) = self.record();
         let save = move || {
-            shared.write(layers.iter().map(|layer| layer.bytes()).sum(), |batch| {
+            shared.write(bytes, |batch| {
                 batch.put(&record_key, &record);
                 for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
                     let key = Key::from_iter(prefix.iter().chain(key).copied());
@@ -273,18 +280,27 @@ impl GroupTable {
             });
             layers
         };
-        self.saving = Some(super::spawn("save".into(), save));
+        self.saving = Some(Saving { thread: super::spawn("save".into(), save), bytes });
     }
 
     fn finish_saving(&mut self) {
-        if let Some(thread) = self.saving.take() {
+        if let Some(Saving { thread, .. }) = self.saving.take() {
             self.view.overlay.forget(&thread.join().expect("saving does not panic"));
         }
     }
 
     fn poll_saving(&mut self) {
-        if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
+        if self.saving.as_ref().is_some_and(|saving| saving.thread.is_finished()) {
             self.finish_saving();
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let View { overlay, shared, .. } = &self.view;
+        match overlay.bytes() / self.overlay_bytes {
+            0 => false,
+            1..BURST_STRETCH => !shared.burst.is_absorbed(Instant::now()),
+            _ => true,
         }
     }
 
@@ -353,8 +369,7 @@ impl Table for GroupTable {
         }
         self.unsaved.get_or_insert_default();
         self.poll_saving();
-        let overlay = &self.view.overlay;
-        if overlay.bytes() >= self.burst_bytes || overlay.depth() >= MOST_LAYERS {
+        if self.is_full() || self.view.overlay.depth() >= MOST_LAYERS {
             self.start_saving();
         }
     }
@@ -375,11 +390,13 @@ impl Table for GroupTable {
     }
 
     fn is_backlogged(&self) -> bool {
-        let is_waiting = self.saving.as_ref().is_some_and(|thread| !thread.is_finished());
         let overlay = &self.view.overlay;
         // Each snapshot may add a layer, and a scan recurses through them all.
         let is_deep = overlay.depth() >= 16 * MOST_LAYERS;
-        is_waiting && (is_deep || overlay.bytes() >= self.burst_bytes + 2 * BURST_BYTES as usize)
+        self.saving.as_ref().is_some_and(|Saving { thread, bytes }| {
+            let is_large = overlay.bytes() >= bytes + 2 * OVERLAY_BYTES as usize;
+            (is_deep || is_large) && !thread.is_finished()
+        })
     }
 
     fn stage(&mut self, rows: &[Row]) {

@@ -1,16 +1,17 @@
-//! A real table on a small disk that fills up. Mounting one takes root.
+//! A real log and table on a small disk that fills up. Mounting one takes root.
 
 use std::fs::{self, File};
 use std::io;
+use std::task::Waker;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
-use shoal_replica::disk::Applied;
+use shoal_replica::disk::{Applied, Discard, Entry, LogHead, LogWrite, Position};
 use shoal_replica::{GroupId, Platform};
 use tempfile::TempDir;
 
-use crate::native::{eventually, open};
+use crate::native::{eventually, open, wait_until_closed};
 
 struct SmallDisk(TempDir);
 
@@ -47,4 +48,39 @@ fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
     assert!(!installing.is_finished());
     fs::remove_file(ballast).unwrap();
     eventually(|| installing.is_finished().then_some(()));
+}
+
+#[test]
+fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole() {
+    const KEPT: u64 = 10;
+    let small = SmallDisk::mount();
+    let (folder, ballast) = (small.0.path().join("data"), small.0.path().join("ballast"));
+    let text = |index: u64| vec![index as u8; [3, 4096, 70_001, 700_001][index as usize % 4]];
+    for indexes in [1..101, 101..201, 201..301] {
+        let disk = open(&folder, "ours", 1).unwrap().disk();
+        let mut log = disk.log(GroupId(1), Waker::noop().clone());
+        for (count, index) in (1..).zip(indexes.clone()) {
+            let base = Position { term: 1, index: u64::saturating_sub(index, KEPT) };
+            let entries =
+                vec![Entry { term: 1, index, data: text(index).into(), ..Entry::default() }];
+            let head = LogHead { term: 1, base, ..LogHead::default() };
+            log.write(LogWrite { head, discard: Discard::ThroughBase, entries });
+            if index == 10 {
+                io::copy(&mut io::repeat(0), &mut File::create(&ballast).unwrap()).unwrap_err();
+            } else if index == 100 {
+                sleep(Duration::from_secs(1));
+                assert!(log.synced() < count);
+                fs::remove_file(&ballast).unwrap();
+            }
+            if !ballast.exists() {
+                eventually(|| (log.synced() == count).then_some(()));
+            }
+        }
+        drop((log, disk));
+        wait_until_closed(&folder);
+
+        let log = open(&folder, "ours", 1).unwrap().disk().log(GroupId(1), Waker::noop().clone());
+        assert_eq!(log.recover().1, indexes.end - KEPT..indexes.end);
+        assert!(log.recover().1.all(|index| log.read(index..index + 1, 0)[0].data == text(index)));
+    }
 }

@@ -305,7 +305,7 @@ fn in_a_burst_a_follower_counts_as_caught_up_and_applies_only_if_the_burst_lasts
     let applied = |cluster: &Cluster| cluster.status(1).unwrap().applied;
     cluster.is_in_burst = |_| true;
     let before = applied(&cluster);
-    assert!(cluster.run(2500) > 0);
+    assert!(cluster.run(5500) > 0);
     assert_eq!(applied(&cluster), before);
     let (_, leader) = cluster.leader().unwrap();
     assert_eq!(leader.caught_up.len(), 3);

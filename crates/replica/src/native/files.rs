@@ -1,0 +1,229 @@
+//! The log's files, written so that a sync costs little more than moving its bytes.
+//!
+//! Only the newest few stay in the kernel's cache, so that a burst is written through the same
+//! pages again and again. And space is zeroed just before it is used: see [`Cursor::clear_way`].
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
+use parking_lot::Mutex;
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+
+use super::burst::Burst;
+
+/// The file being written and those just before it, which a slow follower may still need.
+const CACHED_FILES: usize = 3;
+const PIECE_BYTES: u64 = 1 << 20;
+const PAGE_BYTES: u64 = 4 << 10;
+/// How much is zeroed at a time, outside a burst.
+const STRETCH_BYTES: u64 = 2 << 20;
+
+pub struct LogFiles {
+    burst: Arc<Burst>,
+    cached: Mutex<VecDeque<Weak<LogFile>>>,
+}
+
+pub struct LogFile(File);
+
+/// A file, and a position in it.
+pub struct Cursor {
+    file: Arc<LogFile>,
+    position: u64,
+    zeroed_until: u64,
+    burst: Arc<Burst>,
+}
+
+impl LogFiles {
+    pub fn new(burst: Arc<Burst>) -> Self {
+        Self { burst, cached: Mutex::default() }
+    }
+}
+
+impl FileSystem for LogFiles {
+    type Handle = LogFile;
+    type Reader = Cursor;
+    type Writer = Cursor;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        File::options().read(true).write(true).create(true).truncate(false).open(path).map(LogFile)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        File::options()
+            .read(true)
+            .write(permission == Permission::ReadWrite)
+            .open(path)
+            .map(LogFile)
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
+        Ok(Cursor { file, position: 0, zeroed_until: 0, burst: self.burst.clone() })
+    }
+
+    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
+        let mut cached = self.cached.lock();
+        cached.push_back(Arc::downgrade(&file));
+        if cached.len() > CACHED_FILES
+            && let Some(old) = cached.pop_front().and_then(|old| old.upgrade())
+        {
+            // It is only advice, and never drops a page that the disk lacks.
+            let _ = posix_fadvise(&old.0, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        }
+        self.new_reader(file)
+    }
+}
+
+impl Handle for LogFile {
+    fn truncate(&self, len: usize) -> io::Result<()> {
+        self.0.set_len(len as u64)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        Ok(self.0.metadata()?.len() as usize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+impl Cursor {
+    /// Zeroes the page in which a write will `end`, or the kernel would first read a used file's
+    /// old bytes from the disk. Outside a burst it zeroes well beyond: syncing into a block that was
+    /// only allocated makes the file system sync its own records too, which doubles the time of a
+    /// small write.
+    ///
+    /// Invariant: it touches nothing before the position, and never lengthens the file. The engine
+    /// would not know to cut those zeros off, and would later take them for damage.
+    fn clear_way(&mut self, end: u64) -> io::Result<()> {
+        if end <= self.zeroed_until {
+            return Ok(());
+        }
+        let step = if self.burst.is_on(Instant::now()) { PAGE_BYTES } else { STRETCH_BYTES };
+        let from = self.position.max(end - end % PAGE_BYTES);
+        let until = end.next_multiple_of(step).min(self.file.file_size()? as u64);
+        self.file.0.write_all_at(&vec![0; until.saturating_sub(from) as usize], from)?;
+        self.zeroed_until = until;
+        Ok(())
+    }
+
+    /// Writes the first of `bytes`. If more are left, the disk starts on these meanwhile.
+    fn write_piece(&self, bytes: &[u8]) -> io::Result<usize> {
+        let room = (PIECE_BYTES - self.position % PIECE_BYTES) as usize;
+        let count = self.file.0.write_at(&bytes[..bytes.len().min(room)], self.position)?;
+        if bytes.len() - count >= PIECE_BYTES as usize {
+            let (file, from) = (self.file.0.as_raw_fd(), self.position as i64);
+            // SAFETY: it takes no pointer. If the disk fails, the sync that follows will say so.
+            unsafe { libc::sync_file_range(file, from, count as i64, libc::SYNC_FILE_RANGE_WRITE) };
+        }
+        Ok(count)
+    }
+}
+
+impl Read for Cursor {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.0.read_at(bytes, self.position)?;
+        self.position += count as u64;
+        Ok(count)
+    }
+}
+
+impl Write for Cursor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = self
+            .clear_way(self.position + bytes.len() as u64)
+            .and_then(|()| self.write_piece(bytes))
+            .map_err(|error| match error.kind() {
+                // At this word the engine turns to a used file, if it has one.
+                ErrorKind::StorageFull => io::Error::new(error.kind(), "nospace"),
+                _ => error,
+            })?;
+        self.position += count as u64;
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let position = match to {
+            SeekFrom::Start(position) => Some(position),
+            SeekFrom::Current(step) => self.position.checked_add_signed(step),
+            SeekFrom::End(step) => (self.file.file_size()? as u64).checked_add_signed(step),
+        };
+        self.position = position.ok_or(ErrorKind::InvalidInput)?;
+        Ok(self.position)
+    }
+}
+
+impl WriteExt for Cursor {
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.file.truncate(len)?;
+        (self.position, self.zeroed_until) = (len as u64, len as u64);
+        Ok(())
+    }
+
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        match fallocate(&self.file.0, FallocateFlags::empty(), offset as i64, size as i64) {
+            Err(Errno::EOPNOTSUPP) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USED_BYTES: usize = 3 << 20;
+
+    /// Makes writes of ones to a used file that is full of twos, and returns what it then holds.
+    fn overwrite(burst_bytes: usize, writes: &[usize]) -> Vec<u8> {
+        let (used, burst) = (tempfile::NamedTempFile::new().unwrap(), Burst::new(0));
+        fs::write(&used, vec![2; USED_BYTES]).unwrap();
+        burst.note(Instant::now() + std::time::Duration::from_secs(3600), burst_bytes);
+        let files = LogFiles::new(burst.into());
+        let file = files.open(&used, Permission::ReadWrite).unwrap();
+        let mut cursor = files.new_writer(file.into()).unwrap();
+        writes.iter().for_each(|&len| cursor.write_all(&vec![1; len]).unwrap());
+        fs::read(&used).unwrap()
+    }
+
+    fn layout(ones_until: usize, zeros_until: usize) -> Vec<u8> {
+        let mut bytes = vec![1; ones_until];
+        bytes.resize(zeros_until, 0);
+        bytes.resize(USED_BYTES, 2);
+        bytes
+    }
+
+    #[test]
+    fn space_is_zeroed_ahead_of_the_records_but_never_past_the_end_of_the_file() {
+        assert!(overwrite(0, &[5, 7]) == layout(12, 2 << 20));
+        assert!(overwrite(0, &[5, 2 << 20, 7]) == layout((2 << 20) + 12, USED_BYTES));
+        assert!(overwrite(0, &[USED_BYTES + 5, 7]) == vec![1; USED_BYTES + 12]);
+    }
+
+    #[test]
+    fn in_a_burst_only_the_last_page_is_zeroed() {
+        assert!(overwrite(1 << 20, &[5, 2 << 20, 7]) == layout((2 << 20) + 12, (2 << 20) + 4096));
+    }
+}

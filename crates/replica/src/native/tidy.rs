@@ -1,0 +1,55 @@
+//! The disk's chores, which nobody waits for.
+
+use std::sync::Weak;
+use std::thread;
+use std::time::Duration;
+
+use shoal_rpc::Env;
+
+use super::NativeDisk;
+use super::tuning::BlobCollector;
+use crate::consensus::timing;
+use crate::disk::Disk;
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// The table is flushed after this long or this much log, whichever comes first. That bounds the
+/// log's size, and the part of it that a restart has to apply again.
+const FLUSH_PERIOD: Duration = Duration::from_secs(20);
+const FLUSH_LOG_BYTES: u64 = 128 << 20;
+/// The whole table is read after a start, and again after this long. Damage that waits for a reader
+/// costs a copy that is still counted on, and may show just as another is lost.
+const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// How long the scrub reads for in each [`PERIOD`].
+const SCRUB_SLICE: Duration = Duration::from_millis(50);
+
+/// Watches the free space, flushes the table, frees the log behind it and dead blobs, and scrubs,
+/// until the disk is closed. In a burst it only watches, and leaves the disk to the log.
+pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
+    let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
+    let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
+    let (mut tidied_at, mut blob_collector) = (clock.now(), BlobCollector::default());
+    loop {
+        thread::sleep(PERIOD);
+        let Some(disk) = disk.upgrade() else { return };
+        disk.folder.check_space();
+        let (now, bytes) = (clock.now(), disk.log.bytes_written());
+        // One burst may follow another so closely that no round falls between them.
+        if disk.is_in_burst() && !disk.is_short_of_space() && now < tidied_at + timing::YIELD {
+            continue;
+        }
+        tidied_at = now;
+        if now >= flushed_at + FLUSH_PERIOD || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
+            disk.table.start_flush();
+            (flushed_at, flushed_bytes) = (now, bytes);
+        }
+        disk.log.purge();
+        disk.table.steer(&mut blob_collector);
+        if now >= scrub_due {
+            let until = clock.now() + SCRUB_SLICE;
+            match disk.table.scrub(&scrub_from, || clock.now() >= until) {
+                Some(next) => scrub_from = next,
+                None => (scrub_due, scrub_from) = (now + SCRUB_PERIOD, Vec::new()),
+            }
+        }
+    }
+}
