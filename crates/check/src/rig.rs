@@ -5,6 +5,7 @@ pub mod disk;
 pub mod metrics;
 pub mod network;
 pub mod sandbox;
+pub mod status;
 pub mod wall_clock;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use shoal_local::{Cluster, Node, Role, Shape};
 
 use self::company::Company;
 use self::disk::Disk;
+use self::status::Status;
 use crate::clock::Clock;
 use crate::history::{Disturbance, Excuse, History, Journal};
 use crate::{Error, Promise, Verdict};
@@ -39,14 +41,6 @@ pub struct Rig {
     pub disturbances: Mutex<Vec<Disturbance>>,
     /// Servers whose disks may hold flipped bytes. These may stop when they come upon them.
     pub flawed: Mutex<BTreeSet<String>>,
-}
-
-/// What `shoal status` says.
-#[derive(Default, Deserialize)]
-pub struct Status {
-    pub healthy: bool,
-    pub problems: Vec<String>,
-    pub sessions: u64,
 }
 
 /// What `shoal fsck` says.
@@ -152,6 +146,27 @@ impl Rig {
             problems: vec![error.to_string()],
             ..Status::default()
         })
+    }
+
+    /// Reports how long it takes for the status to be as it must, within the `limit`. False if it is not.
+    pub fn await_status(
+        &self,
+        what: &str,
+        promise: Promise,
+        limit: Duration,
+        is_right: impl Fn(&Status) -> bool,
+    ) -> bool {
+        let began = Instant::now();
+        loop {
+            let status = self.status();
+            let (is_right, taken) = (is_right(&status), began.elapsed());
+            if is_right || taken >= limit {
+                self.time(what, taken, promise, limit);
+                self.require(promise, is_right, format!("{:.2000}", format!("{status:?}")));
+                return is_right;
+            }
+            sleep(Duration::from_secs(1));
+        }
     }
 
     /// Starts a server, as its service manager would. A disk with flipped bytes that the server

@@ -1,20 +1,24 @@
 //! The scenarios. Each starts a cluster of its own in a new directory, where it leaves the nodes'
 //! logs and the history. Call [`sandbox::enter`](crate::sandbox::enter) first.
 
+mod attrition;
 mod contention;
 mod faults;
 mod managers_away;
 mod recovery_storm;
 mod rush;
+mod scarce_locks;
 mod stale_caches;
 mod stuck_holder;
 mod vouch;
 
+pub use self::attrition::attrition;
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
 pub use self::managers_away::managers_away;
 pub use self::recovery_storm::{Storm, recovery_storm};
 pub use self::rush::{Rush, rush};
+pub use self::scarce_locks::scarce_locks;
 pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;
 pub use self::vouch::vouch;

@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use shoal_local::{Cluster, Node};
+
 use super::run;
 use crate::Error;
 
@@ -41,6 +43,13 @@ impl Cut {
         }
         run(Command::new("nft").arg(format!("table ip {table} {{ chain input {{ {rules} }}; }}")))?;
         Ok(Self(table))
+    }
+
+    /// Parts a server from the others of its role, and from nobody else.
+    pub fn from_peers(cluster: &Cluster, victim: &Node) -> Result<Self, Error> {
+        let peers = cluster.of_role(victim.role).filter(|peer| peer.name != victim.name);
+        let peers: Vec<_> = peers.map(|peer| peer.address.ip()).collect();
+        Self::make(victim.address.ip(), &peers, Direction::Both)
     }
 
     pub fn heal(self) -> Result<(), Error> {

@@ -3,8 +3,8 @@
 
 use std::fs;
 use std::path::Path;
-use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::thread;
+use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
@@ -16,7 +16,7 @@ use shoal_proto::time::EVICTION_TIMEOUT;
 
 use crate::clock::seconds;
 use crate::rig::disk::Disk;
-use crate::rig::{Rig, Status, metrics};
+use crate::rig::{Rig, metrics};
 use crate::{Error, Promise, Verdict};
 
 /// Each job has half of the clients. The second one's files are too large to live with their inodes.
@@ -54,12 +54,9 @@ pub fn rush(dir: &Path, Rush { clients, meta, object }: Rush) -> Result<Verdict,
             scope.spawn(|| job.run(&rig, clients / JOBS.len() as u32));
         }
     });
-    let left = Instant::now();
-    let is_deserted = || matches!(rig.status(), Status { healthy: true, sessions: 0, .. });
-    while !is_deserted() && left.elapsed() < LAST_SESSION {
-        sleep(Duration::from_secs(1));
-    }
-    rig.time("until no session is left", left.elapsed(), Promise::Calm, LAST_SESSION);
+    rig.await_status("until no session is left", Promise::Calm, LAST_SESSION, |status| {
+        status.healthy && status.sessions == 0
+    });
 
     for ((what, before), (_, after)) in before.into_iter().zip(alarms(&rig)?) {
         rig.count(what, after - before);

@@ -5,7 +5,6 @@
 //!   while its successor takes changes.
 //! - A client that roams a tree is told of subdirectories that it never asked about, and those go.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, sleep};
@@ -20,7 +19,7 @@ use tokio::runtime::Runtime;
 
 use crate::history::Excuse;
 use crate::rig::Rig;
-use crate::rig::network::{Cut, Direction};
+use crate::rig::network::Cut;
 use crate::{Error, Promise, Verdict};
 
 const SHAPE: Shape = Shape { meta: 4, object: 3, mounts: 1 };
@@ -127,7 +126,7 @@ impl Scene<'_> {
             }
             let servers = Vec::from_iter(self.rig.cluster.of_role(Role::Meta));
             let mut victims = servers.iter().cycle().take(rounds);
-            let result = victims.try_for_each(|victim| self.depose(victim, &servers, &beacons));
+            let result = victims.try_for_each(|victim| self.depose(victim, &beacons));
             is_over.store(true, SeqCst);
             result
         })?;
@@ -135,13 +134,11 @@ impl Scene<'_> {
         Ok(())
     }
 
-    fn depose(&self, victim: &Node, servers: &[&Node], beacons: &[Beacon]) -> Result<(), Error> {
+    fn depose(&self, victim: &Node, beacons: &[Beacon]) -> Result<(), Error> {
         let rig = self.rig;
         sleep(SETTLING);
-        let peers = servers.iter().filter(|peer| peer.name != victim.name);
-        let peers: Vec<IpAddr> = peers.map(|peer| peer.address.ip()).collect();
         rig.disturb("meta: parted from its peers", &victim.name, Excuse::Nothing, || {
-            let cut = Cut::make(victim.address.ip(), &peers, Direction::Both)?;
+            let cut = Cut::from_peers(&rig.cluster, victim)?;
             thread::scope(|scope| {
                 for beacon in beacons {
                     scope.spawn(|| self.raise(beacon));

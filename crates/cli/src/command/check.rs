@@ -31,6 +31,13 @@ On a cluster of separate machines, while you inflict the faults:
 
 #[derive(clap::Subcommand)]
 enum Check {
+    /// Servers are lost for good, one after another, and in the end return on empty disks.
+    Attrition {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// No faults: four mounts fight over the same names.
     Contention {
         #[command(flatten)]
@@ -92,6 +99,13 @@ enum Check {
         /// How many object servers there are.
         #[arg(long, default_value_t = 300)]
         object: usize,
+    },
+    /// A shard's leader and a client are struck while the shard is short of cache locks.
+    ScarceLocks {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
     },
     /// Leaders are parted from their peers but not from their readers, and cached directories go.
     StaleCaches {
@@ -185,6 +199,7 @@ fn address(text: &str) -> anyhow::Result<SocketAddr> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.check {
+        Check::Attrition { stage, seed } => stage.play(|dir| scenario::attrition(dir, seed)),
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
             scenario::contention(dir, Duration::from_secs(seconds), preload.as_deref(), seed)
         }),
@@ -203,6 +218,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Check::Rush { stage, clients, meta, object } => {
             stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))
         }
+        Check::ScarceLocks { stage, seed } => stage.play(|dir| scenario::scarce_locks(dir, seed)),
         Check::StaleCaches { stage, rounds } => {
             stage.play(|dir| scenario::stale_caches(dir, rounds))
         }
