@@ -73,6 +73,11 @@ fn no_call_waits_for_managers_that_died_with_a_map_half_given_out() {
 }
 
 #[test]
+fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
+    check("rush --clients 400 --meta 3 --object 6");
+}
+
+#[test]
 fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
     check("vouch");
 }
