@@ -53,6 +53,33 @@ only a server that is being refilled installs snapshots for long enough to meet 
 at first missed a planted unlock that does not commit, as the close made up for it a millisecond later.
 The file now stays open until the next holder has read.
 
+## Three promises that random faults never reach
+
+They need a crowd, more than a minute's absence, or a million locks. Each got a scenario.
+
+**`rush`: load alone.** It had taken dozens of machines to swamp the managers. On one, it takes pinning all three to
+one core, and a process for each 32 clients, as the load generator otherwise opens only a few hundred sessions at a time. Its load and limits
+were fixed, and seen to fail, before the cure had landed. One run each:
+
+| | clients that connect | managers' elections | evictions | servers declared down |
+|---|---|---|---|---|
+| 5c401f6 | both jobs gave up | 1 | 32,967 | 478 |
+| 02483d0 | all, in 8.2 s | 0 | 0 | 0 |
+
+A session that is left behind needs no count of its own: the scenario waits until there are none, and by then it has been
+evicted. With 2,000 clients and 60 object servers the old code passed too, so the short form in `make test` would
+not have found this.
+
+**`attrition`: replacement.** `shoal status` saying that all is well proves little, and a planted bug showed it: an heir
+that threw away what it had rebuilt was *healthy*, with even shares. So the scenario has five object servers, whose code bears one loss,
+and wipes a second. The first manager is lost with the first two servers, so that a bare majority has to see to them.
+
+**`scarce-locks`.** Looking for a name that does not exist takes a lock, and needs no files. But a few clients cannot
+fill a shard, since from three quarters on they give back more than they get. Each may keep 256, so it takes over 4,096
+of them. The two shortages run different code, and the scenario has both. The mounts hoard too, or no recorded client would ever
+have to give a lock back. Only one shard of six is filled, since each new leader starts with an empty table; that was
+enough to catch both planted bugs.
+
 ## Means
 
 - **Namespaces.** A scenario runs in its own network, mount and process namespaces. Its firewall rules
