@@ -3,7 +3,7 @@
 **The problem.** At full scale, a checkpoint of 68 KiB files on 300 object servers never finished. It made 1.2
 million connections, and the managers logged some 19,000 evictions. Load alone must never do
 that. A limit on dials in each process (2bfc151) had not helped. There turned out to be two collapses, and
-[the second](#open-the-managers) is not cured.
+the second, of the managers, has [an entry of its own](deputies.md).
 
 It had taken 55 machines to see. What we needed was one crowded link, so `benchmarks/thin-link.sh` puts
 1,500 clients behind a link of 200 MB/s on one machine. That collapsed too: four times the checkpoint
@@ -87,25 +87,3 @@ The price: a segment that was too busy to compact stays scattered until it is wr
 **Every client renames a file onto one name** ran at 36 a second, and **every rank links to one file** at
 about 100. These are transactions across shards that all conflict, so they go one at a time, and the losers
 plan again. Not improved.
-
-## Open: the managers
-
-We took the thin link for the whole story, and were wrong. At full scale the run still failed, and this time we
-watched the managers: **it fails before the barrier, with no file data at all.** All three shared one machine of 2 cores,
-a quarter of which its host took. That bears 19,200 sessions being opened with 3 object servers, but not with 300, which
-make the map larger and add their own heartbeats. Once the machine is saturated, we see two things that keep it so:
-
-- A client that hears nothing for 1.8 s dials again, and may have left a session behind. The managers once counted
-  62,421. Those are evicted later, so we do not know how many evictions were of live clients.
-- Relays lose touch with the managers, so every open session turns to the managers itself, with three more connections.
-
-| one run each | packets into that machine each second | outcome |
-|---|---|---|
-| 8239d56 | 53,000 to 65,000 | no end to it; an earlier run logged 14,863 evictions |
-| 15 s of patience after a first try (43638bc, removed in 03d5b60) | 47,000 to 66,000 | no end within 40 s; elections |
-| sessions never turn to the managers | 29,000 to 36,000 | the job failed; 35 evictions |
-| both | 17,000 to 33,000, for 40 s | it ended, with 5 more elections and no eviction; we stopped before the closes |
-| 8239d56, the managers on 8 cores | | no error and no election; 187 evictions 30 s after the opening, presumably of sessions left behind |
-
-The second remedy cannot ship as it is, since it would evict the clients of a relay that alone is cut off. Next we would have
-such a session try another relay, keep the patience, and make a repeated request for a session get the same one.

@@ -16,7 +16,7 @@ leader, after a gap of a second in the leader's own running, and for as long as 
 half the servers of the role. One case is left that the manager cannot see: a relay that is cut off
 from the managers, but not from its clients. Waiting for *every* relay before an eviction would
 settle it, but then one dead server would stop all evictions, just when writers have died with it.
-So the relay tells its clients that it is out of touch, and they go to the managers themselves.
+So the relay tells its clients that it is out of touch, and they [go elsewhere](deputies.md).
 
 **A shard is published only once it has had a leader.** Three empty replicas cannot tell a new shard
 from one that has lost all its disks, and starting afresh would answer ENOENT for names that exist.
@@ -65,8 +65,8 @@ from other work. Single runs.
 | the same, planning only when something has changed | 12.5% |
 | the leader's CPU in a 13 s run that opens and closes 19,200 sessions | 13.4 s |
 
-A session is dear because of its handshake, and because it is sent the whole map. That is paid once
-for each mount. If it comes to matter, relays could hand out the map.
+A session was dear because of its handshake, and because it was sent the whole map. That came to
+matter, and [deputies](deputies.md) now open sessions.
 
 ## Bugs
 

@@ -79,6 +79,14 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 
 A new kind of fault would deal every seed afresh, so tables are lost only from seed 1,000,000 on.
 
+The workload is too small to make a burst, or to use up a shard's million locks. So from seed 2,000,000 on the disks
+*say* that they are in a burst for nine tenths of the time, shards have room for 4, 30 or 1,200 locks, and every client
+hoards them. A counter in the code showed, in 30 such seeds, 40,659 times that a follower had put off applying, and 22,775 locks
+given back. The first 1,000 passed (773270b).
+
+**A seed is no regression test.** Any change of the protocol deals it afresh. After one, seed 103185 passed with its
+bug put back, so that bug has a story of its own as well.
+
 A seed takes 0.4 s of one core. Each of the thirteen faults that destroy nothing struck about 8,800 times in each
 10,000, besides 2,300 old disks, 5,000 empty ones, 3,800 flipped bits, 4,000 new servers and 2,700
 drains.
