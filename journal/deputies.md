@@ -38,6 +38,10 @@ in batches, with one call under way, and hands out the map. `statfs` goes the sa
 
 The price: a mount now needs a metadata server as well as the managers, and so does a clean unmount.
 
+**A bug that a fault run found.** With three of four metadata servers cut off from the managers, the cluster stayed
+healthy, since their heartbeats take a detour. But their batches did not, so openings took up to 52 s, and some failed.
+Both now share one way to the managers (`session::uplink`).
+
 **A repeat gets the same session**, by a nonce. In the leader's memory alone it would have left sessions behind
 at each failover, so it is logged. It is the last field of its record and row, and older disks are still read.
 

@@ -51,7 +51,7 @@ pub async fn serve(
 
     let gossip = Gossip::new(&endpoint);
     let steward = Steward::new(&endpoint, config, &host, &replicas, home, gossip.clone());
-    let deputy = Deputy::new(&endpoint, &config.managers, gossip.clone());
+    let deputy = Deputy::new(&endpoint, steward.uplink().clone(), gossip.clone());
     let (calls, maps) =
         (deputy.serve(listener.open(Lane::Deputy)), gossip.serve(listener.open(Lane::Gossip)));
     tokio::join!(biased; Peers::receive(&listener, &replicas), steward.run(), calls, maps);

@@ -9,7 +9,7 @@ use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_replica::{Placement, Priority, Replicas, Status, Wait};
 use shoal_rpc::Endpoint;
-use shoal_session::{Edition, Gossip, Reporter};
+use shoal_session::{Edition, Gossip, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::Home;
@@ -57,6 +57,10 @@ impl<'a, H: Home> Steward<'a, H> {
             vouched: Vec::new(),
             heard: BTreeSet::new(),
         }
+    }
+
+    pub fn uplink(&self) -> &Uplink {
+        self.reporter.uplink()
     }
 
     pub async fn run(mut self) {
@@ -115,7 +119,7 @@ impl<'a, H: Home> Steward<'a, H> {
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
         let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
-        self.reporter.set_detours(others.map(|(_, node)| &*node.address).collect());
+        self.uplink().set_detours(others.map(|(_, node)| &*node.address).collect());
         self.shards = self.shards.max(map.shards.len() as u16);
         self.host.relay.set_map(map);
     }

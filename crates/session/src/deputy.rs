@@ -4,7 +4,7 @@
 //! all of them, so a crowd of any size waits at the many deputies, and the three managers see a few
 //! large requests.
 //!
-//! It also passes on the heartbeats of other metadata servers that cannot reach the managers. Such a
+//! It also passes on the calls of other metadata servers that cannot reach the managers. Such a
 //! server may well go on leading its shards. Were it left without orders, they would log no fences,
 //! and so no evicted client's locks would be freed anywhere.
 
@@ -18,7 +18,7 @@ use shoal_proto::manager::{Answer, Application, Refusal, Reply, Request};
 use shoal_rpc::{Endpoint, Identity, Incoming};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Gossip, ManagerError, Managers};
+use crate::{Gossip, ManagerError, Uplink};
 
 /// More clients than one process has files for.
 const QUEUED: usize = 1 << 15;
@@ -27,14 +27,14 @@ const BATCH: usize = 256;
 /// Time for an election. After it clients are sent on, in case only this deputy is cut off.
 const BATCH_PATIENCE: Duration = Duration::from_secs(3);
 /// Short, so that the sender has time to try another way.
-const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(500);
+const DETOUR_PATIENCE: Duration = Duration::from_millis(500);
 /// The most bytes of a host's name that are kept.
 const MAX_HOST_BYTES: usize = 128;
 
 /// Answers on [`Lane::Deputy`](shoal_rpc::Lane::Deputy).
 pub struct Deputy {
     keys: ServerKeys,
-    managers: Managers,
+    uplink: Uplink,
     maps: Gossip,
 }
 
@@ -51,9 +51,9 @@ impl Deputy {
     /// # Panics
     ///
     /// If `endpoint` is not a server's.
-    pub fn new(endpoint: &Endpoint, managers: &[String], maps: Gossip) -> Self {
+    pub fn new(endpoint: &Endpoint, uplink: Uplink, maps: Gossip) -> Self {
         let keys = endpoint.server_keys().expect("only a server can be a deputy");
-        Self { keys, managers: Managers::new(endpoint, managers), maps }
+        Self { keys, uplink, maps }
     }
 
     /// Runs until the future is dropped.
@@ -74,8 +74,11 @@ impl Deputy {
         request: Request,
     ) -> Reply {
         let errand = match (request, asker) {
-            (heartbeat @ Request::Heartbeat(_), Identity::Server(_)) => {
-                return match self.managers.call_within(HEARTBEAT_PATIENCE, &heartbeat).await {
+            (
+                request @ (Request::Heartbeat(_) | Request::Enrol { .. } | Request::Space),
+                Identity::Server(_),
+            ) => {
+                return match self.uplink.direct.call_within(DETOUR_PATIENCE, &request).await {
                     Err(ManagerError::Refused(refusal)) => Err(refusal),
                     outcome => outcome.or(Err(Refusal::NotLeader)),
                 };
@@ -137,6 +140,6 @@ impl Deputy {
     }
 
     async fn call(&self, request: Request) -> Option<Answer> {
-        self.managers.call_within(BATCH_PATIENCE, &request).await.ok()
+        self.uplink.call_within(BATCH_PATIENCE, &request).await.ok()
     }
 }

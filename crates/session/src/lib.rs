@@ -20,6 +20,7 @@ mod opening;
 mod reporter;
 mod routes;
 mod transfers;
+mod uplink;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,6 +39,7 @@ use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
+pub use uplink::Uplink;
 
 use crate::calls::{Ask, Errand};
 use crate::courier::Courier;

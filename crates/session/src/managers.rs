@@ -26,6 +26,8 @@ pub enum ManagerError {
     Unreachable { role: Role, address: String, cause: CallError },
     #[error("no manager leads; a majority of them must be up")]
     NoLeader,
+    #[error("the metadata servers get no answer from the managers, of which a majority must be up")]
+    Unheard,
     #[error("the managers did not answer in time")]
     TimedOut,
     #[error("a manager's answer does not fit the question")]
@@ -99,6 +101,9 @@ impl Managers {
             // elsewhere next time.
             self.likely_leader.store((index + 1) % self.remotes.len(), Relaxed);
             match remote.call(request, Bytes::new()).await {
+                Ok((Err(Refusal::NotLeader), _)) if self.role == Role::Meta => {
+                    obstacle = ManagerError::Unheard;
+                }
                 Ok((Err(Refusal::NotLeader), _)) => obstacle = ManagerError::NoLeader,
                 Ok((reply, _)) => {
                     self.likely_leader.store(index, Relaxed);
@@ -117,7 +122,8 @@ impl Managers {
 impl ManagerError {
     /// That one server cannot be reached says little, if another has answered or will never answer.
     pub(crate) fn keep_more_telling(&mut self, later: Self) {
-        let is_telling = matches!(self, Self::NoLeader | Self::Refused(_)) || !self.may_pass();
+        let is_telling =
+            matches!(self, Self::NoLeader | Self::Unheard | Self::Refused(_)) || !self.may_pass();
         if !(is_telling && matches!(later, Self::Unreachable { .. })) {
             *self = later;
         }
@@ -127,7 +133,7 @@ impl ManagerError {
         match self {
             Self::Refused(refusal) => *refusal == Refusal::NotReady,
             Self::Unreachable { cause, .. } => !cause.is_misconfiguration(),
-            Self::NoLeader | Self::TimedOut => true,
+            Self::NoLeader | Self::Unheard | Self::TimedOut => true,
             Self::Unexpected => false,
         }
     }

@@ -11,20 +11,15 @@ use shoal_proto::manager::{
 use shoal_rpc::Endpoint;
 use tokio::time::sleep;
 
-use crate::{ManagerError, Managers};
+use crate::{ManagerError, Uplink};
 
 /// How long one heartbeat is tried before a fresher one takes its place.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How long the direct way is tried alone.
-const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Each heartbeat tells the managers that the orders before it were acted on. So its owner must
 /// act on one's orders *before* it looks at its state for the next.
 pub struct Reporter {
-    endpoint: Endpoint,
-    managers: Managers,
-    /// The same managers, by way of other servers.
-    detour: Option<Managers>,
+    uplink: Uplink,
     id: NodeId,
     profile: Profile,
     seen: Seen,
@@ -37,9 +32,7 @@ impl Reporter {
     pub fn new(endpoint: &Endpoint, config: &NodeConfig, formation: Option<u64>) -> Self {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
-            endpoint: endpoint.clone(),
-            managers: Managers::new(endpoint, &config.managers),
-            detour: None,
+            uplink: Uplink::new(endpoint, &config.managers),
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
@@ -47,9 +40,8 @@ impl Reporter {
         }
     }
 
-    /// Names the metadata servers that may pass heartbeats on.
-    pub fn set_detours(&mut self, addresses: Vec<&str>) {
-        self.detour = Some(Managers::by_deputies(&self.endpoint, addresses));
+    pub fn uplink(&self) -> &Uplink {
+        &self.uplink
     }
 
     /// Waits until the next heartbeat is due.
@@ -63,7 +55,7 @@ impl Reporter {
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
         let request = Request::Heartbeat(Box::new(Heartbeat { id, profile, seen, space, report }));
-        let error = match self.call(&request).await {
+        let error = match self.uplink.call_within(PATIENCE, &request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
@@ -81,19 +73,5 @@ impl Reporter {
             tracing::warn!(%error, "out of touch with the managers");
         }
         None
-    }
-
-    async fn call(&self, request: &Request) -> Result<Answer, ManagerError> {
-        let by_detour = async {
-            let detour = self.detour.as_ref()?;
-            sleep(HEAD_START).await;
-            detour.call_within(PATIENCE, request).await.ok()
-        };
-        let direct = self.managers.call_within(PATIENCE, request);
-        tokio::select! {
-            biased;
-            answer = direct => answer,
-            Some(answer) = by_detour => Ok(answer),
-        }
     }
 }

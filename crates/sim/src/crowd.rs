@@ -132,6 +132,21 @@ fn the_sessions_of_relays_that_only_clients_can_reach_move_to_others() {
 }
 
 #[test]
+fn deputies_that_are_cut_off_from_the_managers_open_sessions_through_one_that_is_not() {
+    tell(|cluster, first, _| {
+        first.await_opening(cluster);
+        let deputies = cluster.hosts_of(Some(Role::Meta));
+        cluster.part(&deputies[1..], &cluster.hosts_of(Some(Role::Manager)));
+        cluster.world.run_for(10_000);
+        let crowd = Crowd::start(cluster);
+        crowd.await_opening(cluster);
+        let dials =
+            deputies.iter().map(|&deputy| cluster.world.network.connections(crowd.host, deputy));
+        assert_eq!(dials.sum::<usize>(), 2 * SESSIONS, "one deputy and one relay for each");
+    });
+}
+
+#[test]
 fn sessions_outlive_the_loss_of_all_metadata_servers() {
     tell(|cluster, crowd, operator| {
         crowd.await_opening(cluster);

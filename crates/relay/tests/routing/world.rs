@@ -13,7 +13,7 @@ use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request, ToShard};
 use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
-use shoal_session::{Deputy, Edition, Gossip, Options, Recalls, Session};
+use shoal_session::{Deputy, Edition, Gossip, Options, Recalls, Session, Uplink};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -93,7 +93,8 @@ impl World {
             let relay = Relay::start(&endpoint, &listener, shards);
             relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
             let maps = Gossip::new(&endpoint);
-            let deputy = Deputy::new(&endpoint, &[address(MANAGER).to_string()], maps.clone());
+            let uplink = Uplink::new(&endpoint, &[address(MANAGER).to_string()]);
+            let deputy = Deputy::new(&endpoint, uplink, maps.clone());
             tokio::spawn(deputy.serve(listener.open(Lane::Deputy)));
             tokio::spawn(report(host, relay.clone(), maps, manager.clone()));
             listeners.push(listener);
