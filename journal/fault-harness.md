@@ -80,6 +80,11 @@ of them. The two shortages run different code, and the scenario has both. The mo
 have to give a lock back. Only one shard of six is filled, since each new leader starts with an empty table; that was
 enough to catch both planted bugs.
 
+**By hand.** We then tried the sentences of the documents that no test holds under faults: open files that are unlinked,
+overwritten, mapped or made unreadable, through failovers and 70 s without managers; the largest offsets; setuid bits. All held
+but one: a new leader knew of no writer, so a `stat` missed unflushed bytes. It now waits a lease for them. That mended kills (no stale
+answer in 9 trials), but not silent deaths (some in 14 of 24), presumably since a writer takes longer than its lease to give up its relay.
+
 ## Means
 
 - **Namespaces.** A scenario runs in its own network, mount and process namespaces. Its firewall rules
