@@ -55,7 +55,7 @@ test found them at the managers instead; now they may move three times in a row.
 
 `benchmarks/mount-storm.sh`: 8 metadata and 300 object servers, and the three managers on one core beside some busy
 loops. 19,200 clients in 600 processes open their sessions at once, make a file each, and close. Dials are SYNs,
-repeats included. One run each, on a shared machine at a load average of 30 to 110.
+repeats included. Single runs, on a shared machine at a load average of 14 to 150.
 
 | | busy loops | whole run, s | managers' CPU, s | dials | MiB sent | elections | evictions | servers marked down |
 |---|---|---|---|---|---|---|---|---|
@@ -67,6 +67,8 @@ repeats included. One run each, on a shared machine at a load average of 30 to 1
 | or a **turnstile** (773270b) | 2 | 13 | 5.6 | 35,076 | 15 | 0 | 0 | 0 |
 | | 5 | 21 | 6.5 | 50,347 | 18 | 0 | | 0 |
 | | 8 | 35 | 8.3 | 73,182 | 100 | 0 | 0 | 21 |
+| and the detour for batches (5030014) | 2 | 13 | 6.4 | 37,622 | 15 | 0 | 0 | 0 |
+| | 5 | 26 | 8.2 | 67,867 | 19 | 0 | 0 | 0 |
 
 A blank under evictions is a run that did not wait for them.
 

@@ -82,7 +82,7 @@ A new kind of fault would deal every seed afresh, so tables are lost only from s
 The workload is too small to make a burst, or to use up a shard's million locks. So from seed 2,000,000 on the disks
 *say* that they are in a burst for nine tenths of the time, shards have room for 4, 30 or 1,200 locks, and every client
 hoards them. A counter in the code showed, in 30 such seeds, 40,659 times that a follower had put off applying, and 22,775 locks
-given back. The first 1,000 passed (773270b).
+given back. The first 1,000 passed at 773270b, and the next 1,000 at 5030014.
 
 **A seed is no regression test.** Any change of the protocol deals it afresh. After one, seed 103185 passed with its
 bug put back, so that bug has a story of its own as well.
