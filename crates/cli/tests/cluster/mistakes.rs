@@ -75,7 +75,11 @@ async fn a_wrong_key_a_wrong_cluster_and_a_long_name_are_refused() {
 }
 
 #[test]
-fn a_log_that_cannot_be_written_stops_nothing() {
-    let (cluster, full) = (cluster!(), fs::File::create("/dev/full").unwrap());
-    assert!(cluster.shoal("fsck --log trace").stderr(full).status().unwrap().success());
+fn a_server_goes_on_when_its_log_cannot_be_written() {
+    const TIMED_OUT: i32 = 124;
+    let (cluster, mut server) = (cluster!(), Command::new("timeout"));
+    cluster.kill("object0");
+    server.args(["3", env!("CARGO_BIN_EXE_shoal"), "object", "--config"]);
+    server.arg(&cluster.node("object0").config).stderr(fs::File::create("/dev/full").unwrap());
+    assert_eq!(server.status().unwrap().code(), Some(TIMED_OUT));
 }
