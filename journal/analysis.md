@@ -75,9 +75,33 @@ than it gets. The mount's `stat` stayed at 32 to 51 µs (on one core; across two
 analysis still needed 0.72 requests an operation. Recalling old locks would have cost two messages for what now
 rides on requests, and a client that owes an answer gets no grant meanwhile.
 
-## What is left
+## A third of the requests only renewed leases
 
-With 32 servers on five machines, an operation took 1.0 requests and each request three packets: it, its reply,
-and TCP's acknowledgement. With four servers it took 0.65, so a third of the requests only renew leases. Renewing them
-all at once through the relay would, by our count, save a fifth of the CPU, but add half as many requests again. Not built.
+With 32 servers an operation took 1.0 requests, and with four 0.65. A path leads through four shards of 64, and a
+client asks each about once a second, so leases keep lapsing. Each lapse costs three packets (a request, its reply and TCP's
+acknowledgement), and one more round trip *in series*. During a checkpoint a round trip takes hundreds of milliseconds.
+
+| option | verdict |
+|---|---|
+| Ask for the file on the strength of lapsed locks, and renew them side by side | One round trip, but as many packets, and a new rule for when a lock may be believed. Not built. |
+| Renew a server's other shard along with each request to it | No more packets, but by our count one path in ten still meets a lapse. Not built. |
+| **Renew before the lapse, at leisure** | Built. We had turned it down twice, for adding requests. But it is packets that cost. |
+
+A client whose paths lead through eight shards or more sends their *upkeep* in one packet to its relay, five times
+a second. The relay keeps it for 100 ms, unless something else is going to that server anyway. Upkeep counts as no
+load, no burst and no backlog, and rests on no new rule: it is the `Renew` that a writer sends.
+
+Thirteen virtual machines with 65 shards between them and the clients on the same machines, so harder than the real
+thing; 812 clients at 100 operations a second. Two runs of each in turn, and their second and third rounds:
+
+| | lapsing | upkeep |
+|---|---|---|
+| requests an operation | 0.96 to 1.04 | 1.38 to 1.44 |
+| p99 between checkpoints, ms | 37, 26, 37, 36 | 51, 23, 20, 19 |
+| median during one | 149, 105, 179, 101 | 94, 58, 71, 67 |
+| p99 during one | 1,618, 2,224, 2,091, 1,732 | 985, 1,076, 1,130, 1,229 |
+| slowest create, s | 1.71, 1.75, 2.03, 1.06 | 1.97, 1.16, 1.29, 1.39 |
+
+In the cold first rounds it did not help: p99 178 and 691 ms between, against 240 and 266. It also means that a change
+to a directory finds more live holders to recall, where a lapsed one cost nothing.
 [docs/performance.md](../docs/performance.md) has the latencies.

@@ -86,4 +86,4 @@ The price: a segment that was too busy to compact stays scattered until it is wr
 
 **Every client renames a file onto one name** ran at 36 a second, and **every rank links to one file** at
 about 100. These are transactions across shards that all conflict, so they go one at a time, and the losers
-plan again. Not improved.
+plan again. Renames have [since improved](transactions.md#a-crowd-on-one-name).

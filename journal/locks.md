@@ -33,3 +33,14 @@ before another session's `stat` is answered.
 later. A late unlock could end its owner's next lock, and leave two holders. Ending the session instead
 would drop every other file's unflushed writes. So the call waits for its shard, or for an eviction; the
 price is that it can hang for as long as the shard is down. This was reasoned, not reproduced.
+
+## A new leader does not know its writers
+
+A test by hand found that a `stat` just after a failover missed a live writer's unflushed bytes, which
+`docs/semantics.md` says it sees. `Write` locks are not logged, and the writer takes its lock again only once it
+hears of the new leader. Changes had always waited for the old leases, but reads had not.
+
+Logging the lock would put a sync in every open for writing. Instead a file's readers wait for a lease after the
+leader takes office, and nobody may cache an inode meanwhile. **The price** is that second, on that shard, after
+every change of leader, planned ones too. A writer that needs longer to come back is treated like any silent one:
+readers see its last commit.

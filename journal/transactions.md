@@ -51,3 +51,21 @@ These were found by reasoning, while the design was still on paper.
 The coordinator logs one record, and each other shard two. The client waits for two syncs in a
 row. A mkdir is nearly always such a transaction, since directories are spread by hash; its id is
 drawn by the parent's shard (`FileId::minted`), which saves asking the home for one.
+
+## A crowd on one name
+
+Renames onto one name must go one at a time. But every loser tried again within 128 ms, so the name's shard spent
+its time turning them away: 776 messages between shards for each of 600 renames, in the shard's tests. Now
+a coordinator's losers stand in line, and only the first tries. That leaves a rival for each shard, and 14 messages.
+
+2,400 clients and four servers on tmpfs, on a busy machine, in turn:
+
+| | before | in line |
+|---|---|---|
+| all rename onto one name, s | 15.8, 17.6 | 5.0, 5.5 |
+| all link to one file, s | 4.9, 5.7 | 5.3, 4.9 |
+
+Links gained nothing: at 2 ms each they already went as fast as transactions in series can. 9,600 renames took 31 s.
+
+- Not built: a longer back-off. It would also lengthen the wait behind a silent holder, which must stay under 2 s.
+- Not built: a line at the name's own shard. It would be fair between coordinators, but needs a timeout for a dead one.

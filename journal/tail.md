@@ -1,0 +1,44 @@
+# The last hundred creates
+
+**The problem.** At full scale 99% of the creates were durable after 0.7 s, and the slowest after 0.9 to
+1.5 s. Between the two they came in ones and twos. The slowest is the number that matters, so a
+thousandth of the work took half of the time.
+
+All figures are from virtual machines of 4 cores, each with a metadata server and its full-scale share of the
+clients (600), while old files were being deleted. Variants took turns, five rounds at a time, each on a new
+cluster. Five machines showed no such tail. Fourteen did.
+
+## Two guesses
+
+**Data overtakes the stragglers.** A relay [opened its gate](invitations.md) once fewer than 32 of its bursts were open. Over
+all relays that leaves a thousand clients with a create still on its way, and each of its four hops then queues
+behind file data. Now a storm lasts while any create is open and some are being answered, for 500 ms at most.
+
+**A lost packet costs 200 ms.** The kernel's counters showed about ten losses for each machine and round that only a
+timer could mend. The usual cure is to lower TCP's least timeout, which we did by `sysctl`.
+
+| machines | the gate | least timeout, ms | rounds | slowest create, s: mean, worst | slowest close: mean, worst |
+|---|---|---|---|---|---|
+| 14 | as before | 200 | 10 | 0.94, 1.48 | 2.13, 2.75 |
+| | **waits for the last** | 200 | 10 | **0.80, 1.10** | 2.12, 2.63 |
+| | as before | 50 | 5 | 0.90, 1.22 | 2.05, 2.49 |
+| | waits for the last | 50 | 10 | 0.91, 1.43 | 2.25, 2.53 |
+| | waits for the last | 20 | 5 | 0.73, 0.79 | 2.15, 2.41 |
+| 13 others | as before | 200 | 5 | 0.69, 0.85 | 1.82, 2.30 |
+| | waits for the last | 200 | 5 | 0.67, 0.85 | 1.81, 2.35 |
+| | waits for the last | 20 | 10 | 0.64, 1.09 | 1.78, 2.04 |
+
+The gate's gain is hardly clear of the noise, but the closes paid nothing, so it stays. With one of five machines
+starved by busy loops it made no difference. The timeout gave nothing that we could repeat, and brought up to 450
+timeouts a machine where there had been under 10, so it is not shipped.
+
+## What a trace showed
+
+We should have begun here. A throwaway build logged when each late request passed its client, its relay and its
+leader. In each of the five rounds, **the last closes were led by the same one machine of the fourteen**, and in four so were the last
+creates. Most were of its own clients as well, which took up to 350 ms more to see an answer that their relay had
+sent. No single hop stood out: that machine was slow at everything.
+
+So what is left of the tail is the slowest machine. Moving its shards' leaders away would take it off the critical
+path, since two followers make a majority without it. That is not built. Each move stalls a shard for a lease, load
+alone would then cause elections, and on these hosts the slow machine is a different one a few minutes later.
