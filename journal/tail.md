@@ -42,3 +42,7 @@ sent. No single hop stood out: that machine was slow at everything.
 So what is left of the tail is the slowest machine. Moving its shards' leaders away would take it off the critical
 path, since two followers make a majority without it. That is not built. Each move stalls a shard for a lease, load
 alone would then cause elections, and on these hosts the slow machine is a different one a few minutes later.
+
+**The start is no better a place to gain.** Nothing is answered for about 0.15 s while the directory splits, of which
+up to 50 ms go to waiting for recalls. Without that wait, on one busy machine with 9,600 clients, the first 2% came some 20 ms
+sooner and the slowest no sooner: 0.51 to 0.87 s against 0.47 to 0.60, in ten rounds each.
