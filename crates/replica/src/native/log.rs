@@ -1,6 +1,9 @@
 //! All groups' logs in one raft-engine, so that one sync serves whatever any of them has waiting.
 
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -63,9 +66,14 @@ impl SharedLog {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
+        drop_unborn_files(&folder.path(Part::Log))?;
         let engine = Engine::open_with_file_system(config, Arc::new(LogFiles::new(burst.clone())))
             .map_err(|error| match error {
-                Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
+                Error::Io(error)
+                    if error.raw_os_error().is_some() || error.kind() == ErrorKind::StorageFull =>
+                {
+                    OpenError::Io(error)
+                }
                 other => OpenError::Damaged(other.to_string()),
             })?;
         let files = Arc::new(Files { engine, bytes_written: 0.into(), burst, folder });
@@ -94,6 +102,22 @@ impl SharedLog {
             self.files.recover_from(&error);
         }
     }
+}
+
+/// When a full disk has no room for a new file's header, the engine leaves that file empty and goes
+/// on in the one before. But it forgives a torn end only in the last file of each queue.
+fn drop_unborn_files(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    let paths: Vec<_> = fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+    for queue in ["raftlog", "rewrite"] {
+        let last = paths.iter().filter(|path| path.extension() == Some(queue.as_ref())).max();
+        if let Some(last) = last
+            && fs::metadata(last)?.len() == 0
+        {
+            fs::remove_file(last)?;
+        }
+    }
+    Ok(())
 }
 
 impl Files {

@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::path::Path;
+use std::process::Command;
 use std::task::Waker;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
-use shoal_replica::disk::{Applied, Discard, Entry, LogHead, LogWrite, Position};
+use nix::sys::signal::{Signal, raise};
+use shoal_replica::disk::{Applied, Discard, Disk, Entry, LogHead, LogWrite, Position};
 use shoal_replica::{GroupId, Platform};
 use tempfile::TempDir;
 
@@ -83,4 +86,68 @@ fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole(
         assert_eq!(log.recover().1, indexes.end - KEPT..indexes.end);
         assert!(log.recover().1.all(|index| log.read(index..index + 1, 0)[0].data == text(index)));
     }
+}
+
+/// Fills the disk, until its reserve has been given up and is gone too.
+fn fill(disk: &dyn Disk, ballast: &Path) {
+    let mut file = File::create(ballast).unwrap();
+    io::copy(&mut io::repeat(0), &mut file).unwrap_err();
+    eventually(|| disk.is_short_of_space().then_some(()));
+    sleep(Duration::from_millis(300));
+    io::copy(&mut io::repeat(0), &mut file).unwrap_err();
+}
+
+/// Logs until the disk is full, goes on if it is to be freed, prints the last synced index, and dies.
+fn be_killed(root: &Path, is_freed: bool) {
+    let (disk, ballast) =
+        (open(&root.join("data"), "ours", 1).unwrap().disk(), root.join("ballast"));
+    let mut log = disk.log(GroupId(1), Waker::noop().clone());
+    let mut is_logged = |index: u64, len| {
+        let entries = vec![Entry { term: 1, index, data: vec![7; len].into(), ..Entry::default() }];
+        let head = LogHead { term: 1, ..LogHead::default() };
+        log.write(LogWrite { head, discard: Discard::Nothing, entries });
+        (0..200).inspect(|_| sleep(Duration::from_millis(10))).any(|_| log.synced() == index)
+    };
+    assert!((1..=10).all(|index| is_logged(index, 100)));
+    fill(&*disk, &ballast);
+    let stuck = (11..).find(|&index| !is_logged(index, 100_000)).unwrap();
+    if is_freed {
+        fs::remove_file(&ballast).unwrap();
+        sleep(Duration::from_secs(1));
+        assert!(is_logged(stuck + 1, 100));
+    }
+    eprint!("{}", log.synced());
+    raise(Signal::SIGKILL).unwrap();
+}
+
+/// `test` is the caller's name, by which it is run again as the process that dies.
+fn survives_a_kill(test: &str, is_freed: bool) {
+    const ROOT: &str = "SHOAL_SMALL_DISK";
+    if let Some(root) = std::env::var_os(ROOT) {
+        return be_killed(root.as_ref(), is_freed);
+    }
+    let small = SmallDisk::mount();
+    let mut server = Command::new(std::env::current_exe().unwrap());
+    let output = server.args([test, "--nocapture"]).env(ROOT, small.0.path()).output().unwrap();
+    let synced: u64 = String::from_utf8_lossy(&output.stderr).parse().expect("it was killed");
+
+    let folder = small.0.path().join("data");
+    if !is_freed {
+        // It may refuse to start while the disk is full, but must give nothing up.
+        drop(open(&folder, "ours", 1));
+        fs::remove_file(small.0.path().join("ballast")).unwrap();
+    }
+    let disk = open(&folder, "ours", 1).unwrap().disk();
+    assert!(disk.log(GroupId(1), Waker::noop().clone()).recover().1.contains(&synced));
+    assert!(!disk.has_replaced_damage());
+}
+
+#[test]
+fn a_log_survives_a_kill_and_a_start_on_a_full_disk() {
+    survives_a_kill("a_log_survives_a_kill_and_a_start", false);
+}
+
+#[test]
+fn a_log_survives_a_kill_after_its_disk_has_been_full() {
+    survives_a_kill("a_log_survives_a_kill_after", true);
 }
