@@ -15,6 +15,8 @@ means nothing; rounds that met a spike of other load are left out.
 | no fresh memory, no background work | 92, 95 | 1 | 128 to 148 | 0 to 2 |
 | and followers apply afterwards | 75, 78 | 0 to 4 | 87 to 117 | 0 to 5 |
 
+The limits below have [since been raised](one-disk.md).
+
 ## Fresh memory, not copies
 
 We expected copying to lead: by our reading the 4 KiB were copied 30 times, from the relay's socket to

@@ -62,7 +62,7 @@ other work on the machine drowned any gain. The third change showed in its first
 
 **On one disk for all servers** the slowest close took 6.2 and 6.5 s, against 6.2 and 9.7 s before. Seven
 writers that only sync the logs' 4.3 GB took 2.7 to 3.6 s on that disk, and the tables write it all again.
-No faster failover can mend that.
+No faster failover can mend that, but [putting the tables off did](one-disk.md).
 
 ## What is left, and why it stays
 
