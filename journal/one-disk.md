@@ -94,6 +94,9 @@ The last three rows may show a small loss. If so, a burst's small writes presuma
 On the Xeon the storm closed in 6.35 s before, and 4.62, 3.83 and 3.93 s after. On tmpfs it made no
 difference: 3.42, 4.12 and 4.19 s against 3.79, 4.43 and 3.75, in turn.
 
+With 30 million names (`benchmarks/many-names.sh`, one run on the busy Xeon) each server peaked at 2.0 GiB,
+and was back in 5.3 s.
+
 A follower may now have 6 s of a burst to apply when its leader dies, and not 3. What that adds to a failover
 late in a long burst is not measured. Nor is a throttled disk, or 32 servers, whose replicas stay under the old limits.
 
