@@ -93,6 +93,8 @@ outage of the managers, and no session left behind when the answers are lost and
 
 - When *no* relay answers, all sessions still go to the managers, as the last row shows. They must: the managers may be
   hearing relays that these clients cannot reach.
+- A review found two more ways to lose time. A `statfs` that the managers cannot yet answer holds up that deputy's
+  openings for 3 s. And a session that turns to the managers spends its 1.8 s of patience in their turnstile.
 - With eight loops, servers were marked down for a moment. The heartbeats of 300 servers alone then take most of what the
   leader gets.
 - None of this has been run on the virtual machines, where packets are dearer than here.

@@ -57,6 +57,7 @@ drawn by the parent's shard (`FileId::minted`), which saves asking the home for 
 Renames onto one name must go one at a time. But every loser tried again within 128 ms, so the name's shard spent
 its time turning them away: 776 messages between shards for each of 600 renames, in the shard's tests. Now
 a coordinator's losers stand in line, and only the first tries. That leaves a rival for each shard, and 14 messages.
+A review found that the first could hold the line while it waited for a dead shard, so it now steps out after 250 ms of silence.
 
 2,400 clients and four servers on tmpfs, on a busy machine, in turn:
 

@@ -396,7 +396,7 @@ async fn a_relay_cut_off_from_the_manager_gets_nobody_evicted() {
         sleep(Duration::from_secs(1)).await;
         assert!(world.manager.lock().heard[&session.id()].elapsed() < EVICTION_TIMEOUT * 2 / 3);
     }
-    assert!(world.manager.lock().requests <= 3, "it should have moved to another relay");
+    assert_eq!(world.manager.lock().requests, 1, "it should have moved to another relay");
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,6 +33,7 @@ pub struct Ballot {
     votes: Vec<(ShardId, Ticket)>,
     is_lost: bool,
     resend_at: Time,
+    overdue: Time,
     closes: Time,
 }
 
@@ -54,6 +55,7 @@ impl Ballot {
             votes: Vec::new(),
             is_lost: false,
             resend_at: now,
+            overdue: now + RESEND_AFTER,
             closes,
         }
     }
@@ -80,6 +82,9 @@ impl Deliveries {
 
 impl Turn<'_, '_> {
     pub(super) fn advance_ballot(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        if matches!(&op.stage, Stage::Voting(ballot) if ballot.overdue <= self.cx.now) {
+            self.leave_line(op);
+        }
         let Stage::Voting(ballot) = &mut op.stage else { unreachable!("there is no ballot") };
         let (now, txn) = (self.cx.now, ballot.age.txn);
         if ballot.awaited.is_empty() && !ballot.is_lost {

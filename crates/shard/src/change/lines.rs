@@ -36,7 +36,7 @@ impl Lines {
         self.0[&subject].front() == Some(&op)
     }
 
-    /// The first has ended. Returns whose turn it is.
+    /// The first leaves. Returns whose turn it is.
     pub fn advance(&mut self, subject: Subject) -> Option<OpId> {
         let line = self.0.get_mut(&subject).expect("only one who has joined leaves");
         line.pop_front();

@@ -263,6 +263,9 @@ impl Turn<'_, '_> {
 
     fn fetch(&mut self, id: OpId, op: &mut ChangeOp, probes: Vec<(ShardId, Probe)>) -> Blocked {
         self.let_go(&mut op.holdings);
+        if op.inquiry.as_ref().is_some_and(|inquiry| inquiry.resend_at <= self.cx.now) {
+            self.leave_line(op);
+        }
         let inquiry = op.inquiry.get_or_insert_default();
         if inquiry.resend_at <= self.cx.now {
             inquiry.resend_at = self.cx.now + RESEND_AFTER;
@@ -376,7 +379,7 @@ impl Turn<'_, '_> {
         let not_before =
             self.cx.now + at_least + Duration::from_micros(self.leader.jitter.u64(0..=limit));
         (op.stage, op.inquiry) = (Stage::Planning { not_before }, None);
-        if let (Task::Request { change, .. }, 0) = (&op.task, op.attempts) {
+        if let (Task::Request { change, .. }, None) = (&op.task, op.line) {
             op.line = Lines::subject(change, self.config.name_key);
             op.line.into_iter().for_each(|subject| self.leader.lines.join(subject, id));
         }
@@ -387,6 +390,11 @@ impl Turn<'_, '_> {
     /// Every change ends here.
     fn retire(&mut self, op: &mut ChangeOp) {
         self.let_go(&mut op.holdings);
+        self.leave_line(op);
+    }
+
+    /// Also for one whose question goes unanswered: those behind it may not need the silent shard.
+    fn leave_line(&mut self, op: &mut ChangeOp) {
         if let Some(next) = op.line.take().and_then(|subject| self.leader.lines.advance(subject)) {
             self.leader.waits.wake(next);
         }

@@ -247,3 +247,24 @@ fn a_crowd_that_renames_onto_one_name_takes_turns() {
     assert_eq!(world.list(dir), ["last"]);
     world.assert_sound();
 }
+
+#[test]
+fn a_rename_that_waits_for_a_dead_shard_holds_up_nobody_in_its_line() {
+    let mut world = World::new(8, 1);
+    let dirs = Vec::from_iter((0..40).map(|at| world.mkdir(ROOT, &format!("d{at}"))));
+    let on = |shard| *dirs.iter().find(|dir| dir.shard() == ShardId(shard)).unwrap();
+    let (from, to, doomed) = (on(1), on(2), on(3));
+    world.make(doomed, "stuck", Kind::File);
+    world.change(rename(doomed, "stuck", from, "stuck")).unwrap();
+    ["a", "b"].iter().for_each(|free| drop(world.make(from, free, Kind::File)));
+    world.pass(2 * time::LEASE);
+
+    // The first loses for want of its inode's shard. One of the others then loses to its fellow.
+    world.deaf = Some(doomed.shard());
+    let stuck = world.begin(rename(from, "stuck", to, "last"));
+    world.pass(time::LEASE * 5 / 2);
+    let free = ["a", "b"].map(|free| world.begin(rename(from, free, to, "last")));
+    world.pass(20 * time::LEASE);
+    assert!(free.iter().all(|free| world.poll(free).unwrap().result == Ok(Answer::Done)));
+    assert!(world.poll(&stuck).is_none());
+}

@@ -35,6 +35,8 @@ pub struct World {
     now: Time,
     /// The chance that a message between shards is lost, and that it is delivered twice.
     pub unreliability: f64,
+    /// A shard that gets no messages from the others.
+    pub deaf: Option<ShardId>,
     pub random: fastrand::Rng,
     pub session: SessionId,
     pub caller: Caller,
@@ -84,6 +86,7 @@ impl World {
         let mut world = Self {
             now: Time::default(),
             unreliability: 0.0,
+            deaf: None,
             random: fastrand::Rng::with_seed(seed),
             session: SessionId(1),
             caller: Caller::root(),
@@ -122,6 +125,7 @@ impl World {
     pub fn tick(&mut self) {
         self.now = self.now + TICK;
         let mut messages = std::mem::take(&mut self.in_flight);
+        messages.retain(|(to, _)| Some(*to) != self.deaf);
         self.random.shuffle(messages.make_contiguous());
         for (to, input) in messages {
             self.input(to, input);
