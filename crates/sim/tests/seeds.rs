@@ -47,3 +47,8 @@ fn a_seed_replays_to_the_byte() {
 fn a_chmod_of_a_split_directory_that_is_removed_just_after_it_still_succeeds() {
     pass(103_185..103_186);
 }
+
+#[test]
+fn an_old_disk_just_after_a_drain_loses_nothing() {
+    pass(140_991..140_992);
+}

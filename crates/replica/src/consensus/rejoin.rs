@@ -82,7 +82,9 @@ impl Inquiry {
         let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
         Ok(Verdict {
             term: testimony().map(|answer| answer.term).fold(own.term.max(1), u64::max),
-            floor: testimony().map(|answer| answer.last).max().unwrap_or_default(),
+            // The witnesses may all lack the newest change, if one who was removed by it asks. A
+            // candidate without it would count the majorities of a membership that is over.
+            floor: testimony().map(|answer| answer.last).fold(newest.since, Position::max),
             may_have_promised: self.answers.values().any(|answer| answer.is_leader)
                 || !self.silent(membership.members()).is_empty(),
             membership,

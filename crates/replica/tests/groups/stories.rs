@@ -250,6 +250,25 @@ fn a_group_moves_to_new_nodes_and_the_old_free_their_space() {
 }
 
 #[test]
+fn a_removed_member_does_not_elect_one_who_missed_the_move() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    let (keeper, laggard, removed, newcomer) = (0, 1, 2, 3);
+    cluster.isolate(laggard);
+    cluster.place(&[keeper, laggard, newcomer]);
+    cluster.run(10_000);
+    assert_eq!(cluster.status(removed), None);
+
+    cluster.crash(keeper);
+    cluster.restart_on(newcomer, MemoryDisk::default());
+    cluster.crash(removed);
+    cluster.start(removed);
+    cluster.cuts.clear();
+    assert_eq!(cluster.run(20_000), 0);
+    cluster.start(keeper);
+    cluster.settle();
+}
+
+#[test]
 fn a_group_that_has_lost_every_disk_is_not_founded_again() {
     let mut cluster = three();
     (0..3).for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
