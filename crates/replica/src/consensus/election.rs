@@ -22,8 +22,8 @@ impl Consensus {
             Kind::AppendReply => {
                 raft.term != self.raft.term || raft.position.index <= self.last().index
             }
-            Kind::PreVote | Kind::Vote => is_free && self.reaches_floor(raft.position),
-            Kind::HandoverVote => self.reaches_floor(raft.position),
+            Kind::PreVote | Kind::Vote => is_free && self.may_vote_for(raft.position),
+            Kind::HandoverVote => self.may_vote_for(raft.position),
             Kind::PreVoteReply | Kind::VoteReply => true,
             Kind::TakeOver => self.may_stand(),
         };

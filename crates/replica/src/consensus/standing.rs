@@ -31,7 +31,8 @@ impl Consensus {
             if !is_stuck {
                 return;
             }
-            verdict.floor = Position::default();
+            // No word brings back a membership that this replica knows to be over.
+            verdict.floor = self.applied.membership.since;
         }
         tracing::warn!(group = %self.group, "rejoining on an operator's word");
         self.rejoin(now, Verdict { term: verdict.term + VOUCH_LEAP, ..verdict });
@@ -58,8 +59,16 @@ impl Consensus {
     }
 
     /// Whether a log that ends at `last` is sure to hold all that this replica has acknowledged.
-    pub(super) fn reaches_floor(&self, last: Position) -> bool {
+    fn reaches_floor(&self, last: Position) -> bool {
         self.inquiry.as_ref().is_none_or(|inquiry| inquiry.floor.is_some_and(|floor| last >= floor))
+    }
+
+    /// An empty replica may be one that was removed, and has forgotten even that. Unless it is wanted,
+    /// only a member that missed the move would ask for its vote.
+    pub(super) fn may_vote_for(&self, last: Position) -> bool {
+        let is_wanted = self.placement.is_some() && !self.is_unwanted();
+        let has_history = self.last().max(self.applied.membership.since) > Position::FOUNDING;
+        self.reaches_floor(last) && (is_wanted || has_history)
     }
 
     pub(super) fn handle_question(&mut self, from: NodeId) {

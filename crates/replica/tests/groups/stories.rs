@@ -249,22 +249,58 @@ fn a_group_moves_to_new_nodes_and_the_old_free_their_space() {
     }
 }
 
+/// Node 3 has taken the place of 2, unknown to 1, which is still cut off.
+fn moved_without_the_laggard() -> Cluster {
+    let mut cluster = Cluster::found(1, 5, &[0, 1, 2]);
+    cluster.isolate(1);
+    cluster.place(&[0, 1, 3]);
+    cluster.run(10_000);
+    assert_eq!(cluster.status(2), None);
+    cluster
+}
+
 #[test]
 fn a_removed_member_does_not_elect_one_who_missed_the_move() {
-    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
-    let (keeper, laggard, removed, newcomer) = (0, 1, 2, 3);
-    cluster.isolate(laggard);
-    cluster.place(&[keeper, laggard, newcomer]);
-    cluster.run(10_000);
-    assert_eq!(cluster.status(removed), None);
-
-    cluster.crash(keeper);
-    cluster.restart_on(newcomer, MemoryDisk::default());
-    cluster.crash(removed);
-    cluster.start(removed);
+    let mut cluster = moved_without_the_laggard();
+    cluster.crash(0);
+    cluster.restart_on(3, MemoryDisk::default());
+    cluster.crash(2);
+    cluster.start(2);
     cluster.cuts.clear();
     assert_eq!(cluster.run(20_000), 0);
-    cluster.start(keeper);
+    cluster.start(0);
+    cluster.settle();
+}
+
+#[test]
+fn a_removed_member_that_is_wanted_again_does_not_elect_the_laggard_on_a_vouch() {
+    let mut cluster = moved_without_the_laggard();
+    cluster.isolate(0);
+    cluster.crash(3);
+    cluster.place(&[0, 1, 2]);
+    cluster.cuts.retain(|cut| ![(1, 2), (2, 1)].contains(cut));
+    for _ in 0..4 {
+        assert_eq!(cluster.run(5000), 0);
+        cluster.vouch(2);
+    }
+    cluster.cuts.clear();
+    cluster.settle();
+}
+
+#[test]
+fn former_members_on_empty_disks_do_not_elect_one_who_missed_both_moves() {
+    let mut cluster = moved_without_the_laggard();
+    cluster.restart_on(2, MemoryDisk::default());
+    cluster.place(&[3, 1, 4]);
+    cluster.run(60_000);
+    assert_eq!(cluster.status(0), None);
+
+    cluster.cuts = (0..3).flat_map(|old| [(old, 3), (3, old), (old, 4), (4, old)]).collect();
+    cluster.restart_on(0, MemoryDisk::default());
+    cluster.crash(2);
+    cluster.start(2);
+    cluster.run(20_000);
+    cluster.cuts.clear();
     cluster.settle();
 }
 
