@@ -102,6 +102,8 @@ thing; 812 clients at 100 operations a second. Two runs of each in turn, and the
 | p99 during one | 1,618, 2,224, 2,091, 1,732 | 985, 1,076, 1,130, 1,229 |
 | slowest create, s | 1.71, 1.75, 2.03, 1.06 | 1.97, 1.16, 1.29, 1.39 |
 
-In the cold first rounds it did not help: p99 178 and 691 ms between, against 240 and 266. It also means that a change
+In the cold first rounds it did not help: p99 178 and 691 ms between, against 240 and 266. On one idle machine with
+16 servers, where packets are cheap, a cold 20 s took 1.24 requests an operation against 1.12, and the p99 was **worse**: 374, 97 and 340 ms
+against 84, 102 and 148. That build also puts off the work of making the tree for longer, and we did not tell the two apart. Upkeep also means that a change
 to a directory finds more live holders to recall, where a lapsed one cost nothing.
 [docs/performance.md](../docs/performance.md) has the latencies.

@@ -89,6 +89,10 @@ With all 19,200 sessions open, and counting from the fault until all had closed:
 `sim/src/crowd.rs` counts the same things exactly: one connection to a manager in a session's life, through an
 outage of the managers, and no session left behind when the answers are lost and then the leader.
 
+**On the virtual machines** (3e18e83, one run), with the managers on 2 cores as before, 19,200 clients and 300 object
+servers opened, wrote 68 KiB a rank and left, with no eviction, no election of a manager and no server marked down.
+Two shards did hold one, on machines that ran every role at once ([docs/performance.md](../docs/performance.md)).
+
 ## Left
 
 - When *no* relay answers, all sessions still go to the managers, as the last row shows. They must: the managers may be
@@ -97,4 +101,3 @@ outage of the managers, and no session left behind when the answers are lost and
   openings for 3 s. And a session that turns to the managers spends its 1.8 s of patience in their turnstile.
 - With eight loops, servers were marked down for a moment. The heartbeats of 300 servers alone then take most of what the
   leader gets.
-- None of this has been run on the virtual machines, where packets are dearer than here.

@@ -60,6 +60,26 @@ its passing said nothing of those steps, and each got a story that fails without
 - A member can be elected with its own removal still in its log. raft-rs lets it lead on and then
   panics (seed 2487, kept in the test). It now steps down.
 
+**A hole that tens of thousands of seeds had missed.** In the whole-cluster simulator, seed 140991 lost an acknowledged
+create to *one* old disk. A member that has been removed empties its log, which is a second lost disk of our own making.
+It took its floor from two members of the new membership: one that had missed the move, and the old disk. Then it voted
+for the first, and the two were a majority of the membership before the move. The floor now also reaches the entry that
+made the newest membership. `a_removed_member_does_not_elect_one_who_missed_the_move` tells it in ten lines, and yet the
+search of one group had never lined it up.
+
+Whoever reviewed that fix found two more ways to the same end, and told each as a story:
+
+- **A true vouch** zeroed the floor of a removed member that was wanted again. It now keeps the entry that removed it.
+- **Two former members, each emptied at any time,** had forgotten their removal, and elected one who had missed both moves. A replica
+  with no history now votes only where its placement wants it. Our first cure tested for a known membership and
+  did nothing, since the laggard's answer had made them founders again.
+
+Forbidding a removed member to vote at all looks safer, but stalls the group for good if the leader dies before the others
+have heard that the removal is committed. By reasoning alone, two ways are left. Those former members may be wanted again.
+Or the laggard has itself been elected in the
+middle of the move, so that its log ends in a later term than that entry, without holding it. The removed member would have to remember where
+its own log ended, which its record has no room for.
+
 **raft-rs without its timers.** Its ticks stop when a process is paused, its jitter comes from the
 operating system, and its check-quorum lease counts from when a reply *arrives*. We never tick it, and
 use `Raft` without `RawNode`, whose `Ready` holds a follower's heartbeat reply behind its unsynced

@@ -76,6 +76,7 @@ So the 120 seeds of `make test` would miss the last three. A change to those par
 | bbc6350 | 1,000,000 to 1,001,999 | 2.8 million | 23,000, of which 1,993 lost tables | 23 hours | none |
 | b4e7d4b | 1,002,000 to 1,003,999 | 2.9 million | about as many | 23 hours | 1002519, above |
 | a87aaa6 | 0 to 1,999 | 2.8 million | | 23 hours | none |
+| 3e18e83 | 140,000 to 147,999 | | | | 140991, which [lost a create](rejoin.md) |
 
 A new kind of fault would deal every seed afresh, so tables are lost only from seed 1,000,000 on.
 
