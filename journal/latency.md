@@ -64,7 +64,7 @@ does by default, and each open called back two other clients' locks. Now the fir
 price of one more request. If anybody is writing already, the open takes the lock as before, so ranks
 that share a file pay nothing.
 
-**Write the log's space beforehand** (`replica/src/native/zeroed.rs`). An earlier test found no gain,
+**Write the log's space beforehand** (`replica/src/native/files.rs`). An earlier test found no gain,
 201 µs against 209. That is nearly true of small entries, of which only one in ten enters a new block.
 With three writers on ext4, the mean sync of 400 bytes took 255 µs into allocated space and 210 into
 written space, but of 4,200 bytes, 380 against 220. raft-engine can fill all its files at the start,
