@@ -72,7 +72,7 @@ Whoever reviewed that fix found two more ways to the same end, and told each as 
 - **A true vouch** zeroed the floor of a removed member that was wanted again. It now keeps the entry that removed it.
 - **Two former members, each emptied at any time,** had forgotten their removal, and elected one who had missed both moves. A replica
   with no history now votes only where its placement wants it. Our first cure tested for a known membership and
-  did nothing, since the laggard's answer had made them founders again.
+  did nothing, since the laggard's answer had made them founders again. It has a price: a group of only two voters now waits for good if the one that is leaving is emptied.
 
 Forbidding a removed member to vote at all looks safer, but stalls the group for good if the leader dies before the others
 have heard that the removal is committed. By reasoning alone, two ways are left. Those former members may be wanted again.
