@@ -58,6 +58,8 @@ An idle EPYC machine, tmpfs, three runs of each in turn; medians and ranges of t
 The second row shows how little the first section gave on that machine, where a fresh page is usually cheap.
 On separate machines, with a server starved by busy loops instead, the window's size made no difference.
 
+The limits of 3 s, 36 MiB and 384 MiB were [later raised](one-disk.md).
+
 ## What it costs
 
 **The work is put off, not saved**, and whatever comes next pays: above, the reading back. A run of
