@@ -26,11 +26,9 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn form(formation: u64, name_key: NameKey, founders: &[(NodeId, Profile)]) -> Self {
-        let (nodes, shards, groups) = Default::default();
-        let map = ClusterMap { epoch: 0, name_key, nodes, shards, groups };
         let mut cluster = Self {
             formation,
-            map: Arc::new(map),
+            map: Arc::new(ClusterMap::blank(0, name_key)),
             shards: Vec::new(),
             vouched: BTreeSet::new(),
             forgotten: BTreeSet::new(),

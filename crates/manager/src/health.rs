@@ -108,9 +108,9 @@ impl Doctor<'_> {
         }
         match (leader, heir) {
             (None, _) => troubles.insert(0, "has no leader".to_owned()),
-            (Some(leader), _) if !leader.has_seated(members) => troubles.push(format!(
+            (Some(leader), _) if !leader.membership.has_seated(members) => troubles.push(format!(
                 "is moving from {} to {}",
-                self.cluster.names(leader.voters),
+                self.cluster.names(&Vec::from_iter(leader.membership.voters.clone())),
                 self.cluster.names(members)
             )),
             // A handover stalls changes for a lease, so a cluster is not at rest before it.

@@ -302,6 +302,7 @@ impl<Ticket> Lead<Ticket> {
             health::publish(&health::status(cluster, &self.watch, &survey, state));
         }
         review::mark_servers(cluster, &self.watch, now);
+        review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.settled_version);
         let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);

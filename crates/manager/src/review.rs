@@ -1,8 +1,8 @@
 //! How the leader brings the cluster's record into line with what it hears.
 
-use shoal_proto::Time;
 use shoal_proto::manager::Heartbeat;
 use shoal_proto::map::Role;
+use shoal_proto::{Position, ShardId, Time};
 
 use crate::cluster::Cluster;
 use crate::survey::Survey;
@@ -25,12 +25,24 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
     }
 }
 
+/// Puts each change of a shard's members on the map, where it outlasts the members' own disks.
+pub fn note_moves(cluster: &mut Cluster, survey: &Survey<'_>) {
+    for shard in (0..cluster.born() as u16).map(ShardId) {
+        let known = cluster.map.moves.get(&shard).map_or(Position::FOUNDING, |it| it.since);
+        if let Some(leader) = survey.shard(shard).leader()
+            && leader.membership.since > known
+        {
+            cluster.map_mut().moves.insert(shard, leader.membership.clone());
+        }
+    }
+}
+
 /// Ends the moves that are complete, and the vouchers that have been used.
 pub fn note_progress(cluster: &mut Cluster, survey: &Survey<'_>) {
     let is_moved = cluster.numbered().map(|(shard, seats)| {
         (seats.moving.as_ref().zip(survey.shard(shard).leader())).is_some_and(|(moving, leader)| {
             survey.servers[&leader.id].seen.epoch >= moving.since
-                && leader.has_seated(&seats.members)
+                && leader.membership.has_seated(&seats.members)
         })
     });
     for (is_moved, seats) in is_moved.collect::<Vec<_>>().into_iter().zip(&mut cluster.shards) {

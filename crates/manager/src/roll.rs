@@ -28,9 +28,8 @@ impl<'a> Roll<'a> {
         let Self { state, record, .. } = self;
         let session = *state.applicants.get(&nonce).unwrap_or_else(|| {
             self.applicants.entry(nonce).or_insert_with(|| {
-                record.opened.push(host);
+                record.opened.push(Application { nonce, host });
                 let session = SessionId(state.ledger.last_opened.0 + record.opened.len() as u64);
-                record.nonces.insert(session, nonce);
                 session
             })
         });

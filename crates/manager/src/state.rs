@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use shoal_machine::{Read, Store};
-use shoal_proto::manager::Nonce;
+use shoal_proto::manager::{Application, Nonce};
 use shoal_proto::map::Fences;
 use shoal_proto::{SessionId, codec};
 
@@ -21,14 +21,11 @@ const SESSION_PREFIX: u8 = b's';
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub cluster: Option<Cluster>,
-    /// The hosts of new sessions, which take the next ids in this order.
-    pub opened: Vec<String>,
+    /// New sessions, which take the next ids in this order.
+    pub opened: Vec<Application>,
     pub ended: Vec<SessionId>,
     /// Every shard has logged these fences.
     pub logged: Option<Arc<Fences>>,
-    /// What each of the new sessions was applied for with.
-    #[serde(deserialize_with = "if_present")]
-    pub nonces: BTreeMap<SessionId, Nonce>,
 }
 
 #[derive(Default)]
@@ -45,8 +42,7 @@ pub struct State {
 pub struct OpenSession {
     id: SessionId,
     pub host: String,
-    #[serde(deserialize_with = "if_present")]
-    nonce: Option<Nonce>,
+    nonce: Nonce,
 }
 
 /// Which sessions there have been.
@@ -74,15 +70,15 @@ impl State {
     }
 
     pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
-        let Record { cluster, opened, ended, logged, nonces } = decode(entry);
+        let Record { cluster, opened, ended, logged } = decode(entry);
         if let Some(cluster) = cluster {
             store.put(CLUSTER_KEY, &codec::encode(&cluster));
             self.cluster = Some(cluster);
         }
-        for host in opened {
+        for Application { nonce, host } in opened {
             self.ledger.last_opened.0 += 1;
             let id = self.ledger.last_opened;
-            let session = OpenSession { id, host, nonce: nonces.get(&id).copied() };
+            let session = OpenSession { id, host, nonce };
             store.put(&session_key(id), &codec::encode(&session));
             self.admit(session);
         }
@@ -93,8 +89,8 @@ impl State {
             for session in ended {
                 fences.ended.insert(session.0..session.0 + 1);
                 store.delete(&session_key(session));
-                if let Some(nonce) = self.sessions.remove(&session).and_then(|open| open.nonce) {
-                    self.applicants.remove(&nonce);
+                if let Some(open) = self.sessions.remove(&session) {
+                    self.applicants.remove(&open.nonce);
                 }
             }
             if let Some(logged) = logged {
@@ -106,16 +102,9 @@ impl State {
     }
 
     fn admit(&mut self, session: OpenSession) {
-        self.applicants.extend(session.nonce.map(|nonce| (nonce, session.id)));
+        self.applicants.insert(session.nonce, session.id);
         self.sessions.insert(session.id, session);
     }
-}
-
-/// For a last field, which disks from before it was added lack.
-fn if_present<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 fn session_key(session: SessionId) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_proto::manager::{Heartbeat, ReplicaReport, ReplicaState, Report};
-use shoal_proto::{NodeId, ShardId};
+use shoal_proto::{Membership, NodeId, ShardId};
 
 #[derive(Default)]
 pub struct Survey<'a> {
@@ -19,7 +19,7 @@ pub struct Group<'a>(pub BTreeMap<NodeId, &'a ReplicaState>);
 
 pub struct Leader<'a> {
     pub id: NodeId,
-    pub voters: &'a [NodeId],
+    pub membership: &'a Membership,
     pub lagging: &'a [NodeId],
 }
 
@@ -68,18 +68,11 @@ impl<'a> Group<'a> {
     /// Of those who claim to lead, the one with the latest term.
     pub fn leader(&self) -> Option<Leader<'a>> {
         let claims = self.0.iter().filter_map(|(&id, state)| match state {
-            ReplicaState::Leading { term, voters, lagging } => {
-                Some((term, Leader { id, voters, lagging }))
+            ReplicaState::Leading { term, membership, lagging } => {
+                Some((term, Leader { id, membership, lagging }))
             }
             _ => None,
         });
         claims.max_by_key(|(term, _)| **term).map(|(_, leader)| leader)
-    }
-}
-
-impl Leader<'_> {
-    /// Whether these vote, and no others.
-    pub fn has_seated(&self, members: &[NodeId]) -> bool {
-        self.voters.len() == members.len() && members.iter().all(|id| self.voters.contains(id))
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use shoal_machine::{Context, Machine, MemoryStore};
 use shoal_proto::manager::*;
 use shoal_proto::map::{Fences, Role};
-use shoal_proto::{NameKey, NodeId, SessionId, ShardId, Term, Time, Timestamp, codec};
+use shoal_proto::{
+    Membership, NameKey, NodeId, Position, SessionId, ShardId, Term, Time, Timestamp,
+};
 use shoal_rpc::Identity;
 
 use crate::{Call, Config, Manager};
@@ -22,6 +24,8 @@ struct Server {
     duties: Duties,
     fences: Fences,
     sessions: Vec<SessionId>,
+    /// How often it has seen each shard change its members.
+    changes: BTreeMap<usize, u64>,
 }
 
 struct World {
@@ -125,12 +129,17 @@ impl World {
         let server = &self.servers[&id];
         let replicas = server.duties.members.iter().enumerate().filter_map(|(shard, members)| {
             let leader = members.iter().find(|member| !self.silent.contains(&member.0));
-            let (voters, lagging) = (members.clone(), Vec::new());
+            let changes = *server.changes.get(&shard).unwrap_or(&0);
+            let since =
+                Position { index: Position::FOUNDING.index + changes, ..Position::FOUNDING };
+            let (membership, lagging) =
+                (Membership { since, ..Membership::founded_by(members) }, Vec::new());
             let (state, fences) = match leader {
                 _ if self.stalled.contains(&shard) => (ReplicaState::Behind, 0),
-                Some(leader) if leader.0 == id => {
-                    (ReplicaState::Leading { term: Term(1), voters, lagging }, server.seen.fences)
-                }
+                Some(leader) if leader.0 == id => (
+                    ReplicaState::Leading { term: Term(1), membership, lagging },
+                    server.seen.fences,
+                ),
                 _ => (ReplicaState::Following, 0),
             };
             let shard = ShardId(shard as u16);
@@ -254,19 +263,6 @@ fn a_repeated_application_gets_the_same_session_until_that_ends_whoever_leads() 
 }
 
 #[test]
-fn a_session_that_was_stored_without_a_nonce_is_still_open() {
-    let mut world = World::formed(3);
-    let record = codec::encode(&(None::<()>, vec!["c"], Vec::<SessionId>::new(), None::<()>));
-    world.turn(|manager, cx| {
-        manager.follow(cx);
-        manager.apply(cx, &record);
-        cx.store.put(b"s\0\0\0\0\0\0\0\x01", &codec::encode(&(SessionId(1), "c")));
-    });
-    world.fail_over();
-    assert_eq!(world.ask(Identity::Session(SessionId(1)), Request::KeepAlive), Ok(Answer::Done));
-}
-
-#[test]
 fn a_follower_names_the_deputies_that_are_up() {
     let mut world = World::formed(3);
     world.silent.insert(1);
@@ -344,6 +340,23 @@ fn a_status_is_unhealthy_from_the_moment_of_a_death_until_the_replicas_are_repla
     world.run(10);
     assert_eq!(about_servers(world.status()), [""; 0]);
     assert!(!world.duties().members.concat().contains(&NodeId(2)));
+}
+
+#[test]
+fn the_map_keeps_the_latest_move_that_was_reported_whoever_leads() {
+    let mut world = World::formed(3);
+    let mut moves_after = |changes| {
+        world.servers.values_mut().for_each(|server| _ = server.changes.insert(4, changes));
+        world.run(1);
+        world.fail_over();
+        let Ok(Answer::Map(map)) = world.ask(DEPUTY, Request::Map { known: 0 }) else { panic!() };
+        Vec::from_iter(
+            map.moves.iter().map(|(shard, membership)| (shard.0, membership.since.index)),
+        )
+    };
+    assert_eq!(moves_after(0), []);
+    assert_eq!(moves_after(3), [(4, 4)]);
+    assert_eq!(moves_after(1), [(4, 4)]);
 }
 
 #[test]

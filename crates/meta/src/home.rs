@@ -11,8 +11,8 @@ use tokio::sync::watch;
 
 /// A data directory, or in a simulation a stand-in for one.
 pub trait Home {
-    /// Enough for a server to find its peers after a restart while the managers are down. It is
-    /// only a hint: an old one, or none, costs time.
+    /// Enough for a server to find its peers after a restart while the managers are down. With
+    /// none it waits for them, and so learns of the moves that it may have forgotten.
     fn recall(&self) -> Option<Edition>;
 
     /// Must not wait for the disk: a slow one would make the server seem dead.

@@ -45,7 +45,7 @@ impl<'a, H: Home> Steward<'a, H> {
     ) -> Self {
         let kept = home.recall();
         let formation = kept.as_ref().and_then(|kept| kept.formation);
-        Self {
+        let mut steward = Self {
             host,
             replicas,
             home,
@@ -56,7 +56,13 @@ impl<'a, H: Home> Steward<'a, H> {
             shards: 1,
             vouched: Vec::new(),
             heard: BTreeSet::new(),
+        };
+        // A kept map finds peers and tells of moves, but places no replica: it may be from an old
+        // disk, and a leader that went by it would move its group back.
+        if let Some(kept) = steward.kept.clone() {
+            steward.learn(kept);
         }
+        steward
     }
 
     pub fn uplink(&self) -> &Uplink {
@@ -64,11 +70,6 @@ impl<'a, H: Home> Steward<'a, H> {
     }
 
     pub async fn run(mut self) {
-        // A kept map finds peers, but places no replica: it may be from an old disk, and a leader
-        // that went by it would move its group back.
-        if let Some(kept) = self.kept.clone() {
-            self.learn(kept);
-        }
         loop {
             self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.brief_replicas();
@@ -116,6 +117,10 @@ impl<'a, H: Home> Steward<'a, H> {
     fn learn(&mut self, edition: Edition) {
         let map = edition.map.clone();
         self.gossip.hold(edition);
+        // Before any peer can be reached, or a replica would speak of its group without knowing it.
+        for (&shard, membership) in &map.moves {
+            self.replicas.hear_of(group_of(shard), membership);
+        }
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
         let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
@@ -138,7 +143,7 @@ impl<'a, H: Home> Steward<'a, H> {
 
     fn pass_on_vouchers(&self) {
         let Some(Edition { map, .. }) = &self.kept else { return };
-        for Status { group, leader, voters, wait, .. } in self.replicas.statuses() {
+        for Status { group, leader, membership, wait, .. } in self.replicas.statuses() {
             // A shard that is not born has nothing to lose, so it takes no operator to do without
             // a founder that is gone.
             let is_new = usize::from(shard_of(group).0) >= map.shards.len();
@@ -151,7 +156,7 @@ impl<'a, H: Home> Steward<'a, H> {
                     !awaited.is_empty() && awaited.iter().all(is_lost)
                 }
                 // It may be waiting for entries that only the lost member had.
-                Some(Wait::CatchingUp) => leader.is_none() && voters.iter().any(is_lost),
+                Some(Wait::CatchingUp) => leader.is_none() && membership.voters.iter().any(is_lost),
                 _ => false,
             };
             if waits_in_vain {

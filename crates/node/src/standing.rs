@@ -5,7 +5,7 @@ use shoal_replica::{Status, Wait};
 
 /// What keeps a replica from serving or, if nothing does, its part in its group.
 pub fn standing(status: Status) -> ReplicaState {
-    let Status { term, leader, is_leading, voters, learners, caught_up, wait, .. } = status;
+    let Status { term, leader, is_leading, membership, caught_up, wait, .. } = status;
     match wait {
         Some(Wait::Answers(awaited)) if !awaited.is_empty() => ReplicaState::Rejoining { awaited },
         Some(Wait::Answers(_) | Wait::CatchingUp) => ReplicaState::Behind,
@@ -13,8 +13,8 @@ pub fn standing(status: Status) -> ReplicaState {
         Some(Wait::Lost) => ReplicaState::Lost,
         Some(Wait::Disk) => ReplicaState::DiskFull,
         None if is_leading => {
-            let lagging = voters.iter().chain(&learners).filter(|id| !caught_up.contains(id));
-            ReplicaState::Leading { term, lagging: lagging.copied().collect(), voters }
+            let lagging = membership.members().filter(|id| !caught_up.contains(id)).collect();
+            ReplicaState::Leading { term, membership, lagging }
         }
         None if leader.is_some() => ReplicaState::Following,
         None => ReplicaState::Behind,

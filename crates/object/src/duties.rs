@@ -220,8 +220,7 @@ mod tests {
     fn map(epoch: u64, run: u32, group: Group) -> Arc<ClusterMap> {
         let standing = Standing { incarnation: Some(Incarnation(run)), weight: 1, is_full: false };
         let groups = Groups { list: vec![group], servers: [(ME, standing)].into() };
-        let (nodes, shards) = Default::default();
-        Arc::new(ClusterMap { epoch, name_key: NameKey(0), nodes, shards, groups })
+        Arc::new(ClusterMap { groups, ..ClusterMap::blank(epoch, NameKey(0)) })
     }
 
     fn group(epoch: u64, owner: NodeId, catching_up: u16) -> Group {

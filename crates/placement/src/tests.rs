@@ -16,13 +16,7 @@ struct Cluster {
 impl Cluster {
     /// Server `n` is in domain `n % domains`.
     fn new(servers: u32, domains: u32) -> Self {
-        let map = ClusterMap {
-            epoch: 1,
-            name_key: NameKey(0),
-            nodes: BTreeMap::new(),
-            shards: Vec::new(),
-            groups: Groups::default(),
-        };
+        let map = ClusterMap::blank(1, NameKey(0));
         let mut cluster = Self { map, reports: Reports::new() };
         (0..servers).for_each(|id| cluster.add(id, id % domains, DISK));
         cluster.settle();

@@ -12,6 +12,7 @@ mod id;
 pub mod lock;
 pub mod manager;
 pub mod map;
+mod membership;
 pub mod meta;
 mod name;
 pub mod object;
@@ -22,6 +23,7 @@ pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
 pub use capability::{Capability, CapabilityKey};
 pub use errno::Errno;
 pub use id::{FileId, NodeId, RequestSeq, SessionId, ShardId, Slot, Term};
+pub use membership::{Membership, Position};
 pub use name::{Name, NameHash, NameKey, Stripes};
 pub use time::{Time, Timestamp};
 

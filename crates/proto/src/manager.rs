@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::{ClusterMap, Fences, Node, Role};
 use crate::object::ObjectReport;
-use crate::{NodeId, SessionId, ShardId, Term};
+use crate::{Membership, NodeId, SessionId, ShardId, Term};
 
 /// How often a server sends its [`Heartbeat`].
 pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
@@ -210,7 +210,7 @@ pub enum ReplicaState {
     /// `lagging` has the voters and the would-be voters that are not caught up.
     Leading {
         term: Term,
-        voters: Vec<NodeId>,
+        membership: Membership,
         lagging: Vec<NodeId>,
     },
 }

@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::group::Groups;
-use crate::{NameKey, NodeId, SessionId};
+use crate::{Membership, NameKey, NodeId, SessionId, ShardId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,10 +19,19 @@ pub struct ClusterMap {
     /// The replicas of each shard, by shard id. The first should lead; one that is moving out
     /// comes last.
     pub shards: Vec<Vec<NodeId>>,
+    /// For each shard that has ever changed its members, the latest that a leader has reported.
+    /// It tells a server that has lost its own record of a move that the earlier ones are over.
+    pub moves: BTreeMap<ShardId, Membership>,
     pub groups: Groups,
 }
 
 impl ClusterMap {
+    /// A map of no servers.
+    pub fn blank(epoch: u64, name_key: NameKey) -> Self {
+        let (nodes, shards, moves, groups) = Default::default();
+        Self { epoch, name_key, nodes, shards, moves, groups }
+    }
+
     pub fn is_up(&self, server: NodeId) -> bool {
         self.nodes.get(&server).is_some_and(|node| node.up)
     }

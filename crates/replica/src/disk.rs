@@ -13,9 +13,9 @@ use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 use shoal_machine::{Read, Store};
+pub use shoal_proto::{Membership, Position};
 
 use crate::GroupId;
-pub use crate::group::{Membership, Position};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);

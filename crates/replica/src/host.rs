@@ -8,7 +8,7 @@ use std::vec::Drain;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_machine::Machine;
-use shoal_proto::{NodeId, Time};
+use shoal_proto::{Membership, NodeId, Time};
 use shoal_rpc::Env;
 
 use crate::disk::Disk;
@@ -92,6 +92,7 @@ pub struct Replicas<M: Machine> {
 struct Directory<Input> {
     running: BTreeMap<GroupId, Handle<Input>>,
     placements: BTreeMap<GroupId, Placement>,
+    hearsay: BTreeMap<GroupId, Membership>,
 }
 
 struct Handle<Input> {
@@ -105,6 +106,7 @@ struct Mailbox<Input> {
     message_bytes: usize,
     inputs: Queues<Input>,
     placement: Option<Placement>,
+    hearsay: Option<Membership>,
     is_vouched: bool,
     is_stopped: bool,
     status: Option<Status>,
@@ -117,7 +119,8 @@ impl<M: Machine> Replicas<M> {
         platform: Arc<dyn Platform>,
         owner: impl Owner<Machine = M>,
     ) -> Self {
-        let directory = Directory { running: BTreeMap::new(), placements: BTreeMap::new() };
+        let (running, placements, hearsay) = Default::default();
+        let directory = Directory { running, placements, hearsay };
         let replicas = Self { node, platform, owner: Arc::new(owner), directory: directory.into() };
         replicas.platform.disk().groups().into_iter().for_each(|group| replicas.run(group));
         replicas
@@ -133,6 +136,15 @@ impl<M: Machine> Replicas<M> {
             if is_wanted {
                 self.run(group);
             }
+        }
+    }
+
+    /// Says that a group has had this membership, whether or not it is or was here. A node must be
+    /// told what it knew of this before a restart, before it is delivered any message.
+    pub fn hear_of(&self, group: GroupId, membership: &Membership) {
+        let earlier = self.directory.write().hearsay.insert(group, membership.clone());
+        if earlier.as_ref() != Some(membership) {
+            self.post(group, |mailbox| mailbox.hearsay = Some(membership.clone()));
         }
     }
 
@@ -207,6 +219,7 @@ impl<M: Machine> Replicas<M> {
             message_bytes: 0,
             inputs: Queues::default(),
             placement: directory.placements.get(&group).cloned(),
+            hearsay: directory.hearsay.get(&group).cloned(),
             is_vouched: false,
             is_stopped: false,
             status: None,
@@ -274,8 +287,8 @@ impl<M: Machine> Worker<M> {
         }
         let messages = std::mem::take(&mut mailbox.messages);
         mailbox.message_bytes = 0;
-        let (placement, is_vouched) =
-            (mailbox.placement.take(), std::mem::take(&mut mailbox.is_vouched));
+        let (placement, hearsay) = (mailbox.placement.take(), mailbox.hearsay.take());
+        let is_vouched = std::mem::take(&mut mailbox.is_vouched);
         let is_left: [bool; 3] =
             std::array::from_fn(|at| Self::refill(&mut self.inputs[at], &mut mailbox.inputs[at]));
         drop(mailbox);
@@ -283,6 +296,7 @@ impl<M: Machine> Worker<M> {
         // Only now, when nothing more can arrive for this turn, may the clock be read.
         let now = platform.env().now();
         placement.into_iter().for_each(|placement| replica.place(placement));
+        hearsay.iter().for_each(|membership| replica.hear_of(membership));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
         if is_vouched {
             replica.vouch(now);

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::vec::Drain;
 
 use shoal_machine::{Context, Machine};
-use shoal_proto::{NodeId, Term, Time, Timestamp};
+use shoal_proto::{Membership, NodeId, Term, Time, Timestamp};
 
 use crate::consensus::Consensus;
 use crate::disk::Disk;
@@ -26,7 +26,6 @@ pub struct Setup {
 pub struct Replica<M: Machine> {
     setup: Setup,
     seeds: fastrand::Rng,
-    placement: Option<Placement>,
     consensus: Consensus,
     machine: M,
     /// The term in which the machine has been told that it leads.
@@ -42,12 +41,16 @@ impl<M: Machine> Replica<M> {
         let mut consensus = Consensus::open(now, &setup, seeds.u64(..));
         machine.load(consensus.store());
         let (proposals, outputs) = (Vec::new(), Vec::new());
-        Self { setup, seeds, placement: None, consensus, machine, office: None, proposals, outputs }
+        Self { setup, seeds, consensus, machine, office: None, proposals, outputs }
     }
 
     pub fn place(&mut self, placement: Placement) {
-        self.consensus.place(placement.clone());
-        self.placement = Some(placement);
+        self.consensus.place(placement);
+    }
+
+    /// The managers' word that the group has had this membership.
+    pub fn hear_of(&mut self, membership: &Membership) {
+        self.consensus.hear_of(membership);
     }
 
     /// An operator's word that the members this replica waits for have nothing to tell it.
@@ -76,8 +79,7 @@ impl<M: Machine> Replica<M> {
         self.follow_office(now, wall);
         let is_replaced = self.consensus.is_finished();
         if is_replaced {
-            self.consensus = Consensus::open(now, &self.setup, self.seeds.u64(..));
-            self.placement.iter().for_each(|placement| self.consensus.place(placement.clone()));
+            self.consensus.reopen(now, &self.setup, self.seeds.u64(..));
         }
         if is_replaced || self.consensus.install_snapshot() {
             self.machine.load(self.consensus.store());

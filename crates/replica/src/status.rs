@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::{NodeId, Term};
+use shoal_proto::{Membership, NodeId, Term};
 
 use crate::GroupId;
 
@@ -15,8 +15,7 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// This replica's machine leads, and a majority has confirmed it lately.
     pub is_leading: bool,
-    pub voters: Vec<NodeId>,
-    pub learners: Vec<NodeId>,
+    pub membership: Membership,
     /// The members that answer, and are at most a second behind. Only a leader knows.
     pub caught_up: Vec<NodeId>,
     pub committed: u64,

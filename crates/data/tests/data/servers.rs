@@ -56,8 +56,7 @@ impl Servers {
     pub fn start(count: u32) -> Self {
         let (env, cluster, keys) =
             (Env::in_memory(1), ClusterId::generate(), ServerKeys::from_seed(1));
-        let (nodes, shards, groups) = Default::default();
-        let mut map = ClusterMap { epoch: 1, name_key: NameKey(0), nodes, shards, groups };
+        let mut map = ClusterMap::blank(1, NameKey(0));
         let (mut reports, mut servers) = (shoal_placement::Reports::new(), Vec::new());
         for id in (0..count).map(NodeId) {
             let address = SocketAddr::from(([127, 0, 0, 1], 1000 + id.0 as u16));

@@ -166,11 +166,9 @@ impl Manager {
             draining: false,
         };
         let map = Arc::new(ClusterMap {
-            epoch: 1,
-            name_key: NameKey(0),
             nodes: (0..SERVERS).map(|host| (NodeId(host.into()), node(host))).collect(),
             shards: (0..SERVERS).map(|host| vec![NodeId(host.into())]).collect(),
-            groups: Default::default(),
+            ..ClusterMap::blank(1, NameKey(0))
         });
         let (fences, heard) = Default::default();
         Self { map, fences, heard, deaf_to: None, requests: 0, sessions: 0 }

@@ -71,6 +71,8 @@ pub struct Consensus {
     applied: Applied,
     outbox: Outbox,
     placement: Option<Placement>,
+    /// The latest membership that the managers have told of.
+    hearsay: Membership,
     leadership: Option<Leadership>,
     incoming: Option<Incoming>,
 
@@ -132,6 +134,7 @@ impl Consensus {
             table,
             applied,
             placement: None,
+            hearsay: Membership::default(),
             leadership: None,
             incoming: None,
             inquiry: Some(Inquiry::new(setup.node)),
@@ -152,6 +155,12 @@ impl Consensus {
             backlogged_since: None,
             yielding: Yielding::default(),
         }
+    }
+
+    /// Starts again from the disk, and keeps only what it has been told.
+    pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
+        let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
+        *self = Self { placement, hearsay, ..Self::open(now, setup, seed) };
     }
 
     pub fn place(&mut self, placement: Placement) {
@@ -428,13 +437,19 @@ impl Consensus {
             term: Term(self.raft.term),
             leader: self.leader(),
             is_leading: self.is_confirmed(now),
-            voters: self.applied.membership.voters.iter().copied().collect(),
-            learners: self.applied.membership.learners.iter().copied().collect(),
+            membership: self.applied.membership.clone(),
             caught_up: self.caught_up(),
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
             wait: self.salvage_wait().or(wait),
         })
+    }
+
+    /// Takes in, with no leader to say so, that an entry is committed.
+    fn note_committed(&mut self, entry: Position) {
+        if entry.term != 0 && self.leadership.is_none() {
+            self.raft.raft_log.maybe_commit(entry.index, entry.term);
+        }
     }
 
     fn is_stalled(&self, now: Time) -> bool {

@@ -7,11 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_proto::NodeId;
+use shoal_proto::{Membership, NodeId, Position};
 
-use crate::group::{Membership, Placement, Position, quorum};
+use crate::group::{Placement, quorum};
 use crate::message::Standing;
 use crate::status::Wait;
+
+/// The floor of a replica that is no member. No log reaches it.
+const OUT_OF_REACH: Position = Position { term: u64::MAX, index: u64::MAX };
 
 /// The latest answer from each peer. Any that was given after this replica started will do.
 pub struct Inquiry {
@@ -59,6 +62,7 @@ impl Inquiry {
         let known = self.answers.values().chain([own]).map(|standing| &standing.membership);
         let newest = known.max_by_key(|membership| membership.since).expect("there is our own");
         let membership = match placement {
+            _ if self.is_lost(own, newest) => return Err(Wait::Lost),
             _ if !newest.voters.is_empty() => newest.clone(),
             // Whatever the silent founder holds, nobody has used it.
             Some(new) if new.is_new && is_vouched => Membership::founded_by(&new.members),
@@ -80,15 +84,28 @@ impl Inquiry {
         }
 
         let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
+        // Only a candidate that has missed a change asks a former member for its vote. And one who
+        // is no member hears too few witnesses to make up both for a log that it gave up on leaving,
+        // and for another's old disk.
+        let floor = if membership.contains(self.me) {
+            testimony().map(|answer| answer.last).fold(newest.since, Position::max)
+        } else {
+            OUT_OF_REACH
+        };
         Ok(Verdict {
             term: testimony().map(|answer| answer.term).fold(own.term.max(1), u64::max),
-            // The witnesses may all lack the newest change, if one who was removed by it asks. A
-            // candidate without it would count the majorities of a membership that is over.
-            floor: testimony().map(|answer| answer.last).fold(newest.since, Position::max),
+            floor,
             may_have_promised: self.answers.values().any(|answer| answer.is_leader)
                 || !self.silent(membership.members()).is_empty(),
             membership,
         })
+    }
+
+    /// Whether all the members are known to be empty.
+    fn is_lost(&self, own: &Standing, membership: &Membership) -> bool {
+        let standing = |node| if node == self.me { Some(own) } else { self.answers.get(&node) };
+        let is_empty = |node| standing(node).is_some_and(|it| it.last == Position::default());
+        membership.since > Position::FOUNDING && membership.members().all(is_empty)
     }
 
     /// The first membership, if the group is shown never to have had one.

@@ -2,9 +2,9 @@
 
 use raft::eraftpb::ConfChangeType;
 use serde::{Deserialize, Serialize};
-use shoal_proto::NodeId;
+use shoal_proto::{Membership, NodeId};
 
-use crate::group::{Membership, quorum};
+use crate::group::quorum;
 
 /// A change of one member, as it is logged. Any majority before it meets any majority after.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,10 +62,8 @@ impl Consensus {
 
     pub(super) fn handle_borrow(&mut self, now: Time, borrower: NodeId, borrow: Borrow) {
         let Borrow { base, snapshot, from } = borrow;
-        // A log is cut only behind what is committed. With no leader, this may be how we learn it.
-        if base.term != 0 && self.leadership.is_none() {
-            self.raft.raft_log.maybe_commit(base.index, base.term);
-        }
+        // A log is cut only behind what is committed.
+        self.note_committed(base);
         let (index, term) = self.raft.raft_log.commit_info();
         if !leads_into(Position { term, index }, base) {
             return self.outbox.send(borrower, Body::NoLoan);

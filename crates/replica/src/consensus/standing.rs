@@ -28,21 +28,28 @@ impl Consensus {
         };
         if inquiry.floor.is_some() {
             let is_stuck = now >= self.promised_until + timing::STALL;
-            if !is_stuck {
+            // No word makes a member of one who is not.
+            if !is_stuck || !verdict.membership.contains(self.me) {
                 return;
             }
-            // No word brings back a membership that this replica knows to be over.
-            verdict.floor = self.applied.membership.since;
+            verdict.floor = Position::default();
         }
         tracing::warn!(group = %self.group, "rejoining on an operator's word");
         self.rejoin(now, Verdict { term: verdict.term + VOUCH_LEAP, ..verdict });
     }
 
+    /// Takes in a membership that the managers know the group to have had.
+    pub fn hear_of(&mut self, membership: &Membership) {
+        self.hearsay.advance_to(membership);
+    }
+
     pub(super) fn standing(&self) -> Standing {
+        let mut membership = self.applied.membership.clone();
+        membership.advance_to(&self.hearsay);
         Standing {
             term: self.raft.term,
             last: self.last_held(),
-            membership: self.applied.membership.clone(),
+            membership,
             is_leader: self.leadership.is_some(),
             has_lost_a_disk: self.has_lost_a_disk,
         }
@@ -59,16 +66,8 @@ impl Consensus {
     }
 
     /// Whether a log that ends at `last` is sure to hold all that this replica has acknowledged.
-    fn reaches_floor(&self, last: Position) -> bool {
+    pub(super) fn reaches_floor(&self, last: Position) -> bool {
         self.inquiry.as_ref().is_none_or(|inquiry| inquiry.floor.is_some_and(|floor| last >= floor))
-    }
-
-    /// An empty replica may be one that was removed, and has forgotten even that. Unless it is wanted,
-    /// only a member that missed the move would ask for its vote.
-    pub(super) fn may_vote_for(&self, last: Position) -> bool {
-        let is_wanted = self.placement.is_some() && !self.is_unwanted();
-        let has_history = self.last().max(self.applied.membership.since) > Position::FOUNDING;
-        self.reaches_floor(last) && (is_wanted || has_history)
     }
 
     pub(super) fn handle_question(&mut self, from: NodeId) {
@@ -88,6 +87,7 @@ impl Consensus {
         if answer.term >= u64::MAX / 2 {
             return;
         }
+        self.note_committed(answer.membership.since);
         self.retire_if_removed(now, &answer.membership);
         if let Some(inquiry) = &mut self.inquiry {
             inquiry.record(from, answer);

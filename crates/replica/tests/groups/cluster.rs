@@ -6,7 +6,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_proto::{NodeId, Term, Time, Timestamp, codec};
+use shoal_proto::{Membership, NodeId, Position, Term, Time, Timestamp, codec};
 use shoal_replica::memory::MemoryDisk;
 use shoal_replica::{GroupId, Limits, Placement, Replica, Setup, Status};
 
@@ -14,6 +14,8 @@ use crate::ledger::{self, Input, Ledger, Output};
 
 const GROUP: GroupId = GroupId(7);
 const STEP: Duration = Duration::from_millis(5);
+/// How often the managers hear from the leader, and the nodes from them.
+const ROLL_CALL: Duration = Duration::from_millis(500);
 /// What a time may lose on its way through a node's clock and back.
 const ROUNDING: Duration = Duration::from_micros(1);
 
@@ -41,6 +43,8 @@ pub struct Node {
     /// It is asked for no appends.
     pub is_idle: bool,
     clock_rate: f64,
+    /// What its kept map says. It goes with the disk.
+    hearsay: Membership,
 }
 
 pub struct Cluster {
@@ -60,6 +64,9 @@ pub struct Cluster {
     /// Each with when it arrives, its sender and its receiver.
     in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
     placement: Placement,
+    pub are_managers_away: bool,
+    /// The latest move that the managers know of.
+    last_move: Membership,
     /// Every line that any replica has applied.
     history: BTreeMap<u64, Vec<u8>>,
     pub acknowledged: u64,
@@ -91,6 +98,8 @@ impl Cluster {
             is_in_burst: |_| false,
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), is_new: true },
+            are_managers_away: false,
+            last_move: Membership::default(),
             history: BTreeMap::new(),
             acknowledged: 0,
             reads: 0,
@@ -130,6 +139,7 @@ impl Cluster {
         let mut replica =
             Replica::open(self.clock(node), setup, self.rng.u64(..), Ledger::default());
         replica.place(self.placement.clone());
+        replica.hear_of(&self.nodes[node].hearsay);
         self.nodes[node].replica = Some(replica);
     }
 
@@ -139,7 +149,7 @@ impl Cluster {
     }
 
     pub fn restart_on(&mut self, node: usize, disk: MemoryDisk) {
-        self.nodes[node].disk = disk;
+        (self.nodes[node].disk, self.nodes[node].hearsay) = (disk, Membership::default());
         self.start(node);
     }
 
@@ -164,6 +174,13 @@ impl Cluster {
         self.cuts.retain(|pair| ![(node, peer), (peer, node)].contains(pair));
     }
 
+    /// Leaves these in touch with each other, and the rest likewise.
+    pub fn part(&mut self, side: &[usize]) {
+        let others = (0..self.nodes.len()).filter(|node| !side.contains(node));
+        let pairs = others.flat_map(|other| side.iter().map(move |&node| (node, other)));
+        self.cuts = pairs.flat_map(|(node, other)| [(node, other), (other, node)]).collect();
+    }
+
     pub fn vouch(&mut self, node: usize) {
         let now = self.clock(node);
         self.nodes[node].replica.as_mut().expect("it is up").vouch(now);
@@ -177,6 +194,11 @@ impl Cluster {
         let mut statuses =
             (0..self.nodes.len()).filter_map(|node| Some((node, self.status(node)?)));
         statuses.find(|(_, status)| status.is_leading)
+    }
+
+    /// Whether there is a leader, for which these vote and no others.
+    pub fn has_seated(&self, members: &[usize]) -> bool {
+        self.leader().is_some_and(|(_, status)| status.membership.has_seated(&ids(members)))
     }
 
     pub fn logged(&self, node: usize) -> (u64, u64) {
@@ -193,19 +215,48 @@ impl Cluster {
         while self.now < end && self.breach.is_none() {
             self.now += STEP;
             (0..self.nodes.len()).for_each(|node| self.turn(node));
+            if self.now.as_millis().is_multiple_of(ROLL_CALL.as_millis()) {
+                self.call_the_roll();
+            }
         }
         self.acknowledged - before
+    }
+
+    /// Runs to the very step after which something holds.
+    #[track_caller]
+    pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(60);
+        while !holds(self) {
+            assert_eq!(self.breach, None);
+            assert!(self.now < deadline, "it never came to that");
+            self.run(1);
+        }
+    }
+
+    /// The managers note a move, and tell those nodes of it that are in touch with the leader.
+    fn call_the_roll(&mut self) {
+        let Some((leader, status)) = self.leader().filter(|_| !self.are_managers_away) else {
+            return;
+        };
+        if status.membership.since > Position::FOUNDING {
+            self.last_move.advance_to(&status.membership);
+        }
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            let is_in_touch = !node.is_paused && !self.cuts.contains(&(leader, index));
+            if let Some(replica) = node.replica.as_mut().filter(|_| is_in_touch) {
+                node.hearsay.clone_from(&self.last_move);
+                replica.hear_of(&node.hearsay);
+            }
+        }
     }
 
     /// Runs until the group is as it was placed, and then checks every member's table.
     pub fn settle(&mut self) {
         let wanted = self.placement.members.clone();
         let is_settled = |(leader, status): (usize, Status)| {
-            let has_all =
-                |nodes: &[NodeId]| BTreeSet::from_iter(nodes) == BTreeSet::from_iter(&wanted);
             NodeId(leader as u32) == wanted[0]
-                && has_all(&status.voters)
-                && has_all(&status.caught_up)
+                && status.membership.has_seated(&wanted)
+                && BTreeSet::from_iter(&status.caught_up) == BTreeSet::from_iter(&wanted)
         };
         let deadline = self.now + Duration::from_secs(60);
         while self.run(100) == 0 || !self.leader().is_some_and(is_settled) {

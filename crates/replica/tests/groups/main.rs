@@ -4,6 +4,7 @@ mod cluster;
 mod damage;
 mod full;
 mod ledger;
+mod moves;
 mod native;
 mod seeded;
 mod stories;

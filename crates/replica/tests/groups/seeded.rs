@@ -117,6 +117,57 @@ fn a_table_may_be_lost_amid_moves_and_snapshots_and_again_while_one_is_borrowed(
     }
 }
 
+/// A member misses up to three moves. Those who have left are emptied or put back on old disks, as
+/// spare machines are, and one more disk is damaged as it returns, with the managers away or not.
+#[test]
+fn one_who_has_missed_moves_is_never_elected_by_those_who_have_forgotten_them() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        let old_disks = (0..NODES).map(|node| vec![MemoryDisk::default(), cluster.copy_disk(node)]);
+        let mut old_disks: Vec<_> = old_disks.collect();
+        let mut others = Vec::from_iter(0..NODES);
+        let laggard = others.remove(cluster.rng.usize(..3));
+        cluster.isolate(laggard);
+        for _ in 0..cluster.rng.u8(1..=3) {
+            cluster.rng.shuffle(&mut others);
+            let members = [others[0], others[1], laggard];
+            cluster.place(&members);
+            let node = cluster.rng.usize(..NODES);
+            let millis = cluster.rng.u64(..1500);
+            cluster.run(millis);
+            old_disks[node].push(cluster.copy_disk(node));
+            cluster.run_until(|it| it.has_seated(&members));
+            for &spare in &others[2..] {
+                if cluster.rng.bool() {
+                    cluster.run(1000);
+                    roll_back(&mut cluster, spare, &old_disks[spare]);
+                }
+            }
+            cluster.run(1000);
+        }
+
+        cluster.are_managers_away = cluster.rng.bool();
+        if cluster.rng.bool() {
+            cluster.place(&[0, 1, 2]);
+        }
+        let damaged = cluster.rng.choice(&others).copied().unwrap();
+        for round in 0..6 {
+            cluster.rng.shuffle(&mut others);
+            let side = [&[laggard], &others[..cluster.rng.usize(1..=3)]].concat();
+            cluster.part(&side);
+            if round == 0 {
+                roll_back(&mut cluster, damaged, &old_disks[damaged]);
+            }
+            cluster.crash(others[0]);
+            cluster.start(others[0]);
+            cluster.run(2500);
+        }
+        heal(&mut cluster);
+        cluster.settle();
+    }
+}
+
 /// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
 /// that table alone had some entries, as with seed 150, is there nothing to do but wait.
 #[test]
