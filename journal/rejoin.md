@@ -74,13 +74,41 @@ Whoever reviewed that fix found two more ways to the same end, and told each as 
   with no history now votes only where its placement wants it. Our first cure tested for a known membership and
   did nothing, since the laggard's answer had made them founders again. It has a price: a group of only two voters now waits for good if the one that is leaving is emptied.
 
-Forbidding a removed member to vote at all looks safer, but stalls the group for good if the leader dies before the others
-have heard that the removal is committed. By reasoning alone, two ways are left. Those former members may be wanted again.
-Or the laggard has itself been elected in the
-middle of the move, so that its log ends in a later term than that entry, without holding it. The removed member would have to remember where
-its own log ended, which its record has no room for.
+Those were three patches for one cause, and by reasoning two ways were still left. So we started again from the cause.
 
-**raft-rs without its timers.** Its ticks stop when a process is paused, its jitter comes from the
+## Those who have left
+
+Raft's changes of one member are safe because somebody in every *old* majority refuses a stale candidate, for ever. That somebody
+is often a former member. It throws its log away, and later its disk may be wiped without anyone calling that a fault.
+
+We first wrote the two ways as stories, and both lost data. Writing down why the rule ought to hold gave a third: an emptied former member
+need not vote at all to do harm. It is enough that it *testifies*, and so frees an old disk to vote.
+
+| way | verdict |
+|---|---|
+| A former member remembers where its log ended | Needs a new record, and is gone with the disk. |
+| An empty replica is no witness | "I am current, and a member was emptied" looks just like "I am old, and a former member was emptied". The first is common, and would stall whenever all restart. Nothing inside the group tells them apart. |
+| An empty replica trusts its placement (the patch above) | The managers may want the old members again, when the new ones die. |
+| **A former member never votes** | We had rejected this, as it stalls the group if the leader dies before the rest have heard that the removal is committed. But the former member knows that it is, and can *tell* them. Built. |
+| **The managers put each move on the map** | We had rejected a counter at the managers, since they may be away. But a fact that only ever gets newer can be kept and passed on, and an emptied server has to meet them once anyway. Built. |
+
+The rule about placements went, and with it the stall of two voters. A new search has one member miss up to three moves, while those
+who have left are emptied or rolled back, and then parts the group at random. Each variant was a temporary edit, run for 500 seeds.
+
+| | seeds that failed | stories of `moves.rs` that fail |
+|---|---|---|
+| the rules as they were | 19: 3 lost entries, 16 stale reads | 4 |
+| without the map | 10 stale reads | 3 |
+| former members may vote | **0** | `a_removed_member_does_not_elect_one_who_led_for_a_moment…` |
+| they do not tell the candidate | **0** | `a_leaver_tells_the_others_that_it_is_out…`, a stall |
+| as built | 0 | none |
+
+So what we had called "narrow, by reasoning alone" took a search that was aimed at it about 25 seeds. Ours had let a
+disk be damaged only after *everybody* had caught up, so nobody ever lagged through two of them.
+
+## Timers
+
+We use raft-rs without its timers. Its ticks stop when a process is paused, its jitter comes from the
 operating system, and its check-quorum lease counts from when a reply *arrives*. We never tick it, and
 use `Raft` without `RawNode`, whose `Ready` holds a follower's heartbeat reply behind its unsynced
 writes: a slow disk would have cost the leader its lease.
