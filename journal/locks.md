@@ -42,5 +42,45 @@ hears of the new leader. Changes had always waited for the old leases, but reads
 
 Logging the lock would put a sync in every open for writing. Instead a file's readers wait for a lease after the
 leader takes office, and nobody may cache an inode meanwhile. **The price** is that second, on that shard, after
-every change of leader, planned ones too. A writer that needs longer to come back is treated like any silent one:
-readers see its last commit.
+every change of leader, planned ones too.
+
+## Whose silence is it?
+
+That cured kills only. After a *silent* death the `stat` was still wrong in 14 of 24 trials by hand. A writer renews
+its lease of 1 s every 0.4 s, and gives up a silent relay after 1.8 s. So to every shard a writer whose relay has
+died looks exactly like one that is stuck, and a stuck one must not hold anybody up for 2 s.
+
+| way | why not, by reasoning |
+|---|---|
+| Send a late renewal by a second relay too | It must leave 0.2 s after the first, to leave time for a dial, a recall and a commit. In a checkpoint most answers are later than that, so thousands of writers would dial just when the servers are busiest. And a hedge that is late itself is a wrong answer again. |
+| Wait 3 s for every silent writer | A stuck client would cost its readers 3 s. |
+| Count only recalls that a relay has passed on | A closed file's lock stays with the shard until its client's next request. Reading a checkpoint back would then send a recall for most of its files, where now a lapsed lease ends them unasked. |
+| **Ask the relays** | Chosen. |
+
+Before a shard gives up a writer, it needs every relay to have answered a **roll call** made after that lease ended
+(`locks::roll`, `relay::attendance`). That takes one round trip, and one call settles all leases that had ended by then.
+While a relay is missing, the writer has 2.2 s more, and is sent recalls. A new leader's wait for unknown writers
+ends by the same rule. The roll is called only while somebody waits, so never in a checkpoint, and at most ten times a second.
+
+Three details were not in the first sketch:
+
+- A writer also lost its `Write` lock when somebody recalled one of its *names* during the gap, as that voids the whole
+  lease. So `Write` locks now outlive such an epoch, and the change does not wait.
+- A relay that wakes from a pause would answer the roll before it had passed on its sessions' renewals. It now notices
+  that its tick is late, and keeps quiet for half a second.
+- A relay that has hung up is not waited for, since its sessions know too. Otherwise a kill would cost as much as a silence.
+
+In the simulator (`sim/src/writers.rs`), each server of six clusters was struck in turn. A writer had files on every
+shard, and a reader asked for them 0 to 2 s after the fault:
+
+| the server | wrong of 504, before | after | slowest answer after the fault, before | after |
+|---|---|---|---|---|
+| stops for good | 79 | 0 | 2.60 s | 3.31 s |
+| stops for 1.2 s | 52 | 0 | 2.37 s | 2.38 s |
+| is killed | 0 | 0 | 2.60 s | 2.60 s |
+
+**The price** is in the first row: after a silent death, a `stat` or open for reading of a file on that server's shards
+waits until about 3.1 s, and not 2.3 s. Creates, closes and lookups of names wait no longer than before.
+
+**Not cured:** a writer that the network parts from a relay that lives, or whose relay it parts from the shard and not
+from the writer for over 3 s. Those count as out of reach.

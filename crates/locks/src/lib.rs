@@ -5,13 +5,16 @@
 //! `docs/protocol.md` has the rules that clients keep for their part.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
-use shoal_proto::time::LEASE_WITH_DRIFT;
+use shoal_proto::time::{DETOUR, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
 
+use crate::roll::Roll;
+
+mod roll;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +22,9 @@ mod tests;
 pub const LOCK_ROOM: usize = 1 << 20;
 /// How long a recall goes unanswered before it is sent again.
 const RECALL_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a writer whose lease has lapsed is not yet asked. Nearly all have closed the file, and
+/// a roll call is over by then.
+const ROLL_FIRST: Duration = Duration::from_millis(50);
 /// How long after its lease has lapsed a client can still revalidate its locks.
 const IDLE_LEASE: Duration = Duration::from_secs(60);
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
@@ -60,17 +66,28 @@ pub struct Effects {
     pub recalls: Vec<(SessionId, Vec<Release>)>,
     /// Whoever waits for one of these to be clear should look again.
     pub cleared: Vec<Scope>,
+    /// Ask whether every relay is at work, and tell [`LockTable::all_relays_answered`].
+    pub calls_roll: bool,
 }
 
 struct Lease {
     /// The session's locks from before this stamp are void, on both sides.
     epoch: Stamp,
+    /// But its `Write` locks count from this serial. They outlive an epoch if the [`Roll`] excuses it.
+    first_serial: u64,
     /// The client stops trusting its locks no later than this. It does not move while a recall
     /// is unanswered.
     ends: Time,
     /// Unanswered recalls, with the stamp of the grant that each is to end.
     recalls: BTreeMap<LockKey, (Stamp, Round)>,
     recall_at: Time,
+}
+
+impl Lease {
+    /// When a writer would be heard again, had its relay died.
+    fn detour(&self) -> Range<Time> {
+        self.ends..self.ends + DETOUR
+    }
 }
 
 /// Who holds which cache lock, and until when each holder may trust it.
@@ -91,6 +108,9 @@ pub struct LockTable {
     inherited: BTreeMap<(LockKey, SessionId), Time>,
     /// How many changes are under way in each scope.
     withheld: HashMap<Scope, u32>,
+    /// When the last leader's writers will have taken their locks again, until they have.
+    unknown_writers: Option<Range<Time>>,
+    roll: Roll,
     cleared: Vec<Scope>,
     /// No recall is due, and no lease that matters ends, before this.
     poll_at: Option<Time>,
@@ -110,11 +130,29 @@ impl LockTable {
             owing: BTreeSet::new(),
             inherited: BTreeMap::new(),
             withheld: HashMap::default(),
+            unknown_writers: None,
+            roll: Roll::default(),
             cleared: Vec::new(),
             poll_at: None,
             sweep_at: Time::default(),
             sweep_from: None,
         }
+    }
+
+    /// Leaves time for writers that hold the last leader's locks, which may have been their relay too.
+    pub fn expect_writers(&mut self, now: Time, vacant_since: Time) {
+        self.unknown_writers = Some(now + LEASE_WITH_DRIFT..vacant_since + DETOUR);
+    }
+
+    /// Whether every live writer has its lock in this table.
+    pub fn knows_writers(&self) -> bool {
+        self.unknown_writers.is_none()
+    }
+
+    /// Whoever was due by `called` and is still silent cannot blame its relay.
+    pub fn all_relays_answered(&mut self, called: Time) {
+        self.roll.note_complete(called);
+        self.poll_at = Some(called);
     }
 
     /// Renews a lease and grants those of `wanted` that nothing stands against.
@@ -137,6 +175,7 @@ impl LockTable {
         self.held.extend(locks.iter().map(|key| ((*key, session), stamp.serial)));
         let lease = self.leases.entry(session).or_insert_with(|| Lease {
             epoch: stamp,
+            first_serial: stamp.serial,
             ends: now,
             recalls: BTreeMap::new(),
             recall_at: now,
@@ -159,8 +198,9 @@ impl LockTable {
             LockKey::Inode(file) => {
                 let mut writers = self.holders(Scope::One(LockKey::Write(file)));
                 is_free()
-                    && writers.all(|(_, writer, serial)| {
-                        writer == session || !self.is_valid(writer, serial)
+                    && self.knows_writers()
+                    && writers.all(|(key, writer, serial)| {
+                        writer == session || !self.is_valid(key, writer, serial)
                     })
             }
             LockKey::Name(..) | LockKey::Access(_) | LockKey::Subdirs(_) => is_free(),
@@ -170,7 +210,9 @@ impl LockTable {
     /// Whether a session other than `session` holds `key`, and would have to be asked for it.
     pub fn is_shared(&self, now: Time, key: LockKey, session: SessionId) -> bool {
         self.holders(Scope::One(key)).any(|(_, holder, serial)| {
-            holder != session && self.is_valid(holder, serial) && now < self.leases[&holder].ends
+            holder != session
+                && self.is_valid(key, holder, serial)
+                && now < self.leases[&holder].ends
         })
     }
 
@@ -188,23 +230,27 @@ impl LockTable {
     }
 
     /// Asks for every lock in `scope` back, but those of `spared`. A holder whose lease has
-    /// lapsed is not asked: it loses all its locks instead.
+    /// lapsed is not asked: it loses all its locks instead, unless it is a writer with an excuse.
     pub fn recall(&mut self, now: Time, scope: Scope, spared: Option<SessionId>) -> Round {
         self.last_round.0 += 1;
         let holders: Vec<_> = self.holders(scope).filter(|held| Some(held.1) != spared).collect();
         for (key, session, serial) in holders {
             self.held.remove(&(key, session));
-            let stamp = Stamp { serial, ..self.last_stamp };
-            match self.leases.get_mut(&session).filter(|lease| lease.epoch <= stamp) {
-                Some(lease) if lease.ends <= now => self.void(session),
-                Some(lease) => {
-                    lease.recalls.insert(key, (stamp, self.last_round));
-                    (lease.recall_at, self.poll_at) = (now, Some(now));
-                    self.recalled.insert((key, self.last_round, session));
-                    self.owing.insert(session);
-                }
-                None => {}
+            let has_lapsed =
+                self.is_valid(key, session, serial) && self.leases[&session].ends <= now;
+            if has_lapsed {
+                self.void(now, session);
             }
+            if !self.is_valid(key, session, serial) {
+                continue;
+            }
+            let lease = self.leases.get_mut(&session).expect("a valid lock has a lease");
+            lease.recalls.insert(key, (Stamp { serial, ..self.last_stamp }, self.last_round));
+            if self.owing.insert(session) || !has_lapsed {
+                lease.recall_at = if has_lapsed { now + ROLL_FIRST } else { now };
+            }
+            self.recalled.insert((key, self.last_round, session));
+            self.poll_at = Some(now);
         }
         self.last_round
     }
@@ -256,20 +302,28 @@ impl LockTable {
         let mut recalls = Vec::new();
         if self.poll_at.take_if(|due| *due <= now).is_some() {
             for session in self.owing.clone() {
-                let lease = self.leases.get_mut(&session).expect("who owes has a lease");
-                if lease.ends <= now {
-                    self.void(session);
-                    continue;
+                if self.leases[&session].ends <= now {
+                    self.void(now, session);
                 }
+                let lease = self.leases.get_mut(&session);
+                let Some(lease) = lease.filter(|lease| !lease.recalls.is_empty()) else { continue };
                 if lease.recall_at <= now {
                     lease.recall_at = now + RECALL_PATIENCE;
                     let owed =
                         lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
                     recalls.push((session, owed.collect()));
                 }
-                let due = lease.recall_at.min(lease.ends);
+                let mut due = lease.recall_at.min(lease.ends);
+                if lease.ends <= now {
+                    self.roll.want();
+                    due = lease.recall_at.min(now + ROLL_FIRST);
+                }
                 self.poll_at = Some(self.poll_at.map_or(due, |other| other.min(due)));
             }
+        }
+        self.unknown_writers.take_if(|span| !self.roll.excuses(now, span));
+        if self.unknown_writers.as_ref().is_some_and(|span| span.start <= now) {
+            self.roll.want();
         }
         if self.sweep_at <= now {
             self.sweep_at = now + SWEEP_PERIOD;
@@ -277,7 +331,11 @@ impl LockTable {
             let ended = self.inherited.extract_if(.., |_, ends| *ends <= now);
             self.cleared.extend(ended.flat_map(|((key, _), _)| Scope::around(key)));
         }
-        Effects { recalls, cleared: std::mem::take(&mut self.cleared) }
+        Effects {
+            recalls,
+            cleared: std::mem::take(&mut self.cleared),
+            calls_roll: self.roll.poll(now),
+        }
     }
 
     /// How many locks are recorded, void ones included.
@@ -303,18 +361,30 @@ impl LockTable {
         held.map(|(&(key, session), &serial)| (key, session, serial))
     }
 
-    fn is_valid(&self, session: SessionId, serial: u64) -> bool {
-        self.leases.get(&session).is_some_and(|lease| lease.epoch.serial <= serial)
+    fn is_valid(&self, key: LockKey, session: SessionId, serial: u64) -> bool {
+        self.leases.get(&session).is_some_and(|lease| match key {
+            LockKey::Write(_) => lease.first_serial <= serial,
+            _ => lease.epoch.serial <= serial,
+        })
     }
 
-    /// Ends a lapsed lease and all its locks. The session's next lease has a later epoch.
-    fn void(&mut self, session: SessionId) {
-        self.owing.remove(&session);
-        for (key, (_, round)) in
-            self.leases.remove(&session).into_iter().flat_map(|old| old.recalls)
-        {
-            self.end_recall(key, round, session);
+    /// Ends the locks of a lapsed lease, but for those of a writer with an excuse. The session's next
+    /// grant has a later epoch.
+    fn void(&mut self, now: Time, session: SessionId) {
+        let lease = self.leases.get_mut(&session).expect("only a lease can lapse");
+        let is_excused = self.roll.excuses(now, &lease.detour());
+        let is_over = |key: &LockKey, _: &mut _| !(is_excused && matches!(key, LockKey::Write(_)));
+        let ended: Vec<_> = lease.recalls.extract_if(.., is_over).collect();
+        if lease.recalls.is_empty() {
+            self.owing.remove(&session);
         }
+        if is_excused {
+            self.last_stamp.serial += 1;
+            lease.epoch = self.last_stamp;
+        } else {
+            self.leases.remove(&session);
+        }
+        ended.into_iter().for_each(|(key, (_, round))| self.end_recall(key, round, session));
     }
 
     fn end_recall(&mut self, key: LockKey, round: Round, session: SessionId) {
@@ -332,8 +402,9 @@ impl LockTable {
             Some(from) => self.held.range(from..),
             None => self.held.range(..),
         };
-        let is_void =
-            |(lock, serial): &(&(LockKey, SessionId), &u64)| !self.is_valid(lock.1, **serial);
+        let is_void = |(lock, serial): &(&(LockKey, SessionId), &u64)| {
+            !self.is_valid(lock.0, lock.1, **serial)
+        };
         let void: Vec<_> =
             locks.by_ref().take(SWEEP_LOCKS).filter(is_void).map(|(lock, _)| *lock).collect();
         self.sweep_from = locks.next().map(|(lock, _)| *lock);
@@ -342,7 +413,7 @@ impl LockTable {
         }
         if self.sweep_from.is_none() {
             let is_crowded = self.held.len() > self.room / 2;
-            let patience = if is_crowded { Duration::ZERO } else { IDLE_LEASE };
+            let patience = if is_crowded { DETOUR } else { IDLE_LEASE };
             self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
         }
     }

@@ -101,3 +101,49 @@ fn a_table_says_that_locks_are_scarce_before_it_refuses_any() {
     let grant = table.grant(at(0), HOLDER, [LockKey::Access(FileId::ROOT)]).unwrap();
     assert!(grant.is_scarce && grant.locks.len() == 1);
 }
+
+const WRITE: LockKey = LockKey::Write(FileId(9));
+
+/// The writer's lease is over, and a reader has waited for that.
+fn table_with_silent_writer() -> (LockTable, Round) {
+    let mut table = LockTable::new(Term(1), LOCK_ROOM);
+    table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    let round = table.recall(at(500), Scope::One(WRITE), None);
+    assert!(!table.poll(at(1099)).calls_roll);
+    assert!(table.poll(at(1100)).calls_roll);
+    (table, round)
+}
+
+#[test]
+fn a_silent_writer_is_given_up_once_every_relay_has_answered_since_its_lease_ended() {
+    let (mut table, round) = table_with_silent_writer();
+    table.all_relays_answered(at(1099));
+    table.poll(at(1101));
+    assert!(!table.is_clear(Scope::One(WRITE), round));
+    table.all_relays_answered(at(1100));
+    table.poll(at(1102));
+    assert!(table.is_clear(Scope::One(WRITE), round));
+}
+
+#[test]
+fn while_a_relay_is_missing_a_silent_writer_is_called_until_it_could_have_found_another() {
+    let (mut table, round) = table_with_silent_writer();
+    assert_eq!(table.poll(at(3000)).recalls[0].0, HOLDER);
+    assert!(!table.is_clear(Scope::One(WRITE), round));
+    table.poll(at(3300));
+    assert!(table.is_clear(Scope::One(WRITE), round));
+}
+
+#[test]
+fn a_writer_with_an_excuse_loses_its_other_locks_on_time_and_holds_up_no_change() {
+    let (mut table, _) = table_with_holder();
+    let grant = table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    let round = table.recall(at(1100), SCOPE, None);
+    assert!(table.is_clear(SCOPE, round));
+    assert!(!table.poll(at(1100)).calls_roll);
+
+    let round = table.recall(at(1200), Scope::One(WRITE), None);
+    assert!(!table.is_clear(Scope::One(WRITE), round));
+    table.release(HOLDER, Release { key: WRITE, stamp: grant.stamp });
+    assert!(table.grant(at(2000), HOLDER, []).unwrap().epoch > grant.stamp);
+}

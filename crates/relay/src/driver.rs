@@ -130,6 +130,7 @@ impl Driver {
             Sender::Releaser(session) => codec::decode(&payload)
                 .map(|locks| Inbound::Client(session, ToShard::Release(locks))),
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
+            Sender::Relays(called) => Ok(Inbound::AllPresent(called)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)
     }
@@ -148,6 +149,7 @@ impl Driver {
                     LinkEvent::Connected => {
                         driver.turn(|router, now| router.reconnected(now, server, lane))
                     }
+                    LinkEvent::HungUp => driver.turn(|router, now| router.hung_up(now, server)),
                     LinkEvent::Received(frames) => {
                         driver.take(Port::Server(Wire::Dialled(server, lane)), frames)?
                     }

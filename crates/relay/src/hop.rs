@@ -1,5 +1,7 @@
 //! What one metadata server's relay says to another's.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
@@ -37,6 +39,9 @@ pub enum Hop {
     Leading(Vec<(ShardId, Term)>),
     /// The managers have not answered the sender for long.
     OutOfTouch,
+    /// With the time on the sender's clock. Answered with `Present`, which repeats it.
+    RollCall(Duration),
+    Present(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

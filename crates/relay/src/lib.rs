@@ -7,6 +7,7 @@
 //!
 //! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
+mod attendance;
 mod back;
 mod driver;
 mod front;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, ToShard};
-use shoal_proto::{SessionId, ShardId, Term};
+use shoal_proto::{SessionId, ShardId, Term, Time};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -45,6 +46,8 @@ pub enum Inbound {
     Client(SessionId, ToShard),
     /// From this other shard.
     Peer(ShardId, Bytes),
+    /// Every relay that may have sessions has answered the [`Outbound::RollCall`] of this time.
+    AllPresent(Time),
 }
 
 /// What a shard on this server has for its relay.
@@ -57,6 +60,8 @@ pub enum Outbound {
     Leading(Term),
     /// It no longer is.
     Following,
+    /// Asks whether all relays are at work.
+    RollCall,
 }
 
 /// Runs until the last clone is dropped. Its methods may be called from any thread.

@@ -12,6 +12,7 @@ use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, c
 use shoal_rpc::Lane;
 
 use crate::Outbound;
+use crate::attendance::Attendance;
 use crate::back::{Back, Origin};
 use crate::front::{Answered, Arrival, Front, Held, Key, Place};
 use crate::gate::Gate;
@@ -65,6 +66,8 @@ pub enum Sender {
     Requester(SessionId, RequestSeq),
     Releaser(SessionId),
     Shard(ShardId),
+    /// All relays, in answer to the roll call of this time. There is no payload.
+    Relays(Time),
 }
 
 /// An [`Outbound`], encoded.
@@ -74,6 +77,7 @@ pub enum Emitted {
     Peer(ShardId, Bytes),
     Leading(Term),
     Following,
+    RollCall,
 }
 
 impl Emitted {
@@ -97,6 +101,7 @@ impl From<Outbound> for Emitted {
             Outbound::Peer(to, payload) => Self::Peer(to, payload),
             Outbound::Leading(term) => Self::Leading(term),
             Outbound::Following => Self::Following,
+            Outbound::RollCall => Self::RollCall,
         }
     }
 }
@@ -116,6 +121,7 @@ pub struct Router<W> {
     map: Option<(u64, Bytes)>,
     fences: Arc<Fences>,
     touch: Touch,
+    attendance: Attendance,
     announced: Time,
 }
 
@@ -135,6 +141,7 @@ impl<W: Wires> Router<W> {
             map: None,
             fences: Arc::default(),
             touch: Touch::default(),
+            attendance: Attendance::default(),
             announced: Time::default(),
         }
     }
@@ -246,9 +253,22 @@ impl<W: Wires> Router<W> {
             }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
+                self.attendance.hear(now, server);
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
             Hop::OutOfTouch => self.touch.hear_complaint(now, server),
+            Hop::RollCall(called) if self.attendance.may_answer(now) => {
+                let wire = Wire::Accepted(server, lane);
+                self.pass(now, wire, Hop::Present(called), payload, Urgency::Now);
+            }
+            Hop::RollCall(_) => {}
+            Hop::Present(called) => {
+                if let Some(called) = self.attendance.note_answer(now, server, Time(called)) {
+                    for shard in self.leading.keys() {
+                        self.wires.deliver(*shard, Sender::Relays(called), Bytes::new());
+                    }
+                }
+            }
         }
     }
 
@@ -281,7 +301,12 @@ impl<W: Wires> Router<W> {
                     self.back.abandon(shard);
                 }
             }
+            Emitted::RollCall => self.tell_all(now, Hop::RollCall(now.0)),
         }
+    }
+
+    pub fn hung_up(&mut self, now: Time, server: NodeId) {
+        self.attendance.dismiss(now, server);
     }
 
     /// Whatever went to `server` on this lane before, or was to come back, may have been lost.
@@ -296,6 +321,7 @@ impl<W: Wires> Router<W> {
 
     pub fn tick(&mut self, now: Time) {
         self.releases = 0;
+        self.attendance.tick(now);
         self.front.storm.tick();
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
@@ -306,8 +332,7 @@ impl<W: Wires> Router<W> {
             self.announce(now);
         }
         if self.touch.is_lost(now) {
-            self.touch.hear_complaint(now, self.me);
-            self.wires.tell_servers(&Hop::OutOfTouch);
+            self.tell_all(now, Hop::OutOfTouch);
         }
         let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
@@ -343,9 +368,13 @@ impl<W: Wires> Router<W> {
 
     fn announce(&mut self, now: Time) {
         self.announced = now;
-        let announcement = self.announcement();
-        self.wires.tell_servers(&announcement);
-        self.handle_server(now, self.me, Lane::Control, announcement, Bytes::new());
+        self.tell_all(now, self.announcement());
+    }
+
+    /// This server included.
+    fn tell_all(&mut self, now: Time, hop: Hop) {
+        self.wires.tell_servers(&hop);
+        self.handle_server(now, self.me, Lane::Control, hop, Bytes::new());
     }
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {

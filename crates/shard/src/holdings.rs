@@ -46,8 +46,8 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// Waits until other sessions have committed what they had written to `file`, or their
-    /// leases are over.
+    /// Waits until other sessions have committed what they had written to `file`, or are
+    /// given up as silent.
     pub fn await_writers(
         &mut self,
         id: OpId,
@@ -55,8 +55,8 @@ impl Turn<'_, '_> {
         file: FileId,
         session: SessionId,
     ) -> Result<(), Blocked> {
-        if self.cx.now < self.leader.writers_known_from {
-            return Err(self.block_until(id, self.leader.writers_known_from));
+        if !self.leader.locks.knows_writers() {
+            return Err(self.block_on(id, Event::WritersKnown));
         }
         let scope = Scope::One(LockKey::Write(file));
         holdings.flushing.take_if(|(flushing, _)| *flushing != file);

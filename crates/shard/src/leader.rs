@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use shoal_locks::{LockTable, Scope};
 use shoal_machine::Context;
@@ -59,8 +58,6 @@ pub struct Leader {
     pub last_serial: u64,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
     pub changes_from: Time,
-    /// Until then a client may have writes that it has not yet taken our `Write` lock for.
-    pub writers_known_from: Time,
     pub jitter: fastrand::Rng,
 
     pub ops: HashMap<OpId, Box<Op>>,
@@ -96,21 +93,24 @@ impl Leader {
         vacant_since: Time,
         now: Time,
     ) -> Self {
+        let (mut locks, mut changes_from) = (LockTable::new(term, config.lock_room), vacant_since);
         // No leader grants anything before the shard is formatted.
-        let old_leases = if namespace.is_formatted() { LEASE_WITH_DRIFT } else { Duration::ZERO };
+        if namespace.is_formatted() {
+            changes_from = vacant_since + LEASE_WITH_DRIFT;
+            locks.expect_writers(now, vacant_since);
+        }
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
             last_serial: namespace.last_serial(),
-            changes_from: vacant_since + old_leases,
-            writers_known_from: now + old_leases,
+            changes_from,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
             unanswered: HashSet::default(),
             txns: HashMap::default(),
             waits: Waits::default(),
             log: Log::default(),
-            locks: LockTable::new(term, config.lock_room),
+            locks,
             claims: Claims::default(),
             lines: Lines::default(),
             doubts: BTreeSet::new(),
@@ -275,6 +275,12 @@ impl Turn<'_, '_> {
         for scope in effects.cleared {
             self.leader.waits.signal(Event::Cleared(scope));
         }
+        if effects.calls_roll {
+            self.cx.outputs.push(Output::RollCall);
+        }
+        if self.leader.locks.knows_writers() {
+            self.leader.waits.signal(Event::WritersKnown);
+        }
     }
 }
 
@@ -330,10 +336,6 @@ impl Turn<'_, '_> {
     ) {
         let Asker { session, seq } = asker;
         let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
-        // Whoever cached an inode would not come and ask, and so not see an unknown writer's bytes.
-        let knows_writers = self.cx.now >= self.leader.writers_known_from;
-        let locks =
-            locks.into_iter().filter(|key| knows_writers || !matches!(key, LockKey::Inode(_)));
         let grant =
             may_lease.then(|| self.leader.locks.grant(self.cx.now, session, locks)).flatten();
         self.cx

@@ -66,6 +66,8 @@ pub enum Input {
     Fences(Arc<Fences>),
     /// There are now at least this many shards.
     Shards(u16),
+    /// Every relay has answered the [`Output::RollCall`] of this time.
+    AllPresent(Time),
 }
 
 /// What a shard wants sent, or known.
@@ -77,6 +79,8 @@ pub enum Output {
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
+    /// Are all relays at work? A writer is silent, and it may not be to blame.
+    RollCall,
 }
 
 /// One replica of a shard.
@@ -132,6 +136,9 @@ impl Machine for Shard {
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
             (Input::Fences(fences), Some(mut turn)) => turn.on_fences(fences),
+            (Input::AllPresent(called), Some(turn)) => {
+                turn.leader.locks.all_relays_answered(called)
+            }
             (Input::Client(session, ToShard::Request(request)), None) => {
                 cx.outputs.push(not_leader(session, request.seq));
             }

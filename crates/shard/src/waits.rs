@@ -26,6 +26,8 @@ pub enum Event {
     Applied,
     /// Recalled locks have ended.
     Cleared(Scope),
+    /// The last leader's writers have had time to take their locks again.
+    WritersKnown,
     /// A claim was given up.
     Unclaimed(Subject),
     /// A prepared transaction that would change this has its outcome.

@@ -22,6 +22,8 @@ mod server;
 mod user;
 mod workload;
 mod world;
+#[cfg(test)]
+mod writers;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -45,12 +45,21 @@ impl User {
         cluster: &mut Cluster,
         errand: impl AsyncFnOnce(&Client) -> T + 'static,
     ) -> T {
-        let (sender, mut result) = oneshot::channel();
+        let mut result = self.begin(errand);
+        assert!(cluster.world.run_until(PROMPT, || !self.is_busy.get()), "it has stalled");
+        result.try_recv().unwrap()
+    }
+
+    /// The errand goes on while the world runs.
+    pub fn begin<T: 'static>(
+        &self,
+        errand: impl AsyncFnOnce(&Client) -> T + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, result) = oneshot::channel();
         self.is_busy.set(true);
         let errand: Errand =
             Box::new(|client| async move { drop(sender.send(errand(client).await)) }.boxed_local());
         self.errands.try_send(errand).unwrap();
-        assert!(cluster.world.run_until(PROMPT, || !self.is_busy.get()), "it has stalled");
-        result.try_recv().unwrap()
+        result
     }
 }

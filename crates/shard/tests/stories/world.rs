@@ -181,6 +181,7 @@ impl World {
                 Output::Client(session, FromShard::Recall(locks)) => {
                     self.recalls.push((id, session, locks))
                 }
+                Output::RollCall => self.in_flight.push_back((id, Input::AllPresent(self.now))),
                 Output::Leading(_) | Output::Fenced(_) => {}
             }
         }
