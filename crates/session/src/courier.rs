@@ -190,7 +190,7 @@ impl<W: Wires> Courier<W> {
         } else {
             self.routes.shortcut_lost();
         }
-        stranded.into_iter().for_each(|seq| self.send(now, seq, self.links.relay));
+        stranded.into_iter().for_each(|seq| self.send_again(now, seq));
     }
 
     /// Gives up a relay that the managers do not hear. They hear most, so a few tries find one.
@@ -221,11 +221,7 @@ impl<W: Wires> Courier<W> {
             self.release_bulk(now);
         }
         for seq in self.calls.select(|call| call.due <= now) {
-            if self.calls.get_mut(seq).is_some_and(|call| call.is_hopeless(now)) {
-                self.fail(now, seq, Errno::TimedOut);
-            } else {
-                self.send(now, seq, self.links.relay);
-            }
+            self.send_again(now, seq);
         }
         self.calls.next_due().into_iter().chain(self.bulk.deadline()).min()
     }
@@ -276,6 +272,15 @@ impl<W: Wires> Courier<W> {
         let has_company = call.purpose == Purpose::Upkeep || self.routes.called(now);
         let server = if has_company { self.links.relay } else { self.route(shard) };
         self.send(now, seq, server);
+    }
+
+    /// Every repeat comes this way, since a call that loses relay after relay never falls due.
+    fn send_again(&mut self, now: Time, seq: RequestSeq) {
+        if self.calls.get_mut(seq).is_some_and(|call| call.is_hopeless(now)) {
+            self.fail(now, seq, Errno::TimedOut);
+        } else {
+            self.send(now, seq, self.links.relay);
+        }
     }
 
     fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {

@@ -240,6 +240,17 @@ async fn a_call_gives_up_only_long_after_any_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_gives_up_also_while_it_loses_one_relay_after_another() {
+    let (world, session) = start().await;
+    world.net.cut(ip(CLIENTS), None);
+    let (began, call) = (Instant::now(), change(&session, SHARD));
+
+    let outcome = tokio::time::timeout(Duration::from_secs(140), call).await.unwrap();
+    assert_eq!(outcome.result, Err(Errno::TimedOut.into()));
+    assert!(began.elapsed() >= Duration::from_secs(120));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_abandoned_change_keeps_its_slot_until_it_is_answered() {
     let (mut world, session) = start().await;
     drop(change(&session, SHARD));
