@@ -44,7 +44,16 @@ impl Prometheus {
 
     #[track_caller]
     fn wait_for(&self, query: &str) {
-        eventually(query, PATIENCE, || self.query(query).is_some_and(|series| !series.is_empty()));
+        self.wait_for_label(query, None);
+    }
+
+    /// Waits until a query gives some series, and all of them have the label.
+    #[track_caller]
+    fn wait_for_label(&self, query: &str, label: Option<&str>) {
+        let is_named = |series: &Value| label.is_none_or(|it| series["metric"][it].is_string());
+        eventually(&format!("{query}, by {label:?}"), PATIENCE, || {
+            self.query(query).is_some_and(|all| !all.is_empty() && all.iter().all(is_named))
+        });
     }
 }
 
@@ -81,16 +90,26 @@ fn prometheus_scrapes_every_node_and_raises_the_right_alerts() {
         let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1h");
         let legend = target["legendFormat"].as_str().unwrap_or_default();
         let label = legend.strip_prefix("{{").and_then(|rest| rest.strip_suffix("}}"));
-        let is_named = |series: &Value| label.is_none_or(|it| series["metric"][it].is_string());
-        eventually(&format!("{query} has something to draw, by {legend:?}"), PATIENCE, || {
-            prometheus.query(&query).is_some_and(|all| !all.is_empty() && all.iter().all(is_named))
-        });
+        prometheus.wait_for_label(&query, label);
+    }
+
+    // With `bool`, a comparison gives a series also while it is false.
+    for rule in alerts.split("expr: ").skip(1) {
+        let (query, rest) = rule.split_once('\n').unwrap();
+        let measure =
+            ["> ", "< ", "== "].iter().fold(query.replace("absent", ""), |query, sign| {
+                query.replace(sign, &format!("{sign}bool "))
+            });
+        prometheus.wait_for_label(&measure, rest.contains("$labels.server").then_some("server"));
     }
 
     cluster.kill("meta1");
     prometheus.wait_for(r#"ALERTS{alertname="ShoalServerDown", server="meta0"}"#);
     prometheus.wait_for(r#"ALERTS{alertname="ShoalShardUnavailable"}"#);
     prometheus.wait_for(r#"ALERTS{alertname="ShoalUnhealthy"}"#);
+    cluster.kill("manager0");
+    cluster.kill("manager1");
+    prometheus.wait_for(r#"ALERTS{alertname="ShoalNoManager"}"#);
 }
 
 #[test]
