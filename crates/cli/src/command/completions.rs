@@ -1,7 +1,5 @@
 use std::io::{Write, stdout};
 
-use clap::CommandFactory;
-
 /// Print a script that teaches a shell to complete this program's arguments.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  source <(shoal completions bash)")]
@@ -12,6 +10,6 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     // The generator would panic if a write failed.
     let mut script = Vec::new();
-    clap_complete::generate(args.shell, &mut crate::Cli::command(), "shoal", &mut script);
+    clap_complete::generate(args.shell, &mut crate::grammar::definition(), "shoal", &mut script);
     crate::output::printed(stdout().write_all(&script))
 }

@@ -20,7 +20,7 @@ use crate::reach::{self, Place};
 /// Search a tree, many directories at a time, by asking the servers directly.
 ///
 /// Paths come in no particular order. For a user who may not read the client's key, it goes through
-/// the mount instead.
+/// the mount instead. As with `lfs find`, an option may have one dash or two.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -41,7 +41,7 @@ pub struct Args {
 const EXAMPLES: &str = "\
 Examples:
   shoal find /scratch --name '*.nc' --size +1G
-  shoal find /scratch --type f --atime +60 --print0 | xargs -0 rm";
+  shoal find /scratch -type f -atime +60 -print0 | xargs -0 rm";
 
 const DIRECTORIES_AT_ONCE: usize = 64;
 const DAY_S: u64 = 86_400;

@@ -1,7 +1,5 @@
 use std::path::PathBuf;
 
-use clap::CommandFactory;
-
 /// Write a manual page for each command.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  shoal manpages /usr/local/share/man/man1")]
@@ -11,5 +9,5 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     std::fs::create_dir_all(&args.dir)?;
-    Ok(clap_mangen::generate_to(crate::Cli::command(), &args.dir)?)
+    Ok(clap_mangen::generate_to(crate::grammar::definition(), &args.dir)?)
 }

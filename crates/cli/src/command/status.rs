@@ -78,6 +78,8 @@ struct Shard {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, wait) = (args.reach.load()?, Duration::from_secs(args.wait.unwrap_or(0)));
+    // A key that this user may not read says nothing of the cluster's health.
+    config.keys()?;
     let verdict = reach::block_on(examine(&config, Instant::now() + wait)).or_else(|error| {
         args.output.print(&Verdict { problems: vec![error.to_string()], ..Verdict::default() })?;
         Err(error)

@@ -88,6 +88,7 @@ fn find_agrees_with_the_systems_own_with_a_key_and_without() {
         ("", ""),
         ("--maxdepth 2 --type d", "-maxdepth 2 -type d"),
         ("--type l", "-type l"),
+        ("-type f -name 2*.log", "-type f -name 2*.log"),
         ("--name 1*.nc", "-name 1*.nc"),
         ("--type f --size +10k --mtime +7", "-type f -size +10240c -mtime +7"),
         ("--uid 0 --mtime -1", "-uid 0 -mtime -1"),
