@@ -112,6 +112,7 @@ impl Consensus {
     pub(super) fn handle_refusal(&mut self, from: NodeId) {
         if let Some(salvage) = &mut self.salvage {
             salvage.refusals.insert(from);
+            salvage.lender.take_if(|lender| *lender == from);
         }
     }
 

@@ -163,11 +163,13 @@ impl Consensus {
         }
     }
 
-    /// A leader stops writing to a member as it removes it, so the member has to ask.
+    /// A leader stops writing to a member as it removes it, so the member has to ask. But not while
+    /// it is lending its table, or the borrower would have to begin again.
     fn may_be_removed(&self, now: Time) -> bool {
         self.is_unwanted()
             && !self.applied.is_empty()
             && self.leadership.is_none()
+            && self.loans.is_empty()
             && now >= self.promised_until
             && self.applied.position.index == self.raft.raft_log.committed
     }

@@ -209,3 +209,20 @@ fn a_group_that_has_moved_and_then_lost_every_disk_says_so() {
     assert_eq!(cluster.run(10_000), 0);
     assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Lost));
 }
+
+#[test]
+fn a_leaver_keeps_its_table_until_it_has_lent_all_of_it() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2, 3]);
+    cluster.run(30_000);
+    cluster.latency = 5 * LATENCY;
+    cluster.pair(1, 2);
+    cluster.lose_table(1);
+    cluster.run(1000);
+    cluster.place(&[0, 1, 3]);
+    cluster.run(5000);
+    assert!(cluster.has_seated(&[0, 1, 3]));
+    assert!(matches!(cluster.status(1).unwrap().wait, Some(Wait::Table(_))));
+
+    cluster.run_until(|it| !matches!(it.status(1).unwrap().wait, Some(Wait::Table(_))));
+    cluster.run_until(|it| it.status(2).is_none());
+}
