@@ -106,6 +106,14 @@ who have left are emptied or rolled back, and then parts the group at random. Ea
 So what we had called "narrow, by reasoning alone" took a search that was aimed at it about 25 seeds. Ours had let a
 disk be damaged only after *everybody* had caught up, so nobody ever lagged through two of them.
 
+**Review broke the first version within minutes**, which had only barred an outsider's *vote*. It could still *follow* a candidate that
+had slept through its own election, and commit for it. An outsider now simply stays in doubt, which is less code. And a true vouch still zeroed the
+floor of a former member that was a learner again. The same review stalled a group of two, whose learner outlived the leader's disk with
+entries that no voter had; a learner now gets only what is committed.
+
+**Seed 659 of the lost tables** then failed to settle in its minute. Nothing was wrong but time: two lenders in turn were
+removed in mid-loan, and each cost 10 s of silence and a fresh start. A leaver now finishes lending first.
+
 ## Timers
 
 We use raft-rs without its timers. Its ticks stop when a process is paused, its jitter comes from the

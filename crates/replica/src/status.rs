@@ -33,7 +33,7 @@ pub enum Wait {
     /// It has lost its table and kept its log, and needs a table from one of these. The other
     /// members have none for it.
     Table(Vec<NodeId>),
-    /// Another member has reported entries that it lacks.
+    /// Another member has reported entries that it lacks, or the group has yet to take it in.
     CatchingUp,
     /// Its disk has stopped taking writes.
     Disk,

@@ -22,15 +22,9 @@ impl Consensus {
             Kind::AppendReply => {
                 raft.term != self.raft.term || raft.position.index <= self.last().index
             }
-            Kind::PreVote | Kind::Vote | Kind::HandoverVote
-                if !self.reaches_floor(raft.position) =>
-            {
-                // The candidate may hold the entry that removed this replica, and not know that it
-                // is committed. Once it does, it needs no vote from here.
-                return self.handle_question(from);
-            }
-            Kind::PreVote | Kind::Vote => is_free,
-            Kind::HandoverVote | Kind::PreVoteReply | Kind::VoteReply => true,
+            Kind::PreVote | Kind::Vote => is_free && self.reaches_floor(raft.position),
+            Kind::HandoverVote => self.reaches_floor(raft.position),
+            Kind::PreVoteReply | Kind::VoteReply => true,
             Kind::TakeOver => self.may_stand(),
         };
         if !is_acceptable {

@@ -194,6 +194,11 @@ impl Consensus {
             Body::Borrow(borrow) => self.handle_borrow(now, from, borrow),
             Body::Loan(piece) => self.handle_loan(now, from, piece),
             Body::NoLoan => self.handle_refusal(from),
+            // The candidate may hold the entry that removed this replica, and not know that it is
+            // committed. Once it does, it needs no vote from here.
+            Body::Raft(Raft { kind: Kind::PreVote, .. }) if self.is_in_doubt() => {
+                self.handle_question(from)
+            }
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
@@ -295,22 +300,32 @@ impl Consensus {
         let state = self.raft.hard_state();
         self.raft.mut_store().write(now, &state, entries);
 
-        for message in std::mem::take(&mut self.raft.msgs) {
+        let (held, due): (Vec<_>, _) =
+            std::mem::take(&mut self.raft.msgs).into_iter().partition(|it| self.is_premature(it));
+        if self.leadership.is_some() {
+            self.raft.msgs = held;
+        }
+        for message in due {
             let to = node_id(message.to);
             let Some(raft) = Raft::pack(message, now - self.promised_until) else { continue };
             match raft.kind {
                 Kind::PreVote | Kind::PreVoteReply | Kind::TakeOver => {
                     self.outbox.send(to, Body::Raft(raft))
                 }
-                // Voters sync alongside the leader. A learner waits, lest it outlive the leader's
-                // crash with a log that sets a floor which no voter can reach.
-                Kind::Append if self.applied.membership.voters.contains(&to) => {
-                    self.send_once_ballot_is_synced(to, Body::Raft(raft));
-                }
+                // Followers sync alongside the leader.
+                Kind::Append => self.send_once_ballot_is_synced(to, Body::Raft(raft)),
                 _ => self.outbox.send_after(self.raft.store().written(), to, Body::Raft(raft)),
             }
         }
         self.answer_questions();
+    }
+
+    /// A learner gets only what is committed, lest it outlive the leader's disk with a log that sets
+    /// a floor which no voter can reach.
+    fn is_premature(&self, message: &eraftpb::Message) -> bool {
+        message.msg_type == MessageType::MsgAppend
+            && !self.applied.membership.voters.contains(&node_id(message.to))
+            && message.index + message.entries.len() as u64 > self.raft.raft_log.committed
     }
 
     /// A sole voter leads before it has synced its term, and after a crash could use it again.

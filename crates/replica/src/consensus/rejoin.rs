@@ -13,9 +13,6 @@ use crate::group::{Placement, quorum};
 use crate::message::Standing;
 use crate::status::Wait;
 
-/// The floor of a replica that is no member. No log reaches it.
-const OUT_OF_REACH: Position = Position { term: u64::MAX, index: u64::MAX };
-
 /// The latest answer from each peer. Any that was given after this replica started will do.
 pub struct Inquiry {
     me: NodeId,
@@ -69,6 +66,13 @@ impl Inquiry {
             _ => self.founding(own, placement)?,
         };
 
+        // Only one who has missed a change would ask an outsider to vote or to follow. And an
+        // outsider has too few witnesses to make up both for the log that it gave up on leaving, and
+        // for another's old disk.
+        if !membership.contains(self.me) {
+            return Err(Wait::CatchingUp);
+        }
+
         let mut witnesses = membership.voters.clone();
         if !self.covers(&membership, &witnesses) {
             witnesses.extend(&membership.learners);
@@ -84,17 +88,11 @@ impl Inquiry {
         }
 
         let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
-        // Only a candidate that has missed a change asks a former member for its vote. And one who
-        // is no member hears too few witnesses to make up both for a log that it gave up on leaving,
-        // and for another's old disk.
-        let floor = if membership.contains(self.me) {
-            testimony().map(|answer| answer.last).fold(newest.since, Position::max)
-        } else {
-            OUT_OF_REACH
-        };
+        // A former member's witnesses may all lack the change that made it one again.
+        let Position { term, .. } = newest.since;
         Ok(Verdict {
-            term: testimony().map(|answer| answer.term).fold(own.term.max(1), u64::max),
-            floor,
+            term: testimony().map(|answer| answer.term).fold(own.term.max(term).max(1), u64::max),
+            floor: testimony().map(|answer| answer.last).fold(newest.since, Position::max),
             may_have_promised: self.answers.values().any(|answer| answer.is_leader)
                 || !self.silent(membership.members()).is_empty(),
             membership,

@@ -28,8 +28,8 @@ impl Consensus {
         };
         if inquiry.floor.is_some() {
             let is_stuck = now >= self.promised_until + timing::STALL;
-            // No word makes a member of one who is not.
-            if !is_stuck || !verdict.membership.contains(self.me) {
+            // A learner's vote is of use only to one who missed its removal, and its return.
+            if !is_stuck || !verdict.membership.voters.contains(&self.me) {
                 return;
             }
             verdict.floor = Position::default();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_replica::Wait;
 use shoal_replica::memory::MemoryDisk;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ids};
 
 /// Enough to cut a link between an entry and the word that it is committed.
 const LATENCY: Duration = Duration::from_millis(30);
@@ -145,7 +145,10 @@ fn a_removed_member_does_not_elect_one_who_led_for_a_moment_in_the_middle_of_the
     cluster.run_until(|it| it.logged(1).1 == promotion);
     cluster.cuts.insert((0, 1));
     cluster.run_until(|it| it.status(3).unwrap().applied == promotion);
+    cluster.nodes[3].is_paused = true;
+    cluster.run(150);
     cluster.cuts.extend([(0, 2), (0, 3)]);
+    cluster.nodes[3].is_paused = false;
     cluster.run_until(|it| it.logged(0).1 == removal);
     assert_eq!((cluster.logged(1).1, cluster.status(1).unwrap().applied), (promotion, start + 1));
 
@@ -225,4 +228,70 @@ fn a_leaver_keeps_its_table_until_it_has_lent_all_of_it() {
 
     cluster.run_until(|it| !matches!(it.status(1).unwrap().wait, Some(Wait::Table(_))));
     cluster.run_until(|it| it.status(2).is_none());
+}
+
+/// The operator's word is true: node 0 is gone, and no disk is old.
+#[test]
+fn a_removed_member_that_is_a_learner_again_does_not_elect_the_laggard_on_a_vouch() {
+    let mut cluster = moved_without_the_laggard();
+    cluster.cuts.insert((0, 2));
+    cluster.place(&[0, 2, 3]);
+    cluster.run(2000);
+    assert_eq!(cluster.status(3).unwrap().membership.learners, ids(&[2]).into_iter().collect());
+
+    cluster.crash(0);
+    cluster.part(&[1, 2]);
+    for _ in 0..4 {
+        assert_eq!((cluster.run(5000), &cluster.breach), (0, &None));
+        cluster.vouch(2);
+    }
+    cluster.cuts.clear();
+    cluster.start(0);
+    cluster.settle();
+}
+
+/// The vote waits for the candidate, which is elected as it wakes, in a term that is long over.
+#[test]
+fn an_emptied_former_member_does_not_follow_one_who_slept_through_its_own_election() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    let term = cluster.status(0).unwrap().term;
+    let has_voted = |cluster: &Cluster, node| cluster.status(node).unwrap().term > term;
+    cluster.latency = LATENCY;
+    cluster.isolate(0);
+    cluster.run_until(|it| has_voted(it, 1) || has_voted(it, 2));
+    let (sleeper, voter) = if has_voted(&cluster, 1) { (1, 2) } else { (2, 1) };
+    cluster.run_until(|it| has_voted(it, voter));
+    cluster.nodes[sleeper].is_paused = true;
+    cluster.run(100);
+
+    cluster.part(&[sleeper]);
+    cluster.place(&[0, sleeper, 3]);
+    cluster.run(15_000);
+    assert_eq!(cluster.status(voter), None);
+    // It gets the map, and has no cause to ask anybody about a group that it does not hold.
+    cluster.cuts.extend([(voter, 0), (voter, 3)]);
+    cluster.restart_on(voter, MemoryDisk::default());
+    assert!(cluster.run(2000) > 0);
+
+    cluster.part(&[0]);
+    cluster.run(50);
+    cluster.restart_on(3, MemoryDisk::default());
+    cluster.nodes[sleeper].is_paused = false;
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+    cluster.cuts.clear();
+    cluster.settle();
+}
+
+/// Nothing that only the leader and the learner had can have been committed.
+#[test]
+fn a_learner_sets_no_floor_that_a_group_of_two_cannot_reach_without_its_leaders_disk() {
+    let mut cluster = Cluster::found(1, 3, &[0, 1]);
+    cluster.place(&[0, 1, 2]);
+    cluster.run_until(|it| it.status(0).unwrap().membership.contains(ids(&[2])[0]));
+    cluster.cuts.insert((0, 1));
+    cluster.run(1500);
+    assert!(cluster.logged(0).1 > cluster.logged(1).1);
+    cluster.restart_on(0, MemoryDisk::default());
+    cluster.cuts.clear();
+    cluster.settle();
 }
