@@ -1,0 +1,164 @@
+//! Has the shard take a file's unflushed writes, and compacts the segments that they crowd.
+
+use std::collections::BTreeSet;
+
+use shoal_proto::data::{Extent, Layout};
+use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
+use shoal_proto::{Attr, Errno};
+
+use super::{FileData, Link, Unflushed};
+use crate::batch::Batch;
+use crate::{compact, segments};
+
+impl FileData {
+    /// Makes all earlier writes durable and visible, together. Returns the new attributes, if there
+    /// were any writes. Dropping the future may count as losing them.
+    pub async fn commit(&self, link: &impl Link) -> Result<Option<Attr>, Errno> {
+        let _turn = self.turn.write().await;
+        let batch = {
+            let mut state = self.state.lock();
+            let Some(batch) = state.batch()? else { return Ok(None) };
+            state.unflushed = Unflushed::Sent { size: state.size() };
+            batch
+        };
+        let result = self.send(link, &batch).await;
+        self.state.lock().unflushed = match result {
+            Ok(_) => Unflushed::None,
+            Err(errno) => Unflushed::Lost(errno),
+        };
+        let Committed { attr, mut scattered, .. } = result?;
+
+        // Whoever scatters a segment waits while it is compacted. Writers that scatter the same ones
+        // start at different places, lest they keep spoiling each other's attempts.
+        if !scattered.is_empty() {
+            let first = self.data.0.objects.env().random() as usize % scattered.len();
+            scattered.rotate_left(first);
+        }
+        for due in scattered {
+            if let Err(errno) = Box::pin(self.compact(link, &due)).await {
+                tracing::debug!(file = %self.file, due.segment, %errno, "compaction gave way");
+            }
+        }
+        Ok(Some(attr))
+    }
+
+    /// Commits a batch, or else gives up its objects so that their space comes back.
+    async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
+        let (has_objects, result) = match batch.finish().await {
+            Ok(mut commit) => {
+                let result = self.insist(link, &mut commit).await;
+                (commit.abandon_below > 0, result)
+            }
+            Err(errno) => (true, Err(errno)),
+        };
+        match &result {
+            Ok(committed) => self.refresh(&committed.attr, None),
+            // After a timeout the shard is out of reach, and the session's end will free them.
+            Err(errno) if has_objects && *errno != Errno::TimedOut => self.abandon(link).await,
+            Err(_) => {}
+        }
+        result
+    }
+
+    async fn abandon(&self, link: &impl Link) {
+        let abandon_below = self.data.0.objects.next_serial();
+        let (holes, extents) = (Vec::new(), Vec::new());
+        let nothing =
+            Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below };
+        if let Err(errno) = Box::pin(link.commit(nothing)).await {
+            tracing::debug!(file = %self.file, %errno, "could not give up objects");
+        }
+    }
+
+    /// Commits, making room for as long as other writers crowd the same segments.
+    async fn insist(&self, link: &impl Link, commit: &mut Commit) -> Result<Committed, Errno> {
+        let mut crowded_version = None;
+        loop {
+            match link.commit(commit.clone()).await {
+                Err(Errno::Busy) => {}
+                result => return result,
+            }
+            if commit.extents.iter().any(Extent::is_inline) {
+                Box::pin(self.spill(link, commit)).await?;
+                continue;
+            }
+            // Compacted segments have room for any commit. So each round is lost to another writer,
+            // or there is nothing that we can do.
+            let version = Box::pin(self.make_room(link, commit)).await?;
+            if crowded_version.replace(version) == Some(version) {
+                return Err(Errno::NoSpace);
+            }
+        }
+    }
+
+    /// Moves a commit's inline bytes into an object.
+    async fn spill(&self, link: &impl Link, commit: &mut Commit) -> Result<(), Errno> {
+        let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
+        let layout = self.state.lock().committed.layout;
+        let batch = self.copy(link, layout, commit.mode, &inline).await?;
+        batch.send().await;
+        let spilled = batch.finish().await;
+        commit.abandon_below = self.data.0.objects.next_serial();
+        commit.extents.extend(spilled?.extents);
+        Ok(())
+    }
+
+    /// Compacts the segments that `commit` alters. Returns the file's version before that.
+    async fn make_room(&self, link: &impl Link, commit: &Commit) -> Result<u64, Errno> {
+        let Attr { size, version, .. } = link.segments(0, 0).await?.attr;
+        let base = if commit.mode == CommitMode::Append { size } else { 0 };
+        let laid =
+            commit.extents.iter().map(|extent| base + extent.offset..base + extent.end() + 1);
+        let punched = commit.holes.iter().map(|hole| hole.start..hole.start + 1);
+        let altered = laid.chain(punched).flat_map(|range| segments::indexes(&range));
+        for segment in BTreeSet::from_iter(altered) {
+            let due = Scattered { segment, thin: Vec::new() };
+            let Some(batch) = self.rewrite(link, &due).await? else { continue };
+            // Giving up earlier objects would give up those of `commit`, which will see to ours.
+            match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
+                Ok(_) | Err(Errno::WouldBlock) => {}
+                Err(errno) => return Err(errno),
+            }
+        }
+        Ok(version)
+    }
+
+    async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
+        if let Some(batch) = self.rewrite(link, due).await? {
+            self.send(link, &batch).await?;
+            self.state.lock().committed.forget();
+        }
+        Ok(())
+    }
+
+    /// The writes that would compact a segment, if that is worth it.
+    async fn rewrite(&self, link: &impl Link, due: &Scattered) -> Result<Option<Batch>, Errno> {
+        let index = due.segment;
+        let page = link.segments(index, 1).await?;
+        let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
+            return Ok(None);
+        };
+        let chosen = compact::worth_rewriting(&segment.extents, &due.thin);
+        if chosen.is_empty() {
+            return Ok(None);
+        }
+        let mode = CommitMode::Compact { segment: index, version: segment.version };
+        self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
+    }
+
+    /// A new batch with the bytes of these extents.
+    async fn copy(
+        &self,
+        link: &impl Link,
+        layout: Layout,
+        mode: CommitMode,
+        extents: &[Extent],
+    ) -> Result<Batch, Errno> {
+        let batch = Batch::new(&self.data, link.capability(), layout, mode);
+        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), extents).await? {
+            // The batch keeps a failure, and `finish` reports it.
+            let _ = batch.write(offset, &bytes).await;
+        }
+        Ok(batch)
+    }
+}

@@ -1,0 +1,126 @@
+//! Finds the extents that a read needs, and looks again if their bytes may have moved.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_proto::Errno;
+use shoal_proto::data::{Extent, MAX_FILE_BYTES};
+use shoal_proto::meta::CommitMode;
+use tokio::time::sleep;
+
+use super::{FileData, Link};
+use crate::segments;
+
+/// How many segments are fetched beyond those that a read needs.
+const SEGMENTS_AHEAD: u64 = 4;
+/// How long a read waits before it asks whether the bytes have moved. Each further wait doubles.
+const SECOND_LOOK: Duration = Duration::from_secs(3);
+
+/// The part of a range that is within the file, and the extents there.
+type View = (Range<u64>, Vec<Extent>);
+
+impl FileData {
+    /// Up to `len` bytes, fewer only at the end of the file.
+    pub async fn read(&self, link: &impl Link, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let wanted = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
+        let (range, extents) = self.view(link, wanted.clone()).await?;
+        if extents.iter().all(Extent::is_inline) {
+            return self.data.0.reader.gather(link.capability(), &range, &extents).await;
+        }
+        Box::pin(self.read_objects(link, wanted, (range, extents))).await
+    }
+
+    /// Reads what is `wanted` by this view of it. But the bytes may have moved to other objects and
+    /// these been collected, so a read that fails, or waits for a dead server, takes another look.
+    async fn read_objects(
+        &self,
+        link: &impl Link,
+        wanted: Range<u64>,
+        (mut range, mut extents): View,
+    ) -> Result<Bytes, Errno> {
+        self.read_ahead(link, &range).await;
+        let mut pause = SECOND_LOOK;
+        loop {
+            let moved = async {
+                loop {
+                    sleep(pause).await;
+                    pause *= 2;
+                    if let Ok(Some(view)) = self.other_view(link, &wanted, &extents).await {
+                        return view;
+                    }
+                }
+            };
+            (range, extents) = tokio::select! {
+                biased;
+                read = self.data.0.reader.gather(link.capability(), &range, &extents) => match read {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(errno) => self.other_view(link, &wanted, &extents).await?.ok_or(errno)?,
+                },
+                view = moved => view,
+            };
+        }
+    }
+
+    /// Asks the shard afresh, and returns the view unless it has the `known` extents.
+    async fn other_view(
+        &self,
+        link: &impl Link,
+        wanted: &Range<u64>,
+        known: &[Extent],
+    ) -> Result<Option<View>, Errno> {
+        self.state.lock().committed.forget();
+        let view = self.view(link, wanted.clone()).await?;
+        Ok((view.1 != known).then_some(view))
+    }
+
+    async fn view(&self, link: &impl Link, wanted: Range<u64>) -> Result<View, Errno> {
+        let _turn = self.turn.read().await;
+        let (mut size, mut extents) = self.committed(link, &wanted).await?;
+        if let Some(batch) = self.state.lock().visible().filter(|it| it.mode() == CommitMode::Write)
+        {
+            extents = batch.overlay(&wanted, extents);
+            size = batch.size(size);
+        }
+        Ok((wanted.start..wanted.end.min(size).max(wanted.start), extents))
+    }
+
+    /// The committed extents within `range`, and the size of the same version of the file.
+    async fn committed(
+        &self,
+        link: &impl Link,
+        range: &Range<u64>,
+    ) -> Result<(u64, Vec<Extent>), Errno> {
+        {
+            let known = &self.state.lock().committed;
+            if let Some(extents) = known.extents(range) {
+                return Ok((known.size, extents));
+            }
+        }
+        let Range { start: mut first, end } = segments::indexes(range);
+        let (mut size, mut extents) = (u64::MAX, Vec::new());
+        while first < end {
+            let beyond = (end + SEGMENTS_AHEAD).min(first + u64::from(u8::MAX));
+            let page = link.segments(first, (beyond - first) as u32).await?;
+            let span = first..page.next.min(beyond);
+            if span.is_empty() {
+                return Err(Errno::Io);
+            }
+            size = size.min(page.attr.size);
+            for segment in &page.segments {
+                extents.extend(segments::clip(&segment.extents, range));
+            }
+            first = span.end;
+            self.state.lock().committed.learn(&page.attr, span, page.segments);
+        }
+        Ok((size, extents))
+    }
+
+    /// Notes a read, and if it continues earlier ones starts to fetch what comes next.
+    async fn read_ahead(&self, link: &impl Link, read: &Range<u64>) {
+        let Some(window) = self.state.lock().streams.note(read) else { return };
+        if let Ok((_, extents)) = self.view(link, window).await {
+            self.data.0.reader.prefetch(link.capability(), &extents);
+        }
+    }
+}
