@@ -5,6 +5,7 @@
 
 mod cluster;
 mod health;
+mod lead;
 mod machine;
 mod review;
 mod roll;

@@ -29,8 +29,7 @@ impl<'a> Roll<'a> {
         let session = *state.applicants.get(&nonce).unwrap_or_else(|| {
             self.applicants.entry(nonce).or_insert_with(|| {
                 record.opened.push(Application { nonce, host });
-                let session = SessionId(state.ledger.last_opened.0 + record.opened.len() as u64);
-                session
+                SessionId(state.ledger.last_opened.0 + record.opened.len() as u64)
             })
         });
         self.watch.hear_session(self.now, session);

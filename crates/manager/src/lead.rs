@@ -1,0 +1,328 @@
+//! What the leading manager decides.
+//!
+//! It has at most one record in flight. So it decides everything from applied state, knows each
+//! answer before the record commits, and takes all that arrives meanwhile as one batch.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_proto::manager::{
+    Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
+};
+use shoal_proto::map::{Fences, Role};
+use shoal_proto::{SessionId, Term, Time, codec};
+use shoal_rpc::Identity;
+
+use crate::cluster::Cluster;
+use crate::machine::{Call, Config, Cx};
+use crate::roll::Roll;
+use crate::state::{OpenSession, Record, State};
+use crate::survey::Survey;
+use crate::watch::Watch;
+use crate::{health, review};
+
+/// How often the leader looks for something to put right.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+/// How often it brings its metrics up to date.
+const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
+/// How long a status waits for a server that is taken to be up.
+const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
+/// The most requests that may wait for the next record, and the most that may wait for a status.
+const MAX_WAITING: usize = 1 << 15;
+
+/// All that a leader knows beyond the log.
+pub struct Lead<Ticket> {
+    term: Term,
+    watch: Watch,
+    next_review: Time,
+    next_publication: Time,
+    /// The last map that was planned from. Planning is costly, and gives the same for the same.
+    planned_epoch: u64,
+    /// The fences that every shard is being given time to log. They are held still meanwhile, or
+    /// a stream of ending sessions would keep any from settling.
+    settling: Option<Arc<Fences>>,
+    waiting: Vec<(Ticket, Wish)>,
+    /// The replies to send once the record in flight has applied.
+    in_flight: Option<Vec<(Ticket, Reply)>>,
+    round: u64,
+    /// Requests for a status, each with its round and its deadline.
+    inquiries: Vec<(Ticket, u64, Time)>,
+}
+
+/// A request that has to be logged.
+enum Wish {
+    Enrol(Vec<Application>, Vec<SessionId>),
+    End(SessionId),
+    Operate(String, Verb),
+}
+
+impl<Ticket> Lead<Ticket> {
+    pub fn new(now: Time, term: Term) -> Self {
+        // From zero, or Prometheus would not see the first eviction as an increase.
+        metrics::counter!("shoal_evictions_total").increment(0);
+        Self {
+            term,
+            watch: Watch::new(now),
+            next_review: now,
+            next_publication: now + PUBLICATION_PERIOD,
+            planned_epoch: 0,
+            settling: None,
+            waiting: Vec::new(),
+            in_flight: None,
+            round: 0,
+            inquiries: Vec::new(),
+        }
+    }
+
+    /// Sends everyone who waits to look for the next leader.
+    pub fn resign(self, cx: &mut Cx<'_, Ticket>) {
+        health::publish_lead(false);
+        let tickets = (self.waiting.into_iter().map(|(ticket, _)| ticket))
+            .chain(self.in_flight.into_iter().flatten().map(|(ticket, _)| ticket))
+            .chain(self.inquiries.into_iter().map(|(ticket, ..)| ticket));
+        cx.outputs.extend(tickets.map(|ticket| (ticket, Err(Refusal::NotLeader))));
+    }
+
+    /// Sends the replies that the record in flight has made true.
+    pub fn applied(&mut self, cx: &mut Cx<'_, Ticket>) {
+        cx.outputs.extend(self.in_flight.take().expect("a leader applies only its own record"));
+    }
+
+    /// Proposes the next record, if there is a call for one and none is in flight.
+    pub fn decide(
+        &mut self,
+        cx: &mut Cx<'_, Ticket>,
+        config: &Config,
+        state: &State,
+        cluster: &Cluster,
+    ) {
+        let is_review_due = cx.now >= self.next_review;
+        if self.in_flight.is_some() || (self.waiting.is_empty() && !is_review_due) {
+            return;
+        }
+        let (mut next, mut record) = (cluster.clone(), Record::default());
+        let replies = self.grant(cx.now, state, &mut next, &mut record);
+        if is_review_due {
+            self.next_review = cx.now + REVIEW_PERIOD;
+            self.review(cx.now, config, state, &mut next, &mut record);
+        }
+        if next != *cluster {
+            next.map_mut().epoch += 1;
+            review::narrate(cluster, &next);
+            record.cluster = Some(next);
+        }
+        if is_review_due {
+            self.answer_inquiries(cx, state, record.cluster.as_ref().unwrap_or(cluster));
+        }
+        self.propose(cx, &record, replies);
+    }
+
+    /// Answers a request, or keeps it for later.
+    pub fn take(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &Cluster,
+        Call { ticket, asker, request }: Call<Ticket>,
+    ) -> Option<(Ticket, Reply)> {
+        let is_busy = self.waiting.len().max(self.inquiries.len()) >= MAX_WAITING;
+        let mut wait = |ticket, wish| {
+            self.waiting.push((ticket, wish));
+            None
+        };
+        let reply = match (request, asker) {
+            (Request::Heartbeat(heartbeat), Identity::Server(_)) => {
+                self.hear(now, state, cluster, *heartbeat)
+            }
+            (Request::KeepAlive, Identity::Session(session)) => {
+                self.keep_alive(now, state, session).map(|()| Answer::Done)
+            }
+            (Request::Map { .. }, _) if cluster.born() == 0 => Err(Refusal::NotReady),
+            (Request::Map { known }, _) if known >= cluster.map.epoch => Ok(Answer::Done),
+            (Request::Map { .. }, _) => Ok(Answer::Map(cluster.map.clone())),
+            (Request::Space, _) => self.watch.space(&cluster.map).map(Answer::Space),
+            (Request::Hosts(sessions), _) => {
+                let host = |session| Some((session, state.sessions.get(&session)?.host.clone()));
+                let sessions = BTreeSet::from_iter(sessions);
+                Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
+            }
+            _ if is_busy => Err(Refusal::NotReady),
+            (Request::Status, _) => {
+                self.round += 1;
+                self.inquiries.push((ticket, self.round, now + STATUS_PATIENCE));
+                return None;
+            }
+            (Request::Enrol { opening, closing }, Identity::Server(_)) => {
+                return wait(ticket, Wish::Enrol(opening, closing));
+            }
+            (Request::EndSession(session), asker)
+                if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>
+            {
+                return wait(ticket, Wish::End(session));
+            }
+            (Request::Operate { server, verb }, Identity::Server(_)) => {
+                return wait(ticket, Wish::Operate(server, verb));
+            }
+            _ => Err(Refusal::Denied),
+        };
+        Some((ticket, reply))
+    }
+
+    fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Result<(), Refusal> {
+        state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
+        self.watch.hear_session(now, session);
+        Ok(())
+    }
+
+    fn hear(&mut self, now: Time, state: &State, cluster: &Cluster, mut beat: Heartbeat) -> Reply {
+        cluster.vet(&beat)?;
+        if let Report::Meta(report) = &mut beat.report {
+            for session in mem::take(&mut report.sessions) {
+                // One that is over learns so from its relay, which has the fences.
+                let _ = self.keep_alive(now, state, session);
+            }
+        }
+        let (map, fences) = (&cluster.map, &state.ledger.fences);
+        let (is_meta, is_behind) = (beat.profile.role == Role::Meta, beat.seen.epoch != map.epoch);
+        let orders = Orders {
+            seen: Seen {
+                formation: Some(cluster.formation),
+                epoch: map.epoch,
+                fences: fences.version,
+                round: (self.term, self.round),
+            },
+            map: is_behind.then(|| map.clone()),
+            fences: (is_meta && beat.seen.fences != fences.version).then(|| fences.clone()),
+            duties: (is_meta && is_behind).then(|| cluster.duties()),
+        };
+        self.watch.hear_server(now, beat);
+        Ok(Answer::Orders(Box::new(orders)))
+    }
+
+    pub fn form(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config) {
+        if self.in_flight.is_none() {
+            let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
+            cluster.add_shards(config.shards_per_server);
+            cluster.map_mut().epoch += 1;
+            self.propose(cx, &Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
+        }
+    }
+
+    /// Puts the waiting wishes into the record, and returns the replies that will then be true.
+    fn grant(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &mut Cluster,
+        record: &mut Record,
+    ) -> Vec<(Ticket, Reply)> {
+        let mut roll = Roll::new(now, state, &mut self.watch, record);
+        let mut grant = |wish| match wish {
+            Wish::Enrol(opening, closing) => {
+                closing.into_iter().for_each(|session| _ = roll.end(session));
+                Ok(Answer::Enrolled(opening.into_iter().map(|it| roll.open(it)).collect()))
+            }
+            Wish::End(session) => roll.end(session).map(|()| Answer::Done),
+            Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
+        };
+        self.waiting.drain(..).map(|(ticket, wish)| (ticket, grant(wish))).collect()
+    }
+
+    fn review(
+        &mut self,
+        now: Time,
+        config: &Config,
+        state: &State,
+        cluster: &mut Cluster,
+        record: &mut Record,
+    ) {
+        self.watch.look(now, &cluster.map);
+        self.evict_the_silent(now, state, cluster, record);
+
+        let survey: Survey<'_> = self.watch.heartbeats(now).collect();
+        if now >= self.next_publication {
+            self.next_publication = now + PUBLICATION_PERIOD;
+            health::publish(&health::status(cluster, &self.watch, &survey, state));
+        }
+        review::mark_servers(cluster, &self.watch, now);
+        review::note_moves(cluster, &survey);
+        review::note_progress(cluster, &survey);
+        let born = review::count_born(cluster, &survey, state.ledger.settled_version);
+        let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);
+        if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {
+            cluster.add_shards(config.shards_per_server);
+        }
+        if mem::replace(&mut self.planned_epoch, cluster.map.epoch) != cluster.map.epoch
+            || !is_as_logged(cluster)
+            || born != cluster.born()
+            || shoal_placement::has_news(&cluster.map, &survey.objects)
+        {
+            cluster.place_shards(born);
+            if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
+                cluster.map_mut().groups = groups;
+            }
+        }
+        let logged = cluster.numbered().take(born).map(|(shard, _)| survey.fences(shard)).min();
+        self.settle_fences(state, logged, record);
+    }
+
+    fn evict_the_silent(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &Cluster,
+        record: &mut Record,
+    ) {
+        // These are already forgotten, and would pass for silent.
+        let closing = BTreeSet::from_iter(record.ended.iter().copied());
+        let is_client = cluster.is_client();
+        for (&session, OpenSession { host, .. }) in &state.sessions {
+            if self.watch.is_overdue(now, session) && !closing.contains(&session) {
+                if is_client(host) {
+                    tracing::warn!(%session, host, "evicting a silent client");
+                    metrics::counter!("shoal_evictions_total").increment(1);
+                }
+                self.watch.forget_session(session);
+                record.ended.push(session);
+            }
+        }
+    }
+
+    /// `logged` is the earliest version of the fences that any shard has logged.
+    fn settle_fences(&mut self, state: &State, logged: Option<u64>, record: &mut Record) {
+        let fences = &state.ledger.fences;
+        if fences.settled != fences.ended {
+            let version = self.settling.get_or_insert_with(|| fences.clone()).version;
+            if logged.is_none_or(|logged| logged >= version) {
+                record.logged = self.settling.take();
+            }
+        }
+    }
+
+    fn answer_inquiries(&mut self, cx: &mut Cx<'_, Ticket>, state: &State, cluster: &Cluster) {
+        let (now, map) = (cx.now, &cluster.map);
+        let is_fresh = |heartbeat: &Heartbeat, round| heartbeat.seen.round >= (self.term, round);
+        let is_due = |&mut (_, round, deadline): &mut (Ticket, u64, Time)| {
+            let is_current = |beat| is_fresh(beat, round) && beat.seen.epoch == map.epoch;
+            let mut expected = map.nodes.iter().filter(|(_, node)| node.up);
+            now >= deadline
+                || expected.all(|(&id, _)| self.watch.last_heartbeat(id).is_some_and(is_current))
+        };
+        for (ticket, round, _) in self.inquiries.extract_if(.., is_due) {
+            let fresh = self.watch.heartbeats(now).filter(|beat| is_fresh(beat, round)).collect();
+            let status = health::status(cluster, &self.watch, &fresh, state);
+            cx.outputs.push((ticket, Ok(Answer::Status(Box::new(status)))));
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, record: &Record, replies: Vec<(Ticket, Reply)>) {
+        if *record == Record::default() {
+            cx.outputs.extend(replies);
+        } else {
+            cx.proposals.push(codec::encode(record));
+            self.in_flight = Some(replies);
+        }
+    }
+}
