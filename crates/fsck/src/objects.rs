@@ -44,6 +44,22 @@ pub struct Objects {
     pub silent_servers: BTreeSet<String>,
 }
 
+impl Objects {
+    /// Counts a live object that lacked a fragment at the first look.
+    fn count_suspect(&mut self, file: FileId, tally: &Tally) {
+        if tally.is_whole() {
+            self.mended_objects += 1;
+        } else if tally.is_readable() {
+            self.degraded_objects += 1;
+        } else {
+            self.missing_objects += 1;
+            if self.damaged_files.len() < EXAMPLES {
+                self.damaged_files.insert(file);
+            }
+        }
+    }
+}
+
 /// Which of an object's fragments have been found, as a mask of indexes.
 struct Tally {
     object: Object,
@@ -102,16 +118,7 @@ pub async fn check(
     let (suspects, unreferred) = (search.referred.take(), search.unreferred.take());
     let verdicts = shards.judge(suspects.keys().chain(unreferred.keys()).copied()).await?;
     for (id, tally) in suspects.iter().filter(|(id, _)| verdicts[id] == Verdict::Live) {
-        if tally.is_whole() {
-            objects.mended_objects += 1;
-        } else if tally.is_readable() {
-            objects.degraded_objects += 1;
-        } else {
-            objects.missing_objects += 1;
-            if objects.damaged_files.len() < EXAMPLES {
-                objects.damaged_files.insert(id.file);
-            }
-        }
+        objects.count_suspect(id.file, tally);
     }
     for verdict in unreferred.keys().map(|id| verdicts[id]) {
         objects.orphan_objects += u64::from(verdict != Verdict::Live);

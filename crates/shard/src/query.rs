@@ -133,17 +133,7 @@ impl Turn<'_, '_> {
                 self.begin_writing(id, reader, capability.file)?;
                 Answer::Done
             }
-            Query::Xattrs(file) => {
-                let Inode { attr, .. } = self.settled(id, reader, file)?;
-                let may_read = attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok();
-                let mut xattrs = self.view().xattrs(file);
-                xattrs.retain(|name, _| reader.caller.is_root() || !name.starts_with(b"trusted."));
-                // Anyone may list the names.
-                let hidden =
-                    xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
-                hidden.for_each(|(_, value)| value.clear());
-                Answer::Xattrs { attr, xattrs }
-            }
+            Query::Xattrs(file) => self.xattrs(id, reader, file)?,
             Query::List { dir, with_attrs } => {
                 Answer::Page(self.list(id, reader, dir, with_attrs)?)
             }
@@ -257,17 +247,7 @@ impl Turn<'_, '_> {
             return Ok(Node { attr, target, opened: None });
         }
 
-        let is_shared = |key| self.leader.locks.is_shared(self.cx.now, key, session);
-        let is_writer = match rights {
-            Some(Rights::WRITE) => true,
-            // Many programs open to read and write, and only read. So the readers of a file that
-            // nobody writes keep their caches until the first write, which asks for the lock itself.
-            Some(rights) if rights.contains(Rights::WRITE) => {
-                !is_shared(LockKey::Inode(file)) || is_shared(LockKey::Write(file))
-            }
-            _ => false,
-        };
-        if is_writer {
+        if rights.is_some_and(|rights| self.opens_as_writer(session, file, rights)) {
             self.begin_writing(id, reader, file)?;
         } else {
             self.await_writers(id, &mut reader.holdings, file, session)?;
@@ -284,6 +264,14 @@ impl Turn<'_, '_> {
             }
         });
         Ok(Node { attr, target, opened })
+    }
+
+    /// Many programs open to read and write, and only read. So the readers of a file that nobody
+    /// writes keep their caches until the first write, which asks for the lock itself.
+    fn opens_as_writer(&self, session: SessionId, file: FileId, rights: Rights) -> bool {
+        let is_shared = |key| self.leader.locks.is_shared(self.cx.now, key, session);
+        let is_only_read = || is_shared(LockKey::Inode(file)) && !is_shared(LockKey::Write(file));
+        rights == Rights::WRITE || (rights.contains(Rights::WRITE) && !is_only_read())
     }
 
     /// Others must stop answering from their caches, or they would never ask for our writes.
@@ -308,6 +296,17 @@ impl Turn<'_, '_> {
         let attrs: Vec<Attr> = files.iter().filter_map(|file| self.view().attr(*file)).collect();
         attrs.iter().for_each(|attr| self.offer_lock(reader, attr));
         Ok(attrs)
+    }
+
+    fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {
+        let Inode { attr, .. } = self.settled(id, reader, file)?;
+        let may_read = attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok();
+        let mut xattrs = self.view().xattrs(file);
+        xattrs.retain(|name, _| reader.caller.is_root() || !name.starts_with(b"trusted."));
+        // Anyone may list the names.
+        let hidden = xattrs.iter_mut().filter(|(name, _)| !may_read && name.starts_with(b"user."));
+        hidden.for_each(|(_, value)| value.clear());
+        Ok(Answer::Xattrs { attr, xattrs })
     }
 
     /// Asks for the lock on an inode, unless it would only be recalled by the next create.

@@ -34,115 +34,116 @@ pub enum InHand {
 impl Performer<'_> {
     pub async fn perform(&mut self, op: &Op) -> Outcome {
         let (client, root, in_hand) = (self.client, &Caller::root(), self.in_hand.take());
+        let done = |()| Seen::Done;
         match *op {
-            Op::Create { at: (dir, letter), what: Making::OpenFile } => {
-                let flags = OpenFlags::WRITE.create_new(NEW_MODE);
-                let file = client.open_at(root, dir, &name(letter), flags).await?;
-                return Ok(self.hold(file.attr().entry(), InHand::Writer(file)));
-            }
-            Op::Create { at: (dir, letter), what } => {
-                let kind = if what == Making::Directory { Kind::Directory } else { Kind::File };
-                let attr =
-                    client.make(root, dir, &name(letter), NewNode::new(kind, NEW_MODE)).await?;
-                return Ok(Seen::File(self.meet(attr.entry())));
-            }
+            Op::Create { at: (dir, letter), what } => self.create(dir, &name(letter), what).await,
             Op::Link { file, at: (dir, letter) } => {
-                client.link(root, file, dir, &name(letter)).await?
+                client.link(root, file, dir, &name(letter)).await.map(done)
             }
             Op::Remove { at: (dir, letter), is_directory: true } => {
-                client.remove_dir(root, dir, &name(letter)).await?
+                client.remove_dir(root, dir, &name(letter)).await.map(done)
             }
-            Op::Remove { at: (dir, letter), .. } => client.unlink(root, dir, &name(letter)).await?,
+            Op::Remove { at: (dir, letter), .. } => {
+                client.unlink(root, dir, &name(letter)).await.map(done)
+            }
             Op::Rename { from, to, mode } => {
-                client.rename(root, from.0, &name(from.1), to.0, &name(to.1), mode).await?
+                client.rename(root, from.0, &name(from.1), to.0, &name(to.1), mode).await.map(done)
             }
             Op::Chmod { file, mode } => {
-                client
-                    .set_attr(root, file, SetAttr { mode: Some(mode), ..SetAttr::default() })
-                    .await?;
+                self.set(file, SetAttr { mode: Some(mode), ..SetAttr::default() }).await
             }
             Op::Truncate { file, blocks } => {
                 let size = Some((blocks * self.block_bytes) as u64);
-                client.set_attr(root, file, SetAttr { size, ..SetAttr::default() }).await?;
+                self.set(file, SetAttr { size, ..SetAttr::default() }).await
             }
             Op::Split(dir) => match client.split(root, dir, 0).await {
-                Ok(()) | Err(Errno::Exists) => {}
-                Err(errno) => return Err(errno),
+                Ok(()) | Err(Errno::Exists) => Ok(Seen::Done),
+                Err(errno) => Err(errno),
             },
             Op::Write { file, at, blocks, fill, hold } => {
+                let flags = OpenFlags { append: at.is_none(), ..OpenFlags::WRITE };
                 let file = match in_hand {
                     Some(InHand::Writer(file)) => file,
-                    _ => {
-                        client
-                            .open(
-                                root,
-                                file,
-                                OpenFlags { append: at.is_none(), ..OpenFlags::WRITE },
-                            )
-                            .await?
-                    }
+                    _ => client.open(root, file, flags).await?,
                 };
                 let offset = (at.unwrap_or_default() * self.block_bytes) as u64;
                 file.write(offset, &self.block(fill).repeat(blocks)).await?;
                 sleep(Duration::from_millis(hold)).await;
-                file.close().await?;
+                file.close().await.map(done)
             }
             Op::Lookup { at: (dir, letter), users } => {
                 let look =
                     async |uid| client.lookup(&Caller::new(uid, uid), dir, &name(letter)).await;
                 let entry = join_all((1..=users).map(look)).await.pop().expect("somebody asks")?;
-                return Ok(Seen::File(self.meet(entry)));
+                Ok(Seen::File(self.meet(entry)))
             }
             Op::StatAt((dir, letter)) => {
                 let attr = client.stat_at(root, dir, &name(letter)).await?;
-                return Ok(self.hold(attr.entry(), InHand::Attr(attr)));
+                Ok(self.hold(attr.entry(), InHand::Attr(attr)))
             }
             Op::OpenAt((dir, letter)) => {
                 let file = client.open_at(root, dir, &name(letter), OpenFlags::READ).await?;
-                return Ok(self.hold(file.attr().entry(), InHand::Reader(file)));
+                Ok(self.hold(file.attr().entry(), InHand::Reader(file)))
             }
             Op::Flock { file, hold } => {
-                return self.flock(client.open(root, file, OpenFlags::READ).await?, hold).await;
+                self.flock(client.open(root, file, OpenFlags::READ).await?, hold).await
             }
-            Op::Stat(file) => {
-                let Attr { kind, access: Access { mode, .. }, links, size, .. } = match in_hand {
-                    Some(InHand::Attr(attr)) => attr,
-                    _ => client.stat(root, file).await?,
-                };
-                return Ok(match kind {
-                    Kind::Directory => Seen::Directory { mode },
-                    _ if !size.is_multiple_of(self.block_bytes as u64) => Seen::Garbage,
-                    _ => Seen::Attr { mode, links, blocks: size as usize / self.block_bytes },
-                });
-            }
-            Op::Parent(dir) => return client.parent(root, dir).await.map(Seen::File),
-            Op::List(dir) => {
-                let mut names = BTreeMap::new();
-                for listed in client.list_all(root, dir, true).await? {
-                    if names
-                        .insert(char::from(listed.name.as_bytes()[0]), self.meet(listed.entry))
-                        .is_some()
-                    {
-                        return Ok(Seen::Garbage);
-                    }
-                }
-                return Ok(Seen::Names(names));
-            }
-            Op::Read(file) => {
-                let file = match in_hand {
-                    Some(InHand::Reader(file)) => file,
-                    _ => client.open(root, file, OpenFlags::READ).await?,
-                };
-                let bytes = file.read(0, 64 << 20).await?;
-                file.close().await?;
-                let fills = bytes.chunks(self.block_bytes).map(|bytes| {
-                    let fill = Fill::from_le_bytes(*bytes.first_chunk()?);
-                    (bytes == self.block(fill)).then_some(fill)
-                });
-                return Ok(fills.collect::<Option<_>>().map_or(Seen::Garbage, Seen::Blocks));
+            Op::Stat(file) => match in_hand {
+                Some(InHand::Attr(attr)) => Ok(self.describe(attr)),
+                _ => Ok(self.describe(client.stat(root, file).await?)),
+            },
+            Op::Parent(dir) => client.parent(root, dir).await.map(Seen::File),
+            Op::List(dir) => self.list(dir).await,
+            Op::Read(file) => match in_hand {
+                Some(InHand::Reader(file)) => self.read(file).await,
+                _ => self.read(client.open(root, file, OpenFlags::READ).await?).await,
+            },
+        }
+    }
+
+    async fn create(&mut self, dir: FileId, name: &Name, what: Making) -> Outcome {
+        let (client, root) = (self.client, &Caller::root());
+        if what == Making::OpenFile {
+            let file =
+                client.open_at(root, dir, name, OpenFlags::WRITE.create_new(NEW_MODE)).await?;
+            return Ok(self.hold(file.attr().entry(), InHand::Writer(file)));
+        }
+        let kind = if what == Making::Directory { Kind::Directory } else { Kind::File };
+        let attr = client.make(root, dir, name, NewNode::new(kind, NEW_MODE)).await?;
+        Ok(Seen::File(self.meet(attr.entry())))
+    }
+
+    async fn set(&self, file: FileId, change: SetAttr) -> Outcome {
+        self.client.set_attr(&Caller::root(), file, change).await.map(|_| Seen::Done)
+    }
+
+    fn describe(&self, Attr { kind, access: Access { mode, .. }, links, size, .. }: Attr) -> Seen {
+        match kind {
+            Kind::Directory => Seen::Directory { mode },
+            _ if !size.is_multiple_of(self.block_bytes as u64) => Seen::Garbage,
+            _ => Seen::Attr { mode, links, blocks: size as usize / self.block_bytes },
+        }
+    }
+
+    async fn list(&mut self, dir: FileId) -> Outcome {
+        let mut names = BTreeMap::new();
+        for listed in self.client.list_all(&Caller::root(), dir, true).await? {
+            let letter = char::from(listed.name.as_bytes()[0]);
+            if names.insert(letter, self.meet(listed.entry)).is_some() {
+                return Ok(Seen::Garbage);
             }
         }
-        Ok(Seen::Done)
+        Ok(Seen::Names(names))
+    }
+
+    async fn read(&self, file: File) -> Outcome {
+        let bytes = file.read(0, 64 << 20).await?;
+        file.close().await?;
+        let fills = bytes.chunks(self.block_bytes).map(|bytes| {
+            let fill = Fill::from_le_bytes(*bytes.first_chunk()?);
+            (bytes == self.block(fill)).then_some(fill)
+        });
+        Ok(fills.collect::<Option<_>>().map_or(Seen::Garbage, Seen::Blocks))
     }
 
     async fn flock(&self, file: File, hold: Millis) -> Outcome {
