@@ -7,24 +7,14 @@
 #
 # DIR must not exist. Each worker opens 32 sessions at a time. With AWAY_SECONDS, two managers are
 # paused for that long while all the sessions are open, and elections are expected.
-set -euo pipefail
-shoal=$1 dir=$2 loops=${3:-2} workers=${4:-600} clients=${5:-19200} away=${6:-0}
+. "$(dirname "$0")/common.sh"
+loops=${3:-2} workers=${4:-600} clients=${5:-19200} away=${6:-0}
+isolate "$@"
 
-if [ $$ != 1 ]; then
-    mkdir "$dir"
-    trap 'rm -rf "$dir"' EXIT
-    unshare --net --mount --pid --mount-proc --kill-child "$0" "$@"
-    exit
-fi
-
-ip link set lo up
 "$shoal" local up --dir "$dir" --meta 8 --object 300 --mounts 0 >/dev/null
-"$shoal" status --config "$dir/client.toml" --wait 60 >/dev/null
-managers() {
-    "$shoal" local status --dir "$dir" --json | jq -r ".nodes[] | select(.role == \"manager\") | $1"
-}
-mapfile -t pids < <(managers .pid)
-hosts="{ $(managers '.address | sub(":.*"; "")' | paste -sd,) }"
+"$shoal" status "${config[@]}" --wait 60 >/dev/null
+mapfile -t pids < <(nodes manager .pid)
+hosts="{ $(nodes manager '.address | sub(":.*"; "")' | paste -sd,) }"
 core=$(($(nproc) - 1))
 for pid in "${pids[@]}"; do taskset -apc $core "$pid" >/dev/null; done
 for _ in $(seq "$loops"); do setsid taskset -c $core sh -c 'while :; do :; done' & done
@@ -45,10 +35,10 @@ END
 counted() { nft -j list counter managers "$1" | jq ".nftables[1].counter.$2"; }
 logged() { cat "$dir"/log/manager*.log | grep -c "$1" || true; }
 cpu_ticks() { for pid in "${pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ n += $14 + $15 } END { print n }'; }
-sessions() { "$shoal" status --config "$dir/client.toml" --json | jq .sessions || true; }
+sessions() { "$shoal" status "${config[@]}" --json | jq .sessions || true; }
 
 elected=$(logged elected) marked=$(logged up=false) ticks=$(cpu_ticks) began=$SECONDS status=0
-timeout 120 "$shoal" bench checkpoint --config "$dir/client.toml" --clients "$clients" --ranks "$clients" \
+timeout 120 "$shoal" bench checkpoint "${config[@]}" --clients "$clients" --ranks "$clients" \
     --bytes 0 --workers "$workers" --pause $((away ? away + 40 : 0)) --json >"$dir/result" 2>"$dir/errors" &
 bench=$!
 if ((away)); then

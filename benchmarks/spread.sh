@@ -5,15 +5,13 @@
 #   benchmarks/spread.sh SHOAL DIR [SERVERS] [CLIENTS] [MIB_FOR_EACH]
 #
 # DIR must not exist. It needs room for 1.25 times the checkpoint: 20 GiB by default.
-set -euo pipefail
-shoal=$1 dir=$2 servers=${3:-300} clients=${4:-128} mib=${5:-128}
+. "$(dirname "$0")/common.sh"
+servers=${3:-300} clients=${4:-128} mib=${5:-128}
 
-mkdir "$dir"
-trap '"$shoal" local down --dir "$dir" >&2 && rm -rf "$dir"' EXIT
-"$shoal" local up --dir "$dir" --meta 3 --object "$servers" --mounts 0 >&2
-"$shoal" bench checkpoint --config "$dir/client.toml" \
+start_cluster 3 "$servers"
+"$shoal" bench checkpoint "${config[@]}" \
     --clients "$clients" --ranks "$clients" --bytes $((mib << 20)) >&2
-"$shoal" fsck --config "$dir/client.toml" >&2
+"$shoal" fsck "${config[@]}" >&2
 
 "$shoal" local status --dir "$dir" --json | python3 -c '
 import json, pathlib, sys

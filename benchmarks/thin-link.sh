@@ -5,19 +5,12 @@
 #   benchmarks/thin-link.sh SHOAL DIR [MBIT] [CLIENTS] [RANKS_OF_EACH] [BYTES_OF_EACH_RANK]
 #
 # DIR must not exist. It needs room for three times the checkpoint: 7 GiB by default.
-set -euo pipefail
-shoal=$1 dir=$2 mbit=${3:-1600} clients=${4:-1500} ranks=${5:-21} bytes=${6:-69632}
-
-if [ $$ != 1 ]; then
-    mkdir "$dir"
-    trap 'rm -rf "$dir"' EXIT
-    unshare --net --mount --pid --mount-proc --kill-child "$0" "$@"
-    exit
-fi
+. "$(dirname "$0")/common.sh"
+mbit=${3:-1600} clients=${4:-1500} ranks=${5:-21} bytes=${6:-69632}
+isolate "$@"
 
 # The servers keep their loopback addresses, which the clients' side reaches over the link.
 mount -t tmpfs tmpfs /run
-ip link set lo up
 ip netns add clients
 ip link add name thin type veth peer name thin netns clients
 lay_end="ip address add \$0/24 dev thin && ip link set thin mtu 60000 up &&
@@ -29,7 +22,7 @@ ip netns exec clients sh -c "$lay_end && ip link set lo up && ip address del 127
 
 "$shoal" local up --dir "$dir" --meta 3 --object 60 --mounts 0 >/dev/null
 status=0
-ip netns exec clients timeout 300 "$shoal" bench checkpoint --config "$dir/client.toml" \
+ip netns exec clients timeout 300 "$shoal" bench checkpoint "${config[@]}" \
     --clients "$clients" --ranks $((ranks * clients)) --bytes "$bytes" || status=$?
 
 evictions=$(cat "$dir"/log/manager*.log | grep evicting | grep -o 'session=[0-9]*' | sort -u | wc -l) || true
