@@ -37,3 +37,8 @@ of writers each make an object server hold a fragment at once.
   test's limit of 3.6 s had been loosened to allow that. The test is back as it was, and the period
   is 1.5 s. In simulated time an idle server now sends each other 4.7 packets a second, so that
   test's budget went from 2.5 to 5. The cost on real machines has not been measured.
+- **A call that could reach no server never gave up.** Its 120 s were looked at only when it fell due,
+  10 s after its last copy. But each lost relay, one every 1.6 s, sent another copy. We met it in
+  [following the guide](operations.md): on a mount whose key had been revoked, `ls` could not be killed
+  for 4½ minutes, until the mount got the new key. The test of giving up had a live relay and a mute
+  shard. Every repeat now looks at the limit.

@@ -35,33 +35,20 @@ decodes a request; `shoal top` has the shards' own counts.
 
 ## Following the guide
 
-`docs/operating.md` was followed on 13 hosts that were namespaces of one machine, each with its own
-network, host name, `/etc`, `/usr` and `/var`: the package, `init`, `mount -t shoal` and fstab, a
-checkpoint from two clients, the loss of two hosts at once and their return on empty disks, and the
-loss of another with a spare under a new name. It found the bug with a spare that `managers.md`
-tells of. After the fix the cluster was healthy 64 s after that loss, each checkpoint verified its
-20,000 files, and `fsck` was clean.
+`docs/operating.md` has been followed six times. Each time there was a checkpoint from two clients, and
+a host was lost and replaced with no harm to the files.
 
-At 9ef4463 it was followed on twelve fresh virtual machines, with the example's 19 servers. They had
-neither systemd nor ssh, so the package and the output of `shoal init` were copied by other means, and the
-servers started by the guide's other recipe. A checkpoint from both clients verified 20,000 files, and so
-did one after a host with a manager and a metadata server had been destroyed. Six seconds after a new
-machine took its name the cluster was healthy; sums matched, and `fsck` found nothing dangling or missing.
+| hosts | at | systemd | ssh | |
+|---|---|---|---|---|
+| 13 namespaces of one machine | | no | no | Found the bug with a spare that [managers.md](managers.md) tells of. After the fix, healthy 64 s after the loss |
+| 9 virtual machines | 7e1b2b4 | no | no | They had run benchmarks, but never had the package |
+| 14 fresh Debian 12 systems in namespaces | | yes | yes | A debug build. See below |
+| 12 fresh virtual machines | 9ef4463 | no | no | The guide's other recipe for starting servers. Healthy 6 s after the replacement |
+| 12 more | a7777a5 | yes | no | `shoal init` ran from the unpacked package. Healthy after 5 s |
+| 14 fresh Debian 12 systems in namespaces | 505ed55 | yes | yes | The package of `make deb`. See below |
 
-At a7777a5 it was followed on twelve more, this time with the systemd units: systemd ran on each machine as the first process
-of a namespace. Only `ssh` and `scp` were replaced by other means, and `shoal init` ran from the unpacked package. Both checkpoints
-verified 20,000 files. A host with a manager and a metadata server was destroyed, `status` named both, and files were read and
-written without it. Its replacement was healthy after 5 s, and again after each of its units was restarted. Sums matched.
-
-Before that it was followed on nine separate virtual machines, with the package of 7e1b2b4: seven servers
-and two clients, `mount -t shoal`, and a checkpoint from both clients. A machine with a manager and a
-metadata server was destroyed. The checkpoint ran again without an error, and `status` named both. A
-new machine under the same name made the cluster healthy, the files had the same sums, and `fsck` was
-clean. The machines had run benchmarks before, but had never had the package.
-
-Neither run had systemd or ssh. The third did: 14 fresh Debian 12 systems, each booted by systemd 252
-in namespaces of one machine, with a package of the debug build. The commands were cut out of the
-guide by a script, and run as they stood, but for `make deb` and the editor.
+In the two runs that had both, a script cut the commands out of the guide, and ran them as they stood
+but for the editor. The first of them:
 
 | step | result |
 |---|---|
@@ -88,6 +75,28 @@ What that run, and one through every command by hand, found:
 - **`SHOAL_LOG_JSON=1` was refused**, and the last words of a failing server were never JSON.
 - **`setstripe` outside Shoal left its file behind.**
 
+The second, on a machine with a load average of 40 to 180. From the rolling restart to the replacement, a
+program on one mount wrote and synced 1,959 files. It saw no error, and its longest wait was 2.1 s.
+
+| step | result |
+|---|---|
+| install, `init`, start, mount, checkpoint | 19 servers; 20,000 files verified |
+| a `flock` that three wait for | `status` named the holder and counted them; `evict` let them in |
+| restart every server in turn; again to turn on TLS | 36 s; 37 s |
+| rotate and revoke the key, leaving one client out | it was evicted, and went on once it had the new key |
+| drain and forget a metadata server; add another | 4 s; it took its six replicas |
+| lose a host with a manager and a metadata server, and one with two object servers | `status` named all four; a checkpoint verified its files without them |
+| replace both | healthy 8 s after the install began |
+| kill every server's host and a client, and boot them | healthy after 7 s; fstab mounted |
+
+It found:
+
+- **A mount that had been left out hung its programs for good**: see [connections.md](connections.md).
+- **`shoal find -type f` was refused**, as `-t ype`. That is how everyone spells it.
+- **`shoal status` told a user without the key that the cluster was not healthy.**
+- **The 27 verbs under `bench`, `check`, `local` and `server` had no example** in their help or manual
+  pages. They now share their command's, and a test gives every example to the parser.
+
 No Grafana has drawn the dashboard. A test gives every panel's query to a real Prometheus that
 watches a cluster, and wants a series with the label that the legend names. It used to want only that the
-query be accepted.
+query be accepted. It does the same with each alert's query, and sees four of the ten alerts rise.

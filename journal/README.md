@@ -1,0 +1,18 @@
+# The journal
+
+One page for each design decision: the problem, what was tried, the figures, and the mistakes. Pages
+tell of the code as it was at the time. [docs/](../docs/architecture.md) tells how it is now.
+
+| about | pages |
+|---|---|
+| Where we began | [what others have built](prior-art.md), [the baseline](baseline.md), [the load generator](load-generator.md) |
+| The checkpoint's creates | [splitting a directory](splitting.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred](tail.md), [four settings](sizing.md) |
+| Its closes | [what one costs](closes.md), [data waits for an invitation](invitations.md), [turns at the object servers](crowds.md) |
+| Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md) |
+| Ways in | [the mount](mount.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md) |
+| Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md) |
+| Failover | [noticing the dead](connections.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md) |
+| Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |
+| File data | [writing and reading](data-path.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md) |
+| Running it | [installing and watching](operations.md), [keys and TLS](authentication.md) |
+| Finding bugs | [the simulator](simulator.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md) |
