@@ -257,8 +257,12 @@ impl Consensus {
             });
             fitter.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
         } else if self.is_confirmed(now) && !self.raft.has_pending_conf() {
+            // A successor would have to send the table again from its start.
+            let is_sending = (leadership.followers.values())
+                .any(|it| it.snapshot.is_some() && it.is_answering(now));
             let steady = leadership.followers_where(|follower| {
-                !follower.is_short_of_space
+                !is_sending
+                    && !follower.is_short_of_space
                     && follower
                         .caught_up_since
                         .is_some_and(|since| now >= since + timing::PROBATION)

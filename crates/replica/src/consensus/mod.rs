@@ -300,10 +300,9 @@ impl Consensus {
         let state = self.raft.hard_state();
         self.raft.mut_store().write(now, &state, entries);
 
-        let (held, due): (Vec<_>, _) =
-            std::mem::take(&mut self.raft.msgs).into_iter().partition(|it| self.is_premature(it));
+        let (premature, due) = self.sort_messages();
         if self.leadership.is_some() {
-            self.raft.msgs = held;
+            self.raft.msgs = premature;
         }
         for message in due {
             let to = node_id(message.to);
@@ -320,12 +319,14 @@ impl Consensus {
         self.answer_questions();
     }
 
-    /// A learner gets only what is committed, lest it outlive the leader's disk with a log that sets
-    /// a floor which no voter can reach.
-    fn is_premature(&self, message: &eraftpb::Message) -> bool {
-        message.msg_type == MessageType::MsgAppend
-            && !self.applied.membership.voters.contains(&node_id(message.to))
-            && message.index + message.entries.len() as u64 > self.raft.raft_log.committed
+    /// Takes raft-rs's messages: those that must wait, and the rest. A learner gets only what is
+    /// committed, lest it outlive the leader's disk with a log that sets a floor out of voters' reach.
+    fn sort_messages(&mut self) -> (Vec<eraftpb::Message>, Vec<eraftpb::Message>) {
+        std::mem::take(&mut self.raft.msgs).into_iter().partition(|message| {
+            message.msg_type == MessageType::MsgAppend
+                && !self.applied.membership.voters.contains(&node_id(message.to))
+                && message.index + message.entries.len() as u64 > self.raft.raft_log.committed
+        })
     }
 
     /// A sole voter leads before it has synced its term, and after a crash could use it again.
@@ -372,6 +373,8 @@ impl Consensus {
     }
 
     fn change_membership(&mut self, now: Time, change: Change) {
+        // What has waited for a learner would take it past its promotion without telling it of that.
+        self.raft.msgs = self.sort_messages().1;
         let (node, change_type) = change.for_raft();
         let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
         let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };

@@ -61,8 +61,10 @@ fn a_removed_member_that_is_wanted_again_does_not_elect_the_laggard_on_a_vouch()
     cluster.crash(3);
     cluster.place(&[0, 1, 2]);
     cluster.cuts.retain(|cut| ![(1, 2), (2, 1)].contains(cut));
+    let terms = cluster.terms.len();
     for _ in 0..4 {
-        assert_eq!(cluster.run(5000), 0);
+        cluster.run(5000);
+        assert_eq!((cluster.terms.len(), &cluster.breach), (terms, &None));
         cluster.vouch(2);
     }
     cluster.cuts.clear();
@@ -251,8 +253,7 @@ fn a_removed_member_that_is_a_learner_again_does_not_elect_the_laggard_on_a_vouc
 }
 
 /// The vote waits for the candidate, which is elected as it wakes, in a term that is long over.
-#[test]
-fn an_emptied_former_member_does_not_follow_one_who_slept_through_its_own_election() {
+fn wake_a_candidate_beside_its_emptied_voter(is_voter_wanted_again: bool) {
     let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
     let term = cluster.status(0).unwrap().term;
     let has_voted = |cluster: &Cluster, node| cluster.status(node).unwrap().term > term;
@@ -272,6 +273,10 @@ fn an_emptied_former_member_does_not_follow_one_who_slept_through_its_own_electi
     cluster.cuts.extend([(voter, 0), (voter, 3)]);
     cluster.restart_on(voter, MemoryDisk::default());
     assert!(cluster.run(2000) > 0);
+    if is_voter_wanted_again {
+        cluster.place(&[0, voter, 3]);
+        cluster.run(2000);
+    }
 
     cluster.part(&[0]);
     cluster.run(50);
@@ -280,6 +285,16 @@ fn an_emptied_former_member_does_not_follow_one_who_slept_through_its_own_electi
     assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
     cluster.cuts.clear();
     cluster.settle();
+}
+
+#[test]
+fn an_emptied_former_member_does_not_follow_one_who_slept_through_its_own_election() {
+    wake_a_candidate_beside_its_emptied_voter(false);
+}
+
+#[test]
+fn an_emptied_former_member_that_is_a_learner_again_does_not_follow_the_sleeper_either() {
+    wake_a_candidate_beside_its_emptied_voter(true);
 }
 
 /// Nothing that only the leader and the learner had can have been committed.
@@ -293,5 +308,38 @@ fn a_learner_sets_no_floor_that_a_group_of_two_cannot_reach_without_its_leaders_
     assert!(cluster.logged(0).1 > cluster.logged(1).1);
     cluster.restart_on(0, MemoryDisk::default());
     cluster.cuts.clear();
+    cluster.settle();
+}
+
+/// The newcomer may then be ahead of the other voter, so it has to know that it can stand.
+#[test]
+fn a_group_of_two_goes_on_if_its_leader_is_emptied_just_as_the_third_is_promoted() {
+    for delay in (0..500).step_by(10) {
+        let mut cluster = Cluster::found(1, 3, &[0, 1]);
+        cluster.latency = LATENCY;
+        cluster.place(&[0, 1, 2]);
+        cluster.run_until(|it| it.status(2).unwrap().wait.is_none());
+        let start = cluster.now;
+        let is_over = |it: &Cluster, millis| {
+            it.has_seated(&[0, 1, 2]) || it.now >= start + Duration::from_millis(millis)
+        };
+        cluster.run_until(|it| is_over(it, delay));
+        cluster.cuts.insert((0, 1));
+        cluster.run_until(|it| is_over(it, delay + 500));
+        cluster.run(10);
+        cluster.restart_on(0, MemoryDisk::default());
+        cluster.cuts.clear();
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_leader_finishes_sending_a_table_before_it_hands_over_to_the_preferred_member() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    cluster.run(30_000);
+    cluster.latency = 5 * LATENCY;
+    cluster.place(&[1, 0, 3]);
+    cluster.run_until(|it| it.saved_lines(3) > 0);
+    assert_eq!(cluster.terms.len(), 1);
     cluster.settle();
 }
