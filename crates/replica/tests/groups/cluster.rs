@@ -120,6 +120,13 @@ impl Cluster {
         }
     }
 
+    /// Tells one node of another placement than the rest, until it restarts or all are told.
+    pub fn misplace(&mut self, node: usize, members: &[usize]) {
+        if let Some(replica) = &mut self.nodes[node].replica {
+            replica.place(Placement { members: ids(members), is_new: false });
+        }
+    }
+
     fn clock(&self, node: usize) -> Time {
         Time(self.now.mul_f64(self.nodes[node].clock_rate))
     }
@@ -201,6 +208,16 @@ impl Cluster {
         self.leader().is_some_and(|(_, status)| status.membership.has_seated(&ids(members)))
     }
 
+    /// Whether a damaged disk counts as sound again: its node has heard of the last move and, if it
+    /// is a member, has caught up.
+    pub fn has_recovered(&self, node: usize) -> bool {
+        let Some((_, Status { membership, caught_up, .. })) = self.leader() else { return false };
+        let id = NodeId(node as u32);
+        let is_whole = self.status(node).is_some_and(|status| status.wait.is_none());
+        membership.since <= self.nodes[node].hearsay.since.max(Position::FOUNDING)
+            && (!membership.contains(id) || is_whole && caught_up.contains(&id))
+    }
+
     pub fn logged(&self, node: usize) -> (u64, u64) {
         self.nodes[node].disk.logged(GROUP)
     }
@@ -252,13 +269,17 @@ impl Cluster {
 
     /// Runs until the group is as it was placed, and then checks every member's table.
     pub fn settle(&mut self) {
+        self.settle_within(Duration::from_secs(60));
+    }
+
+    pub fn settle_within(&mut self, limit: Duration) {
         let wanted = self.placement.members.clone();
         let is_settled = |(leader, status): (usize, Status)| {
             NodeId(leader as u32) == wanted[0]
                 && status.membership.has_seated(&wanted)
                 && BTreeSet::from_iter(&status.caught_up) == BTreeSet::from_iter(&wanted)
         };
-        let deadline = self.now + Duration::from_secs(60);
+        let deadline = self.now + limit;
         while self.run(100) == 0 || !self.leader().is_some_and(is_settled) {
             assert_eq!(self.breach, None);
             let statuses: Vec<_> = (0..self.nodes.len()).map(|node| self.status(node)).collect();

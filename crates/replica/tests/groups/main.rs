@@ -1,5 +1,6 @@
 //! Raft groups that carry a ledger: on a fake network and fake disks, and on real disks.
 
+mod ambush;
 mod cluster;
 mod damage;
 mod full;

@@ -5,7 +5,7 @@ use shoal_replica::memory::MemoryDisk;
 
 use crate::cluster::Cluster;
 
-const NODES: usize = 5;
+pub const NODES: usize = 5;
 
 pub fn seeds() -> std::ops::Range<u64> {
     let range = std::env::var("SHOAL_SEEDS").unwrap_or("0..150".into());
@@ -57,7 +57,7 @@ fn torment(cluster: &mut Cluster, damage: fn(&mut Cluster, usize, &[MemoryDisk])
     heal(cluster);
 }
 
-fn roll_back(cluster: &mut Cluster, node: usize, old_disks: &[MemoryDisk]) {
+pub fn roll_back(cluster: &mut Cluster, node: usize, old_disks: &[MemoryDisk]) {
     let disk = cluster.rng.choice(old_disks).unwrap().after_power_loss(&mut cluster.rng);
     cluster.restart_on(node, disk);
 }
@@ -70,7 +70,7 @@ fn start_all(cluster: &mut Cluster) {
     }
 }
 
-fn heal(cluster: &mut Cluster) {
+pub fn heal(cluster: &mut Cluster) {
     cluster.cuts.clear();
     for node in &mut cluster.nodes {
         (node.is_paused, node.is_disk_stalled) = (false, false);
