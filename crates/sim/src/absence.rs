@@ -1,12 +1,14 @@
 //! Work goes on while all managers are away, even if their last map had reached only some servers.
 
-use shoal_client::OpenFlags;
+use fastrand::Rng;
+use shoal_client::{Client, OpenFlags};
 use shoal_proto::Caller;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
 use crate::panics;
+use crate::server::Drive;
 use crate::user::User;
 use crate::world::Host;
 
@@ -32,14 +34,16 @@ impl User {
 
     #[track_caller]
     fn check(&self, cluster: &mut Cluster) {
-        self.run(cluster, async |client| {
-            let root = Caller::root();
-            for number in 0..FILES {
-                let (paths, bytes) = (client.paths(&root), contents(number));
-                let file = paths.open(format!("/{number}/file"), OpenFlags::READ).await.unwrap();
-                assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
-            }
-        });
+        self.run(cluster, read_back);
+    }
+}
+
+async fn read_back(client: &Client) {
+    let root = Caller::root();
+    for number in 0..FILES {
+        let (paths, bytes) = (client.paths(&root), contents(number));
+        let file = paths.open(format!("/{number}/file"), OpenFlags::READ).await.unwrap();
+        assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
     }
 }
 
@@ -155,4 +159,50 @@ fn a_metadata_server_that_returns_finds_the_members_who_joined_meanwhile() {
         writer.save(cluster);
         reader.check(cluster);
     });
+}
+
+/// Every shard leaves its founders. One is dead throughout, and the others then get the drive that
+/// `replace` made of theirs beforehand. Only their kept maps can tell them that their time is over.
+fn reunite_the_founders(replace: fn(&Drive, &mut Rng) -> Drive) {
+    tell(|cluster, writer, reader| {
+        let founders = cluster.hosts_of(Some(Role::Meta));
+        let (laggard, leavers) = (founders[0], &founders[1..]);
+        let spare = |host| replace(&cluster.servers[host].drive, &mut cluster.world.rng);
+        let spares: Vec<_> = leavers.iter().map(spare).collect();
+        cluster.kill(laggard);
+        (0..3).for_each(|_| cluster.add_server(Role::Meta));
+        leavers.iter().for_each(|&host| cluster.operate(host, Verb::Drain));
+        cluster.world.run_for(90_000);
+        writer.save(cluster);
+
+        let heirs = cluster.hosts_of(Some(Role::Meta)).split_off(founders.len());
+        let cut_off = [&founders[..], &[reader.host]].concat();
+        cluster.part(&cut_off, &heirs);
+        for (&host, spare) in leavers.iter().zip(spares) {
+            cluster.kill(host);
+            cluster.servers.get_mut(&host).unwrap().drive = spare;
+            cluster.start(host);
+        }
+        cluster.world.run_for(2000);
+        kill_managers(cluster);
+        leavers.iter().for_each(|&host| cluster.kill(host));
+        // Or the laggard would get the last map there, and spare the others remembering it.
+        cluster.part(&[laggard], &cluster.hosts_of(Some(Role::Object)));
+        founders.iter().for_each(|&host| cluster.start(host));
+
+        let mut reading = reader.begin(read_back);
+        cluster.world.run_for(20_000);
+        cluster.reunite(&cut_off, &heirs);
+        assert!(cluster.world.run_until(15_000, || reading.try_recv().is_ok()), "it has stalled");
+    });
+}
+
+#[test]
+fn emptied_founders_do_not_bring_back_the_past_of_a_shard_that_has_left_them() {
+    reunite_the_founders(|_, _| Drive::empty());
+}
+
+#[test]
+fn founders_on_old_disks_do_not_bring_back_the_past_of_a_shard_that_has_left_them() {
+    reunite_the_founders(Drive::after_power_loss);
 }
