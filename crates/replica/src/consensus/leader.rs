@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::{EntryType, MessageType};
 use shoal_proto::{NodeId, Term, Time, codec};
 
-use super::reshape::{self, Step, View};
+use super::reshape::{self, Change, Step, View};
 use super::snapshot::Outgoing;
 use super::{Consensus, raft_id, timing};
 use crate::disk::{Entry, Membership, Position};
@@ -256,7 +256,12 @@ impl Consensus {
                     && (is_filling || is_ahead)
             });
             fitter.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
-        } else if self.is_confirmed(now) && !self.raft.has_pending_conf() {
+        } else if !self.is_confirmed(now) || self.raft.has_pending_conf() {
+            None
+        } else if self.hearsay.since > membership.since {
+            // A mistaken vouch has undone a move. A change that changes nothing outdates it.
+            Some(Step::Change(Change::Promote(self.me)))
+        } else {
             // A successor would have to send the table again from its start.
             let is_sending = (leadership.followers.values())
                 .any(|it| it.snapshot.is_some() && it.is_answering(now));
@@ -270,8 +275,6 @@ impl Consensus {
             let caught_up = &self.caught_up();
             let view = View { leader: self.me, membership, caught_up, steady: &steady };
             self.placement.as_ref().and_then(|wanted| reshape::next_step(&view, &wanted.members))
-        } else {
-            None
         };
         let Some(step) = step else { return };
         tracing::info!(group = %self.group, ?step, "reshaping");

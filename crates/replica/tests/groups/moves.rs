@@ -343,3 +343,23 @@ fn a_leader_finishes_sending_a_table_before_it_hands_over_to_the_preferred_membe
     assert_eq!(cluster.terms.len(), 1);
     cluster.settle();
 }
+
+/// The map then tells of a membership that the group has gone on without.
+#[test]
+fn a_move_that_a_mistaken_vouch_has_undone_holds_up_no_restart() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    let old_disks = [1, 2].map(|node| (node, cluster.copy_disk(node)));
+    cluster.place(&[0, 1, 2, 3]);
+    cluster.settle();
+    cluster.run(1000);
+    [0, 3].into_iter().for_each(|node| cluster.crash(node));
+    cluster.place(&[1, 2, 0]);
+    old_disks.into_iter().for_each(|(node, disk)| cluster.restart_on(node, disk));
+    cluster.write_off();
+    cluster.run(2000);
+    [1, 2].into_iter().for_each(|node| cluster.vouch(node));
+    assert!(cluster.run(5000) > 0);
+
+    cluster.restart_on(0, MemoryDisk::default());
+    cluster.settle();
+}
