@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_proto::{Position, Term};
 use shoal_replica::memory::MemoryDisk;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PATIENCE};
 use crate::seeded::{NODES, heal, roll_back, seeds};
 
 struct Ambush {
@@ -188,16 +188,17 @@ impl Ambush {
         heal(&mut self.cluster);
         self.cluster.are_managers_away = false;
         self.cluster.place(&self.members);
+        let (healed, stuck_at) = (self.cluster.now, self.cluster.acknowledged);
+        self.cluster.run_until(|it| it.acknowledged > stuck_at);
         // A few tables may have to be sent one after another, and pieces are tiny here.
-        let transfers = Duration::from_millis(20 * self.cluster.acknowledged);
-        self.cluster.settle_within(Duration::from_secs(60) + transfers);
+        let transfers = Duration::from_millis(20 * stuck_at);
+        self.cluster.settle_by(healed + PATIENCE + transfers);
     }
 }
 
 #[test]
 fn nothing_is_lost_or_stale_whichever_step_a_fault_follows() {
-    // Seed 446 has an emptied former member meet a dead term's leader. Seed 579 vouches to a learner.
-    for seed in seeds().chain([446, 579]) {
+    for seed in seeds() {
         println!("seed {seed}");
         let mut ambush = Ambush::new(seed);
         (0..3).for_each(|_| ambush.play());

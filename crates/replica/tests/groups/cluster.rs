@@ -16,6 +16,8 @@ const GROUP: GroupId = GroupId(7);
 const STEP: Duration = Duration::from_millis(5);
 /// How often the managers hear from the leader, and the nodes from them.
 const ROLL_CALL: Duration = Duration::from_millis(500);
+/// How long a group may take to do what is expected of it.
+pub const PATIENCE: Duration = Duration::from_secs(60);
 /// What a time may lose on its way through a node's clock and back.
 const ROUNDING: Duration = Duration::from_micros(1);
 
@@ -242,7 +244,7 @@ impl Cluster {
     /// Runs to the very step after which something holds.
     #[track_caller]
     pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
-        let deadline = self.now + Duration::from_secs(60);
+        let deadline = self.now + PATIENCE;
         while !holds(self) {
             assert_eq!(self.breach, None);
             assert!(self.now < deadline, "it never came to that");
@@ -269,17 +271,16 @@ impl Cluster {
 
     /// Runs until the group is as it was placed, and then checks every member's table.
     pub fn settle(&mut self) {
-        self.settle_within(Duration::from_secs(60));
+        self.settle_by(self.now + PATIENCE);
     }
 
-    pub fn settle_within(&mut self, limit: Duration) {
+    pub fn settle_by(&mut self, deadline: Duration) {
         let wanted = self.placement.members.clone();
         let is_settled = |(leader, status): (usize, Status)| {
             NodeId(leader as u32) == wanted[0]
                 && status.membership.has_seated(&wanted)
                 && BTreeSet::from_iter(&status.caught_up) == BTreeSet::from_iter(&wanted)
         };
-        let deadline = self.now + limit;
         while self.run(100) == 0 || !self.leader().is_some_and(is_settled) {
             assert_eq!(self.breach, None);
             let statuses: Vec<_> = (0..self.nodes.len()).map(|node| self.status(node)).collect();

@@ -195,6 +195,24 @@ fn a_leaver_tells_the_others_that_it_is_out_if_the_leader_dies_before_it_can() {
 }
 
 #[test]
+fn a_leaver_that_is_elected_with_its_removal_in_its_log_steps_down() {
+    let mut cluster = Cluster::found(1, 4, &[0, 1, 2]);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = true);
+    cluster.run(500);
+    let removal = cluster.logged(0).1 + 3;
+    cluster.latency = LATENCY;
+    cluster.place(&[0, 1, 3]);
+    cluster.run_until(|it| it.status(3).unwrap().applied == removal - 1);
+    cluster.cuts.extend([(0, 1), (0, 3)]);
+    cluster.run_until(|it| it.logged(2).1 == removal);
+
+    cluster.crash(0);
+    cluster.nodes.iter_mut().for_each(|node| node.is_idle = false);
+    assert!(cluster.run(10_000) > 0);
+    assert!(cluster.has_seated(&[0, 1, 3]));
+}
+
+#[test]
 fn a_group_of_two_moves_on_though_its_leaver_is_emptied() {
     let mut cluster = Cluster::found(1, 3, &[0, 1]);
     cluster.crash(0);

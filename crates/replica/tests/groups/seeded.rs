@@ -80,7 +80,7 @@ pub fn heal(cluster: &mut Cluster) {
 
 #[test]
 fn nothing_is_lost_or_stale_and_the_group_always_recovers() {
-    // Seed 2487 elects a member that is being removed.
+    // Seed 2487 once elected a member that was being removed. `moves` tells that story.
     for seed in seeds().chain([2487]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
