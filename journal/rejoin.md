@@ -114,6 +114,21 @@ entries that no voter had; a learner now gets only what is committed.
 **Seed 659 of the lost tables** then failed to settle in its minute. Nothing was wrong but time: two lenders in turn were
 removed in mid-loan, and each cost 10 s of silence and a fresh start. A leaver now finishes lending first.
 
+### What the review left behind
+
+- **A search that lies in wait** (`ambush.rs`). Each fault follows a change of term or membership within 70 ms, one member sleeps through
+  moves, nodes disagree on the placement, and a disk may be damaged as soon as the last counts as sound. On the first version it found
+  both losses unaided, but only in 1 and 2 seeds of 800: reading the code had been quicker. As built, 4,800 seeds find nothing.
+- **Its first bound was wrong.** Five of 4,800 seeds had not settled a minute after the faults ended. The four that we traced were sending
+  tables of thousands of lines in pieces of 512 bytes over a lossy link, and took 61 to 101 s. In two a handover had thrown a snapshot away,
+  so a leader now finishes sending first. Four seeds would still miss the minute (63 to 73 s). The test now requires appends within the
+  minute, and allows the last copy 20 ms more for each line.
+- **The harness had grown kinder.** It now plays the managers' part, and did so for the older searches too. They pass 1,000 seeds each without
+  that, and run so again. One older story does need the map, since the rule that it was written for is gone: that of the former members on empty disks.
+- **A kept seed guards nothing for long.** Seed 2487 passed with its bug put back, because other messages had shifted its draws. It has a story now.
+- **From end to end** (`crates/sim/src/absence.rs`): every shard leaves its founders, who meet again on empty or old drives while the managers are dead.
+  A reader is told that its files do not exist if the managers note no moves, the steward passes none on, or the kept map forgets them.
+
 ## Timers
 
 We use raft-rs without its timers. Its ticks stop when a process is paused, its jitter comes from the

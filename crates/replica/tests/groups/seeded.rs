@@ -14,10 +14,11 @@ pub fn seeds() -> std::ops::Range<u64> {
 }
 
 /// Crashes, pauses, cuts and moves at will. Only one disk at a time suffers `damage`, since that is
-/// what three copies can survive.
+/// what three copies can survive. No map tells of the moves.
 fn torment(cluster: &mut Cluster, damage: fn(&mut Cluster, usize, &[MemoryDisk])) {
     let mut old_disks: Vec<Vec<MemoryDisk>> = vec![vec![MemoryDisk::default()]; NODES];
     let mut may_damage = true;
+    cluster.are_managers_away = true;
     cluster.mischief = cluster.rng.f64() / 20.0;
     for _ in 0..40 {
         let leader = cluster.leader().map(|(leader, _)| leader);
