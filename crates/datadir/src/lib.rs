@@ -10,9 +10,6 @@ use std::{fmt, io};
 use shoal_proto::NodeId;
 use shoal_proto::manager::Space;
 
-/// How the files began that said whose a directory was, before there were stamps.
-const EARLIER_MARKS: [&str; 2] = ["identity", "shoal-objects"];
-
 /// Whose a directory is. It is spelled the same for every role and version, or one could not say
 /// why it refuses another's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,8 +68,6 @@ pub enum Obstacle {
         "it has format {found}, and this program format {known}; run the release that wrote it"
     )]
     Format { found: u32, known: u32 },
-    #[error("it has a format from before this program's; run the release that wrote it")]
-    EarlierFormat,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -102,10 +97,7 @@ impl DataDir {
         })?;
         let mut was_stamped = false;
         for entry in fs::read_dir(path)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if EARLIER_MARKS.iter().any(|mark| name.starts_with(mark)) {
-                return Err(Obstacle::EarlierFormat);
-            } else if let Some(found) = Stamp::parse(&name) {
+            if let Some(found) = Stamp::parse(&entry?.file_name().to_string_lossy()) {
                 stamp.admit(found)?;
                 was_stamped = true;
             }
@@ -166,8 +158,5 @@ mod tests {
         assert!(matches!(claim("ours", 2, 1), Err(Obstacle::OtherServer(NodeId(1)))));
         assert!(matches!(claim("ours", 1, 2), Err(Obstacle::Format { found: 1, known: 2 })));
         assert!(claim("ours", 1, 1).unwrap().was_stamped());
-
-        File::create_new(dir.path().join("identity")).unwrap();
-        assert!(matches!(claim("ours", 1, 1), Err(Obstacle::EarlierFormat)));
     }
 }
