@@ -6,7 +6,10 @@ find the culprit at night, without this part outgrowing the file system.
 **`shoal init` writes files, and logs in nowhere.** Sites have their own ways to copy files. A
 server needs no command to format it or to add it: its first heartbeat does that. Ids come from a
 register beside the keys, and not from places in the cluster file, so that striking out one host
-does not renumber the rest.
+does not renumber the rest. *Names* do come from places, among a host's disks and among the managers. So
+striking the first of two disks gave the second the first's name, and dropped from the register the id
+that its disk is stamped with. The register now knows each disk's server, and `init` refuses a file
+in which one has slipped.
 
 **Users' commands go through the mount.** The client's key lets its holder act as any user, so only
 root may read it. `df`, `getdirstripe` and `setdirstripe` therefore use attributes that the mount

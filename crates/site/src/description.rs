@@ -30,6 +30,7 @@ pub struct Description {
 #[serde(deny_unknown_fields)]
 struct Section {
     hosts: String,
+    /// An empty path holds the place of a disk that has been taken out.
     disks: Vec<PathBuf>,
     domain: Option<String>,
     port: Option<u16>,
@@ -89,6 +90,9 @@ fn servers_of(role: Role, sections: &[Section], default_port: u16) -> Result<Vec
         for (host, disk) in hosts.iter().flat_map(|host| disks.iter().map(move |disk| (host, disk)))
         {
             let index = *counts.entry(host.clone()).and_modify(|index| *index += 1).or_default();
+            if disk.as_os_str().is_empty() {
+                continue;
+            }
             let name = match role {
                 // Named by its place alone, so that a lost one can come back on another host.
                 Role::Manager => format!("manager{}", servers.len()),

@@ -37,6 +37,9 @@ struct Register {
     cluster: ClusterId,
     last_id: NodeId,
     ids: BTreeMap<String, NodeId>,
+    /// The server that has each `HOST:DISK`.
+    #[serde(default)]
+    owners: BTreeMap<String, String>,
 }
 
 struct Site {
@@ -51,13 +54,13 @@ struct Site {
 /// If `out` is from an earlier run, the cluster keeps its identity and its keys.
 pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
     let description: Description = file::read(path)?;
-    let servers =
-        description.servers().map_err(|reason| Error::Invalid { path: path.into(), reason })?;
+    let invalid = |reason| Error::Invalid { path: path.into(), reason };
+    let servers = description.servers().map_err(invalid)?;
     let (mut register, keys) = match out.join(REGISTER).exists() {
         true => (file::read(&out.join(REGISTER))?, ServerKeys::load(&out.join(SERVER_KEY))?),
         false => found(out)?,
     };
-    register.enrol(&servers);
+    register.enrol(&servers).map_err(invalid)?;
     file::write(&out.join(REGISTER), &register)?;
 
     let founders = servers.iter().map(|server| register.member(server)).collect();
@@ -74,11 +77,27 @@ fn found(out: &Path) -> Result<(Register, ServerKeys), Error> {
     written(out, |out| DirBuilder::new().recursive(true).mode(0o700).create(out))?;
     let (cluster, keys) = (ClusterId::generate(), ServerKeys::generate());
     keys.save(&out.join(SERVER_KEY))?;
-    Ok((Register { cluster, last_id: NodeId(0), ids: BTreeMap::new() }, keys))
+    let (ids, owners) = Default::default();
+    Ok((Register { cluster, last_id: NodeId(0), ids, owners }, keys))
 }
 
 impl Register {
-    fn enrol(&mut self, servers: &[Server]) {
+    /// Servers are named by their places in the file. Were a disk to slip to another name, its
+    /// server would refuse it, and the id that it needs would be lost.
+    fn enrol(&mut self, servers: &[Server]) -> Result<(), String> {
+        let owned = |Server { host, disk, name, .. }: &Server| {
+            (format!("{host}:{}", disk.display()), name.clone())
+        };
+        let owners = BTreeMap::from_iter(servers.iter().map(owned));
+        for (disk, name) in &owners {
+            if let Some(earlier) = self.owners.get(disk).filter(|earlier| *earlier != name) {
+                return Err(format!(
+                    "{disk} is {earlier}'s, and would become {name}'s; keep the order of disks and \
+                     of managers, and write \"\" for a disk that is taken out"
+                ));
+            }
+        }
+        self.owners = owners;
         self.ids.retain(|name, _| servers.iter().any(|server| server.name == *name));
         for server in servers {
             self.ids.entry(server.name.clone()).or_insert_with(|| {
@@ -86,6 +105,7 @@ impl Register {
                 self.last_id
             });
         }
+        Ok(())
     }
 
     fn member(&self, server: &Server) -> Member {

@@ -45,6 +45,24 @@ fn a_second_run_keeps_keys_and_ids_and_never_reuses_one() {
 }
 
 #[test]
+fn no_disk_slips_to_another_server_when_one_is_struck_or_a_manager_moves() {
+    let dir = TempDir::new().unwrap();
+    let out = init_with(&dir, EXAMPLE).unwrap();
+    let kept = config(&out, "oss1", "object-oss1.1");
+    let refusal = |text: String| init_with(&dir, &text).unwrap_err().to_string();
+
+    let slipped = refusal(EXAMPLE.replace("\"/srv/nvme0/shoal\", ", ""));
+    assert!(slipped.contains("oss1:/srv/nvme1/shoal is object-oss1.1's"), "{slipped}");
+    init_with(&dir, &EXAMPLE.replace("/srv/nvme0/shoal", "")).unwrap();
+    assert_eq!(config(&out, "oss1", "object-oss1.1"), kept);
+    assert!(!out.join("hosts/oss1/object-oss1.toml").exists());
+
+    assert!(refusal(EXAMPLE.replace("mds[1-3]", "mds[1,3-4]")).contains("is manager2's"));
+    init_with(&dir, &EXAMPLE.replace("mds[1-3]", "mds1,mds4,mds3")).unwrap();
+    assert_eq!(config(&out, "mds4", "manager1").address(), "mds4:7100");
+}
+
+#[test]
 fn a_mistake_in_the_cluster_file_is_named() {
     for (right, wrong, complaint) in [
         ("mds[1-3]", "mds[1-2]", "3 managers, not 2"),
