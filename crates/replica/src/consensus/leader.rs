@@ -258,7 +258,8 @@ impl Consensus {
             fitter.into_iter().find(|node| membership.voters.contains(node)).map(Step::HandOver)
         } else if !self.is_confirmed(now) || self.raft.has_pending_conf() {
             None
-        } else if self.hearsay.since > membership.since {
+        } else if self.hearsay.since > membership.since && self.hearsay.since.term < self.raft.term
+        {
             // A mistaken vouch has undone a move. A change that changes nothing outdates it.
             Some(Step::Change(Change::Promote(self.me)))
         } else {
