@@ -57,8 +57,25 @@ made 1.1 million connections and not finished after 120 s. The new closed in 28 
 all its client's other objects for a minute. And a writer whose data a reader had called for only went to the front
 of the line, where it could miss its lease. We had made the same mistake with invitations.
 
-**What it does not cure.** The first clients of a crowd do not know of it yet. On this link their data held the
-slowest create to between 1 and 4 s, against 0.3 s with 4 KiB files.
+## Passes wait for the creates
+
+On this link the slowest create still took 1 to 4 s, against 0.3 s with 4 KiB files. We had put that down to the first clients of
+a crowd, who do not know of it yet, and to the load generator, whose clients share cores. But files of 60,000 bytes cost the
+generator as much and stay with the inode, and on a wide link their slowest create took 0.6 s where 68 KiB took 1.4 and 4.4.
+
+A trace of the relays showed why. The first hundred clients send their creates singly, so they are told of a crowd but of no storm, and
+wait for no invitation. About 300 passes went out before the last create was answered, and creates that the link then dropped came
+1.5 s late. Now a relay gives no pass while a crowd *gathers*: until none of its creates has come or gone for 100 ms, and for 2 s at most from when it
+began. Three runs of each in turn, on 12 cores of a busy machine:
+
+| 200 MB/s | slowest create, s: before | after | slowest close: before | after |
+|---|---|---|---|---|
+| 800 clients of 21 ranks, 68 KiB | 1.86, 1.60, 4.44 | 1.35, 0.92, 1.87 | 18.7, 18.0, 19.1 | 18.5, 18.3, 19.0 |
+| 600 clients of one rank, 2 MiB | 1.57, 1.13, 0.69 | 0.59, 1.29, 0.66 | 9.8, 8.7, 8.3 | 8.4, 8.8, 8.9 |
+
+The first row gains, and its closes pay nothing. The second shows nothing clear, perhaps because each relay's first 31 clients still go
+without a pass, which there is over a second of the link. Two single runs with 1,500 clients on a wide link, both with the change, gave 0.6 and
+5.6 s, so noise is large here. It has not been run on separate machines.
 
 ## The gate had the same flaw
 

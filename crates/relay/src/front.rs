@@ -152,7 +152,7 @@ impl Front {
             taken.push(arrival.seq);
             let is_create = arrival.purpose == Purpose::Create;
             if is_create {
-                self.storm.note_create(session);
+                self.storm.note_create(now, session);
             }
             let haste = match class {
                 Class::Upkeep => Haste::Upkeep,

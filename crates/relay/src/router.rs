@@ -215,9 +215,14 @@ impl<W: Wires> Router<W> {
         if self.gate.has_line() {
             self.wires.remind();
         }
+        self.admit(now);
     }
 
+    /// Objects would fill the network ahead of the creates that are still to come.
     fn admit(&mut self, now: Time) {
+        if self.passes.has_line() && self.front.storm.is_gathering(now) {
+            return self.wires.remind();
+        }
         while let Some(session) = self.passes.next_to_admit(now) {
             self.tell(session, FromRelay::Pass { has_line: self.passes.has_line() });
         }

@@ -20,6 +20,9 @@ const LONGEST_TAIL: Duration = Duration::from_millis(500);
 /// There is a *crowd* while so many sessions have made files in this tick or the last. They need no
 /// bursts and no slow answers for that: the first few's data could slow the rest to a trickle.
 const CREATORS: usize = 32;
+/// A crowd *gathers* until none of its creates has come or gone for [`STANDSTILL`]. One that is
+/// still at it after this long is no checkpoint, and has nothing to gain by waiting.
+const LONGEST_GATHERING: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Storm {
@@ -33,6 +36,8 @@ pub struct Storm {
     until: Time,
     creators: HashSet<SessionId>,
     creators_before: usize,
+    last_create: Time,
+    gathering_ends: Time,
 }
 
 impl Storm {
@@ -68,8 +73,15 @@ impl Storm {
         self.creators.len().max(self.creators_before) >= CREATORS
     }
 
-    pub fn note_create(&mut self, session: SessionId) {
-        self.creates += 1;
+    pub fn is_gathering(&self, now: Time) -> bool {
+        self.has_crowd() && now < self.gathering_ends.min(self.last_create + STANDSTILL)
+    }
+
+    pub fn note_create(&mut self, now: Time, session: SessionId) {
+        (self.creates, self.last_create) = (self.creates + 1, now);
+        if !self.has_crowd() {
+            self.gathering_ends = now + LONGEST_GATHERING;
+        }
         if self.creators.len() < CREATORS {
             self.creators.insert(session);
         }
@@ -93,6 +105,7 @@ impl Storm {
 
     /// To be called before the departure of a create that has been answered.
     pub fn note_creation(&mut self, now: Time) {
+        self.last_create = now;
         if self.is_on(now) {
             (self.last_headway, self.until) = (now, now + LULL);
         }

@@ -208,6 +208,32 @@ async fn only_those_who_make_files_in_a_crowd_need_a_pass() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn objects_wait_for_the_creates_of_a_crowd_unless_it_goes_on_and_on() {
+    let mut world = World::start().await;
+    let sessions = neighbours(&world, 40).await;
+    let mut make_files = async |span| {
+        let end = tokio::time::Instant::now() + span;
+        while tokio::time::Instant::now() < end {
+            for session in &sessions {
+                tokio::join!(create(session), world.answer_next());
+            }
+            sleep(MOMENT).await;
+        }
+    };
+    make_files(20 * MOMENT).await;
+    let admitted = stand_in_line(&sessions[..4]).await;
+    make_files(20 * MOMENT).await;
+    assert_eq!(admitted.lock().len(), 0);
+    sleep(15 * MOMENT).await;
+    assert_eq!(move_objects(&admitted, Duration::ZERO).await.len(), 4);
+
+    make_files(Duration::from_secs(2)).await;
+    let admitted = stand_in_line(&sessions[4..8]).await;
+    make_files(2 * MOMENT).await;
+    assert_eq!(admitted.lock().len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn passes_grow_more_while_they_come_back_promptly_and_fewer_while_they_do_not() {
     let world = World::start().await;
     let sessions = neighbours(&world, 100).await;
