@@ -107,7 +107,7 @@ creates only just:
 One thread wins because a thread that is already awake takes the next request. It is not the
 default, as it costs a mount about a fifth of its bandwidth.
 
-## mdtest against the peers, at the end
+## mdtest against the peers, once a lone change was faster
 
 The same load at `035d137`, after the work on [the latency of a lone change](latency.md), with 3
 metadata servers. All four systems were up together and took turns, three times over. Each cell has
@@ -163,8 +163,8 @@ with 8, is limited by latency and gained more from the same work. Switching off 
 
 ## Once more, with the machine to itself
 
-Both runs above shared the machine, and disagreed. So we made one more, of five turns, on the final code
-(9ef4463), on all 32 cores with nothing else running. Empty files, in thousands a second:
+Both runs above shared the machine, and disagreed. So we made one more, of five turns, at
+9ef4463, on all 32 cores with nothing else running. Empty files, in thousands a second:
 
 | | create | stat | read | remove |
 |---|---|---|---|---|
@@ -176,3 +176,29 @@ Both runs above shared the machine, and disagreed. So we made one more, of five 
 
 Preloaded, Shoal's worst turn is ahead of every peer's best, in every phase. Its creates were 3.3, 3.6,
 3.1, 2.9 and 3.3 times the mount's.
+
+## Again at 503e8a8
+
+Three turns of all four systems, on all 32 cores, in thousands a second. Other work shared the machine and its
+disk (load average 37 to 137, falling), and most figures sank from turn to turn, so compare within a turn.
+
+| empty files | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 6.2, 5.6, 4.3 | 52.7, 43.4, 29.2 | 32.7, 24.0, 18.4 | 6.0, 5.1, 4.1 |
+| Shoal, preloaded | 20.0, 16.0, 12.8 | 92.8, 70.8, 69.8 | 44.3, 32.7, 34.4 | 18.2, 12.2, 11.8 |
+| MooseFS | 14.3, 12.1, 10.4 | 29.4, 22.6, 20.8 | 22.4, 20.2, 17.8 | 13.5, 14.1, 12.0 |
+| GlusterFS | 1.8, 2.1, 1.7 | 5.7, 5.8, 5.1 | 5.8, 5.8, 5.0 | 2.1, 2.1, 1.9 |
+| CephFS | 1.5, 1.2, 1.1 | 2.9, 2.4, 2.3 | 3.0, 2.1, 2.4 | 1.0, 0.8, 0.7 |
+
+| 3,901 bytes | create | stat | read | remove |
+|---|---|---|---|---|
+| Shoal, mount alone | 4.4, 3.5, 3.5 | 42.9, 42.7, 31.9 | 25.0, 20.4, 16.6 | 5.1, 4.3, 3.7 |
+| Shoal, preloaded | 7.8, 7.1, 7.2 | 80.4, 63.0, 66.7 | 34.7, 22.2, 30.0 | 14.6, 10.4, 13.2 |
+| MooseFS | 3.9, 3.5, 3.2 | 26.7, 21.5, 22.1 | 19.7, 15.9, 17.1 | 14.4, 12.6, 12.5 |
+| GlusterFS | 1.3, 1.0, 1.1 | 5.7, 4.8, 4.8 | 4.6, 4.2, 4.6 | 1.8, 1.5, 1.7 |
+| CephFS | 1.1, 0.9, 0.9 | 1.4, 1.0, 1.1 | 2.4, 2.1, 2.2 | 0.8, 0.7, 0.8 |
+
+The mount alone is at least 3.7 times CephFS in every phase of every turn. In creating 3,901-byte files it led
+MooseFS by 11%, 0.1% and 10%: **the second turn is a tie**. Preloaded, it led by 2.0 to 2.3 times. Preloaded
+creates of empty files were 3.2, 2.9 and 3.0 times the mount's. **MooseFS removed faster** than the preloaded Shoal
+in three of six runs, and than the mount alone in all.
