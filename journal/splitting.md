@@ -83,3 +83,29 @@ checkpoint. So the trigger is there to keep small directories whole, and the wid
 
 **Cost.** A directory never joins again, and never widens: one that split before servers were added
 does not use their shards.
+
+## Did 32 servers get slower?
+
+On virtual machines, saturated creates in one directory fell from 1,012,000 a second at 9ef4463 to 532,000 at
+e66f3d0. The hosts differed, but so did the code. So we ran both builds in turns on one machine of 32 cores, each
+time on a new cluster of 32 metadata servers with its stores in memory:
+
+```sh
+shoal bench ops --clients 8000 --ranks 400000 --count 8000000 --creates-only
+```
+
+| in this order | thousands a second | seconds | server CPU for a create, µs | p99, s |
+|---|---|---|---|---|
+| 503e8a8 | 316 | 25 | 80 | 3.8 |
+| 9ef4463 | 279 | 29 | 85 | 2.9 |
+| 9ef4463, a quarter of an hour later | 219 | 37 | 96 | 3.6 |
+| 503e8a8 | 267 | 30 | 83 | 4.0 |
+| 503e8a8 | 272 | 29 | 79 | 4.0 |
+| 9ef4463 | 236 | 34 | 97 | 3.3 |
+
+CPU is counted from before the clients connect until 8 s after they leave, so it has the followers' deferred
+work in it. No run had an error. Some other work shared the machine.
+
+**The later build is 13 to 22% faster than its neighbour in each pair, and costs less.** Its 99th percentile, with 400,000
+creates always waiting, is 13 to 33% worse. Here all servers and clients share the same cores, so this rules out more work for
+each create, and no more than that: there is no network, no disk and no slowest machine to wait for.
