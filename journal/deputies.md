@@ -93,11 +93,18 @@ outage of the managers, and no session left behind when the answers are lost and
 servers opened, wrote 68 KiB a rank and left, with no eviction, no election of a manager and no server marked down.
 Two shards did hold one, on machines that ran every role at once ([docs/performance.md](../docs/performance.md)).
 
+## Two faults that a review found
+
+Both were real, and `relay/tests/routing/managers.rs` shows each in simulated time.
+
+- A new leader of the managers cannot tell the space until it has heard every object server. A `statfs` then held up
+  its deputy's openings for 2.9 s, since they shared a line. It now has its own.
+- A session that turned to the managers hung up after 1.8 s, and so lost its place at their turnstile. Behind a line of
+  6 s it was *never* heard, and would have been evicted. It now waits 15 s, and meanwhile tries the next manager every 5 s.
+
 ## Left
 
 - When *no* relay answers, all sessions still go to the managers, as the last row shows. They must: the managers may be
   hearing relays that these clients cannot reach.
-- A review found two more ways to lose time. A `statfs` that the managers cannot yet answer holds up that deputy's
-  openings for 3 s. And a session that turns to the managers spends its 1.8 s of patience in their turnstile.
 - With eight loops, servers were marked down for a moment. The heartbeats of 300 servers alone then take most of what the
   leader gets.

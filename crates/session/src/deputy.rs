@@ -41,11 +41,17 @@ pub struct Deputy {
 enum Errand {
     Open(Application),
     Close(SessionId),
-    Space,
 }
 
 /// Dropping it sends the client on to another deputy.
 type Ticket = oneshot::Sender<Answer>;
+
+/// Two, as a new leader of the managers can enrol at once, but must hear every server to tell the space.
+#[derive(Clone)]
+struct Queues {
+    errands: mpsc::Sender<(Errand, Ticket)>,
+    measurers: mpsc::Sender<Ticket>,
+}
 
 impl Deputy {
     /// # Panics
@@ -58,22 +64,22 @@ impl Deputy {
 
     /// Runs until the future is dropped.
     pub async fn serve(self, incoming: Incoming) {
-        let (deputy, (queue, queued)) = (Arc::new(self), mpsc::channel(QUEUED));
+        let ((errands, to_enrol), (measurers, to_measure)) =
+            (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
+        let (deputy, queues) = (Arc::new(self), Queues { errands, measurers });
         let clerk = deputy.clone();
         let calls = incoming.serve(move |asker, request, _| {
-            let (deputy, queue) = (deputy.clone(), queue.clone());
-            async move { (deputy.answer(&queue, asker, request).await, Bytes::new()) }
+            let (deputy, queues) = (deputy.clone(), queues.clone());
+            async move { (deputy.answer(&queues, asker, request).await, Bytes::new()) }
         });
-        tokio::join!(biased; calls, clerk.run_errands(queued));
+        let enrolling = in_batches(to_enrol, |batch| clerk.enrol(batch));
+        let measuring = in_batches(to_measure, |batch| clerk.measure(batch));
+        tokio::join!(biased; calls, enrolling, measuring);
     }
 
-    async fn answer(
-        &self,
-        queue: &mpsc::Sender<(Errand, Ticket)>,
-        asker: Identity,
-        request: Request,
-    ) -> Reply {
-        let errand = match (request, asker) {
+    async fn answer(&self, queues: &Queues, asker: Identity, request: Request) -> Reply {
+        let (ticket, answer) = oneshot::channel();
+        match (request, asker) {
             (
                 request @ (Request::Heartbeat(_) | Request::Enrol { .. } | Request::Space),
                 Identity::Server(_),
@@ -86,60 +92,61 @@ impl Deputy {
             (Request::OpenSession(Application { nonce, mut host }), _) => {
                 self.maps.map().filter(|map| !map.shards.is_empty()).ok_or(Refusal::NotLeader)?;
                 host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
-                Errand::Open(Application { nonce, host })
+                let _ =
+                    queues.errands.try_send((Errand::Open(Application { nonce, host }), ticket));
             }
             (Request::EndSession(session), Identity::Session(own)) if session == own => {
-                Errand::Close(session)
+                let _ = queues.errands.try_send((Errand::Close(session), ticket));
             }
-            (Request::Space, _) => Errand::Space,
+            (Request::Space, _) => _ = queues.measurers.try_send(ticket),
             _ => return Err(Refusal::Denied),
-        };
-        let (ticket, answer) = oneshot::channel();
-        let _ = queue.try_send((errand, ticket));
+        }
         answer.await.or(Err(Refusal::NotLeader))
     }
 
-    async fn run_errands(&self, mut queued: mpsc::Receiver<(Errand, Ticket)>) {
-        let mut batch = Vec::new();
-        while queued.recv_many(&mut batch, BATCH).await > 0 {
-            if self.run_batch(std::mem::take(&mut batch)).await.is_none() {
-                // The rest would fare no better, and must not be run after their clients have left.
-                while queued.try_recv().is_ok() {}
-            }
-        }
-    }
-
     /// `None` if the managers did not answer.
-    async fn run_batch(&self, batch: Vec<(Errand, Ticket)>) -> Option<()> {
-        let (mut openers, mut closers, mut measurers) = (Vec::new(), Vec::new(), Vec::new());
+    async fn enrol(&self, batch: Vec<(Errand, Ticket)>) -> Option<()> {
+        let (mut openers, mut closers) = (Vec::new(), Vec::new());
         for (errand, ticket) in batch {
             match errand {
                 Errand::Open(application) => openers.push((application, ticket)),
                 Errand::Close(session) => closers.push((session, ticket)),
-                Errand::Space => measurers.push(ticket),
             }
         }
-        if !(openers.is_empty() && closers.is_empty()) {
-            let (opening, openers): (_, Vec<_>) = openers.into_iter().unzip();
-            let (closing, closers): (_, Vec<_>) = closers.into_iter().unzip();
-            let Answer::Enrolled(sessions) = self.call(Request::Enrol { opening, closing }).await?
-            else {
-                return None;
-            };
-            closers.into_iter().for_each(|ticket| _ = ticket.send(Answer::Done));
-            for (ticket, id) in openers.into_iter().zip(sessions) {
-                let (secret, map) = (self.keys.session_secret(id), self.maps.map()?);
-                let _ = ticket.send(Answer::Session { id, secret, map });
-            }
+        let (opening, openers): (_, Vec<_>) = openers.into_iter().unzip();
+        let (closing, closers): (_, Vec<_>) = closers.into_iter().unzip();
+        let Answer::Enrolled(sessions) = self.call(Request::Enrol { opening, closing }).await?
+        else {
+            return None;
+        };
+        closers.into_iter().for_each(|ticket| _ = ticket.send(Answer::Done));
+        for (ticket, id) in openers.into_iter().zip(sessions) {
+            let (secret, map) = (self.keys.session_secret(id), self.maps.map()?);
+            let _ = ticket.send(Answer::Session { id, secret, map });
         }
-        if !measurers.is_empty() {
-            let space = self.call(Request::Space).await?;
-            measurers.into_iter().for_each(|ticket| _ = ticket.send(space.clone()));
-        }
+        Some(())
+    }
+
+    async fn measure(&self, batch: Vec<Ticket>) -> Option<()> {
+        let space = self.call(Request::Space).await?;
+        batch.into_iter().for_each(|ticket| _ = ticket.send(space.clone()));
         Some(())
     }
 
     async fn call(&self, request: Request) -> Option<Answer> {
         self.uplink.call_within(BATCH_PATIENCE, &request).await.ok()
+    }
+}
+
+async fn in_batches<T, F>(mut queued: mpsc::Receiver<T>, run: impl Fn(Vec<T>) -> F)
+where
+    F: Future<Output = Option<()>>,
+{
+    let mut batch = Vec::new();
+    while queued.recv_many(&mut batch, BATCH).await > 0 {
+        if run(std::mem::take(&mut batch)).await.is_none() {
+            // The rest would fare no better, and must not be run after their clients have left.
+            while queued.try_recv().is_ok() {}
+        }
     }
 }

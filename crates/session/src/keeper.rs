@@ -8,8 +8,8 @@ use shoal_proto::manager::{Answer, Refusal, Request};
 use shoal_proto::time::HEARTBEAT_PERIOD;
 use tokio::time::{sleep, timeout};
 
-use crate::ManagerError;
 use crate::driver::Shared;
+use crate::{ManagerError, Managers};
 
 /// Shorter than any call waits for an answer, so a new call need not wake the keeper.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
@@ -34,27 +34,33 @@ async fn repeat_calls(shared: &Shared) {
 async fn show_life(shared: &Shared) {
     // Sessions that were opened together must not beat together.
     sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD) - HEARTBEAT_PERIOD / 2).await;
+    let (mut last_resort, mut is_in_danger) = (None, false);
     loop {
         shared.is_vouched_for.store(false, Relaxed);
         shared.with(|courier, now| {
             courier.tidy_links(now);
             courier.send_heartbeat(now);
         });
-        sleep(HEARTBEAT_PERIOD).await;
-        if !shared.is_vouched_for.load(Relaxed) {
+        let period = sleep(HEARTBEAT_PERIOD);
+        if is_in_danger {
+            let managers =
+                last_resort.get_or_insert_with(|| shared.managers.patient(&shared.endpoint));
             // Boxed, because few sessions ever need room for it.
-            let _ = Box::pin(timeout(HEARTBEAT_PERIOD, tell_managers(shared))).await;
+            let _ = Box::pin(timeout(HEARTBEAT_PERIOD, tell_managers(shared, managers))).await;
         }
+        period.await;
+        is_in_danger = !shared.is_vouched_for.load(Relaxed);
     }
 }
 
 /// The last resort, when no relay that was tried could vouch for the session. Their trouble must not
-/// cost it its unflushed writes.
-async fn tell_managers(shared: &Shared) {
-    match shared.managers.round(&Request::KeepAlive).await {
+/// cost it its unflushed writes. A call that is cut short keeps its place in that manager's line, and
+/// the next goes to another.
+async fn tell_managers(shared: &Shared, managers: &Managers) {
+    match managers.round(&Request::KeepAlive).await {
         Ok(_) => {
             let known = shared.map.borrow().epoch;
-            if let Ok(Answer::Map(map)) = shared.managers.round(&Request::Map { known }).await {
+            if let Ok(Answer::Map(map)) = managers.round(&Request::Map { known }).await {
                 shared.learn_map(map);
             }
         }

@@ -8,11 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::manager::{Answer, Refusal, Reply, Request};
 use shoal_proto::map::Role;
-use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
+use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, PATIENCE, Remote, Target};
 use tokio::time::{sleep, timeout};
 
 /// As long as a failover may take.
 pub const CALL_LIMIT: Duration = Duration::from_secs(60);
+/// For managers that are more likely swamped than dead. To hang up is to waste what they have done for us.
+pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
 /// How many deputies a client turns to, one after another.
 const DEPUTIES: usize = 3;
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
@@ -49,13 +51,19 @@ impl Managers {
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        Self::at(endpoint, addresses, Role::Manager, Lane::Manager)
+        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, PATIENCE)
+    }
+
+    /// The same managers, for a caller who may be one of a crowd, and must not lose its place in line.
+    pub(crate) fn patient(&self, endpoint: &Endpoint) -> Self {
+        let addresses = self.remotes.iter().map(|remote| &remote.target().address);
+        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, MOST_PATIENCE)
     }
 
     /// The managers by way of a few of these metadata servers, drawn by chance.
     pub(crate) fn by_deputies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
         fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut addresses);
-        Self::at(endpoint, addresses.into_iter().take(DEPUTIES), Role::Meta, Lane::Deputy)
+        Self::at(endpoint, addresses.into_iter().take(DEPUTIES), Role::Meta, Lane::Deputy, PATIENCE)
     }
 
     fn at(
@@ -63,8 +71,9 @@ impl Managers {
         addresses: impl IntoIterator<Item = impl Into<String>>,
         role: Role,
         lane: Lane,
+        patience: Duration,
     ) -> Self {
-        let remote = |address| Remote::new(endpoint, Target::any(address), lane);
+        let remote = |address| Remote::patient(endpoint, Target::any(address), lane, patience);
         let remotes = addresses.into_iter().map(remote).collect();
         Self { env: endpoint.env().clone(), role, remotes, likely_leader: Arc::default() }
     }

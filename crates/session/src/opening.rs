@@ -11,14 +11,11 @@ use shoal_proto::map::Role;
 use shoal_rpc::{Backoff, Endpoint, Lane, PATIENCE, Remote, Target};
 use tokio::time::{sleep, timeout};
 
-use crate::managers::CALL_LIMIT;
+use crate::managers::{CALL_LIMIT, MOST_PATIENCE};
 use crate::{ManagerError, Managers};
 
 /// How long the same few deputies are tried.
 const DEPUTIES_LIMIT: Duration = Duration::from_secs(15);
-/// When one manager after another is silent they are more likely swamped than dead, and to hang up
-/// is to waste what they have done for us. So the patience doubles, up to this.
-const MOST_PATIENCE: Duration = Duration::from_secs(15);
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
 
 /// Keeps trying for a minute, unless the configuration is at fault.

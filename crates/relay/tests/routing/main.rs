@@ -1,6 +1,7 @@
 //! The way of requests, replies and recalls between sessions and shards, on simulated time.
 
 mod crowds;
+mod managers;
 mod world;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 /// Server `n` is meant to lead shard `n`, and is the relay of every session `n` modulo this.
 pub const SERVERS: u8 = 4;
 pub const MANAGER: u8 = 100;
+const LINE: u8 = 101;
 pub const CLIENTS: u8 = 200;
 const CLUSTER: ClusterId = ClusterId([1; 16]);
 
@@ -107,7 +108,27 @@ impl World {
 
     /// Sessions are numbered from 0.
     pub async fn open(&self, route: RoutePolicy) -> (Session, Recalls) {
-        let managers = vec![address(MANAGER).to_string()];
+        self.open_at(MANAGER, route).await
+    }
+
+    /// Each connection that this session makes to the manager stands in line for `wait`.
+    pub async fn open_behind_a_crowd(&self, wait: Duration) -> (Session, Recalls) {
+        let env = self.net.host(ip(LINE), 100, 0);
+        let mut line = env.net().listen(address(LINE)).unwrap();
+        tokio::spawn(async move {
+            while let Ok(mut client) = line.accept().await {
+                let mut manager = env.net().connect(&address(MANAGER).to_string()).await.unwrap();
+                tokio::spawn(async move {
+                    sleep(wait).await;
+                    tokio::io::copy_bidirectional(&mut client, &mut manager).await
+                });
+            }
+        });
+        self.open_at(LINE, RoutePolicy::Relay).await
+    }
+
+    async fn open_at(&self, manager: u8, route: RoutePolicy) -> (Session, Recalls) {
+        let managers = vec![address(manager).to_string()];
         Session::open(&self.clients, Options { managers, route, name: "test".into() })
             .await
             .unwrap()
@@ -188,6 +209,7 @@ impl Manager {
                 Ok(manager::Answer::Done)
             }
             (manager::Request::Map { .. }, _) => Ok(manager::Answer::Map(self.map.clone())),
+            (manager::Request::Space, _) => Err(manager::Refusal::NotReady),
             other => panic!("the manager was asked {other:?}"),
         }
     }

@@ -1,0 +1,37 @@
+//! Sessions, while the managers are slow.
+
+use std::time::Duration;
+
+use shoal_config::RoutePolicy;
+use shoal_proto::manager::Request;
+use tokio::time::{Instant, sleep};
+
+use crate::world::{CLIENTS, SERVERS, World, ip};
+
+#[tokio::test(start_paused = true)]
+async fn a_statfs_that_the_managers_cannot_yet_answer_holds_up_no_opening() {
+    let world = World::start().await;
+    let mut askers = Vec::new();
+    for _ in 0..8 * SERVERS {
+        askers.push(world.open(RoutePolicy::Relay).await.0);
+    }
+    for asker in askers {
+        tokio::spawn(
+            async move { asker.ask_deputy(Duration::from_secs(2), &Request::Space).await },
+        );
+    }
+    sleep(Duration::from_millis(100)).await;
+
+    let began = Instant::now();
+    world.open(RoutePolicy::Relay).await;
+    assert!(began.elapsed() < Duration::from_millis(100), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_with_no_relay_waits_its_turn_at_a_crowded_manager() {
+    let world = World::start().await;
+    let (session, _) = world.open_behind_a_crowd(Duration::from_secs(6)).await;
+    (0..SERVERS).for_each(|server| world.net.cut(ip(CLIENTS), Some(ip(server))));
+    sleep(Duration::from_secs(25)).await;
+    assert!(world.manager.lock().heard[&session.id()].elapsed() < Duration::from_secs(10));
+}
