@@ -13,6 +13,7 @@ use shoal_proto::map::Role;
 use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -27,21 +28,24 @@ type Ticket = oneshot::Sender<Reply>;
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
     let space = || shoal_node::space(&config.data_dir);
-    shoal_node::runtime(NETWORK_THREADS)?.block_on(serve(endpoint, config, Arc::new(disk), space))
+    shoal_node::run(NETWORK_THREADS, async |pulse| {
+        serve(endpoint, pulse, config, Arc::new(disk), space).await
+    })
 }
 
 /// Runs a manager in any world. Dropping the future is a crash.
 pub async fn serve(
     endpoint: Endpoint,
+    pulse: Handle,
     config: &NodeConfig,
     platform: Arc<dyn Platform>,
     space: impl Fn() -> Space,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
-    let peers = Peers::new(&endpoint);
+    let peers = Arc::new(Peers::new(&endpoint, pulse));
     peers.set(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
-    let host = Host { config: machine_config(&endpoint, config), peers };
+    let host = Host { config: machine_config(&endpoint, config), peers: peers.clone() };
     let replicas = Arc::new(Replicas::start(config.id, platform, host));
     // Nobody can tell the managers whether they are new. If they only seem so, the servers find
     // out: see `Seen::formation`.
@@ -70,7 +74,7 @@ pub async fn serve(
             reporter.pause().await;
         }
     };
-    tokio::join!(biased; Peers::receive(&listener, &replicas), calls, heartbeats).2
+    tokio::join!(biased; peers.serve(&listener, &replicas), calls, heartbeats).2
 }
 
 /// A call that the queue has no room for is dropped, and its caller tries again.
@@ -101,7 +105,7 @@ fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
 
 struct Host {
     config: Config,
-    peers: Peers,
+    peers: Arc<Peers>,
 }
 
 impl Owner for Host {

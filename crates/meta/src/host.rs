@@ -72,11 +72,17 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(endpoint: &Endpoint, config: &NodeConfig, relay: Relay, lock_room: usize) -> Self {
+    pub fn new(
+        endpoint: &Endpoint,
+        config: &NodeConfig,
+        relay: Relay,
+        peers: Peers,
+        lock_room: usize,
+    ) -> Self {
         let keys = endpoint.server_keys().expect("the endpoint is a server's");
         Self {
             relay,
-            peers: Arc::new(Peers::new(endpoint)),
+            peers: Arc::new(peers),
             fenced: Arc::default(),
             me: config.id,
             env: endpoint.env().clone(),

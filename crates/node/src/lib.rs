@@ -11,7 +11,7 @@ use shoal_config::NodeConfig;
 use shoal_proto::manager::Space;
 use shoal_replica::Native;
 pub use standing::standing;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 
 /// Why a server that hosts replicas could not start.
 #[derive(Debug, thiserror::Error)]
@@ -26,12 +26,17 @@ pub enum Error {
     Threads(io::Error),
 }
 
-/// Threads for the network: one for each core, up to `most`.
-pub fn runtime(most: usize) -> Result<Runtime, Error> {
+/// Runs a server with threads for the network: one for each core, up to `most`. `serve` is given one
+/// more, for its [`Peers`].
+pub fn run(most: usize, serve: impl AsyncFnOnce(Handle) -> Result<(), Error>) -> Result<(), Error> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let (network, pulse) = (runtime("network", cores.min(most))?, runtime("pulse", 1)?);
+    network.block_on(serve(pulse.handle().clone()))
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores.min(most)).thread_name("network").enable_all();
-    builder.build().map_err(Error::Threads)
+    builder.worker_threads(threads).thread_name(name).enable_all().build().map_err(Error::Threads)
 }
 
 /// Claims the server's data directory, and opens its log and its table.

@@ -7,7 +7,10 @@ use parking_lot::RwLock;
 use shoal_machine::Machine;
 use shoal_proto::NodeId;
 use shoal_replica::{Message, Parcel, Replicas};
-use shoal_rpc::{Endpoint, Identity, Lane, Link, Listener, Target};
+use shoal_rpc::{Endpoint, Identity, Incoming, Lane, Link, Listener, Target};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 /// What may wait on one link. Raft sends again what does not fit.
 const LINK_BYTES: usize = 64 << 20;
@@ -15,6 +18,8 @@ const LINK_BYTES: usize = 64 << 20;
 /// A server's links to the others that host replicas of its groups.
 pub struct Peers {
     endpoint: Endpoint,
+    /// Has only the prompt links to see to, so that no heartbeat waits for clients.
+    pulse: Handle,
     peers: RwLock<BTreeMap<NodeId, Peer>>,
 }
 
@@ -26,8 +31,8 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(endpoint: &Endpoint) -> Self {
-        Self { endpoint: endpoint.clone(), peers: RwLock::default() }
+    pub fn new(endpoint: &Endpoint, pulse: Handle) -> Self {
+        Self { endpoint: endpoint.clone(), pulse, peers: RwLock::default() }
     }
 
     /// Keeps links to these servers, and to no others.
@@ -41,7 +46,10 @@ impl Peers {
                 |lane| Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES);
             peers.entry(id).or_insert_with(|| Peer {
                 address: address.to_owned(),
-                prompt: link(Lane::Consensus),
+                prompt: {
+                    let _runtime = self.pulse.enter();
+                    link(Lane::Consensus)
+                },
                 bulk: link(Lane::Snapshot),
             });
         }
@@ -56,17 +64,29 @@ impl Peers {
         }
     }
 
-    /// Passes on what peers send, until the future is dropped.
-    pub async fn receive<M: Machine>(listener: &Listener, replicas: &Arc<Replicas<M>>) {
-        let receive = |lane| {
-            let replicas = replicas.clone();
-            listener.open(lane).receive(move |from, parcel: Parcel, payload| {
-                if let (Identity::Server(from), Some(message)) = (from, parcel.unpack(payload)) {
-                    replicas.deliver(from, message);
-                }
-                std::future::ready(())
-            })
+    /// Passes on what peers send, and speaks for late replicas, until the future is dropped.
+    pub async fn serve<M: Machine>(&self, listener: &Listener, replicas: &Arc<Replicas<M>>) {
+        let (prompt, late) = (receive(listener.open(Lane::Consensus), replicas), replicas.clone());
+        let stand_in = async move {
+            loop {
+                sleep(late.stand_in()).await;
+            }
         };
-        tokio::join!(biased; receive(Lane::Consensus), receive(Lane::Snapshot));
+        let _tasks =
+            [self.pulse.spawn(prompt), self.pulse.spawn(stand_in)].map(AbortOnDropHandle::new);
+        receive(listener.open(Lane::Snapshot), replicas).await;
     }
+}
+
+fn receive<M: Machine>(
+    incoming: Incoming,
+    replicas: &Arc<Replicas<M>>,
+) -> impl Future<Output = ()> + use<M> {
+    let replicas = replicas.clone();
+    incoming.receive(move |from, parcel: Parcel, payload| {
+        if let (Identity::Server(from), Some(message)) = (from, parcel.unpack(payload)) {
+            replicas.deliver(from, message);
+        }
+        std::future::ready(())
+    })
 }

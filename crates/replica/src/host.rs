@@ -12,6 +12,7 @@ use shoal_proto::{Membership, NodeId, Time};
 use shoal_rpc::Env;
 
 use crate::disk::Disk;
+use crate::understudy::Understudy;
 use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
 
 /// How many inputs of each priority may wait for a group.
@@ -110,6 +111,7 @@ struct Mailbox<Input> {
     is_vouched: bool,
     is_stopped: bool,
     status: Option<Status>,
+    understudy: Understudy,
 }
 
 impl<M: Machine> Replicas<M> {
@@ -193,6 +195,18 @@ impl<M: Machine> Replicas<M> {
         self.post(group, |mailbox| mailbox.is_vouched = true);
     }
 
+    /// Speaks for replicas whose threads are late. Returns how soon to call again, which should be
+    /// from a thread that does little else.
+    pub fn stand_in(&self) -> Duration {
+        let (now, mut lines) = (self.platform.env().now(), Vec::new());
+        for handle in self.directory.read().running.values() {
+            let mailbox = handle.mailbox.lock();
+            lines.extend(mailbox.understudy.repeat(now, !mailbox.messages.is_empty()));
+        }
+        lines.into_iter().for_each(|(to, line)| self.owner.send(to, line));
+        Understudy::PERIOD
+    }
+
     pub fn platform(&self) -> &dyn Platform {
         &*self.platform
     }
@@ -223,6 +237,7 @@ impl<M: Machine> Replicas<M> {
             is_vouched: false,
             is_stopped: false,
             status: None,
+            understudy: Understudy::default(),
         }));
         let mut worker = Worker {
             group,
@@ -319,7 +334,12 @@ impl<M: Machine> Worker<M> {
         });
         let deadline = replica.turn(now, platform.env().wall(), inputs);
 
-        replica.drain_messages().for_each(|(to, message)| self.owner.send(to, message));
+        let mut lines = Vec::new();
+        for (to, message) in replica.drain_messages() {
+            lines.extend(Understudy::is_line(&message).then(|| (to, message.clone())));
+            self.owner.send(to, message);
+        }
+        self.mailbox.lock().understudy.listen(platform.env().now(), deadline, lines);
         let has_leader_changed =
             std::mem::replace(&mut self.leader, replica.leader()) != self.leader;
         if has_leader_changed {

@@ -19,6 +19,7 @@ mod message;
 mod native;
 mod replica;
 mod status;
+mod understudy;
 
 pub use consensus::Limits;
 pub use group::{GroupId, Placement};

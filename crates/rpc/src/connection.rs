@@ -164,6 +164,13 @@ impl Connection {
         .await
     }
 
+    /// Has the caller's runtime wake its task, however busy the one that accepted it is.
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        let mut wire = self.wire.lock();
+        (wire.tick, wire.is_ticking) = (Box::pin(sleep(TICK)), false);
+        wire.stream.move_here()
+    }
+
     /// Has the next [`Self::receive`] find out whether the acceptor is still there.
     pub(crate) fn ping(&mut self) {
         self.wire.lock().signal(PING);

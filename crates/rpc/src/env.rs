@@ -25,9 +25,12 @@ pub trait Clock: Send + Sync {
 }
 
 /// Reliable, ordered bytes in both directions, until it breaks.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    /// From now on the caller's runtime watches it, and not the one that made it.
+    fn move_here(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// TCP, or a simulator's network.
 pub trait Net: Send + Sync {

@@ -163,7 +163,8 @@ impl Incoming {
     }
 
     /// Takes what [`Link`](crate::Link)s send. Each connection's messages are handled in order, and
-    /// no more is read from it until `handle` is done.
+    /// no more is read from it until `handle` is done. This may run in another runtime than the
+    /// listener, and then waits for nothing in that one.
     pub async fn receive<Message, F>(
         self,
         handle: impl Fn(Identity, Message, Bytes) -> F + Send + Sync + 'static,
@@ -175,6 +176,7 @@ impl Incoming {
         self.each(|mut connection| {
             let handle = handle.clone();
             async move {
+                connection.move_here()?;
                 loop {
                     for frame in connection.receive().await? {
                         let (message, payload) = frame.open()?;

@@ -136,6 +136,8 @@ impl Accept for mpsc::Receiver<Socket> {
     }
 }
 
+impl Stream for Socket {}
+
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -21,7 +21,7 @@ use rustls::version::TLS13;
 use rustls::{
     ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig, SignatureScheme,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Stream;
 
@@ -64,13 +64,19 @@ static ACCEPTOR: LazyLock<TlsAcceptor> = LazyLock::new(|| {
 pub async fn connect(plain: Box<dyn Stream>) -> io::Result<(Box<dyn Stream>, Binding)> {
     let stream = CONNECTOR.connect(Ipv4Addr::UNSPECIFIED.into(), plain).await?;
     let binding = binding(stream.get_ref().1)?;
-    Ok((Box::new(stream), binding))
+    Ok((Box::new(TlsStream::from(stream)), binding))
 }
 
 pub async fn accept(plain: Box<dyn Stream>) -> io::Result<(Box<dyn Stream>, Binding)> {
     let stream = ACCEPTOR.accept(plain).await?;
     let binding = binding(stream.get_ref().1)?;
-    Ok((Box::new(stream), binding))
+    Ok((Box::new(TlsStream::from(stream)), binding))
+}
+
+impl Stream for TlsStream<Box<dyn Stream>> {
+    fn move_here(&mut self) -> io::Result<()> {
+        self.get_mut().0.move_here()
+    }
 }
 
 fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {

@@ -19,6 +19,8 @@ mod patience;
 mod perform;
 mod server;
 #[cfg(test)]
+mod starving;
+#[cfg(test)]
 mod user;
 mod workload;
 mod world;

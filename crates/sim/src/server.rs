@@ -1,7 +1,7 @@
 //! The shipped servers, on simulated disks.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
@@ -44,6 +44,7 @@ pub struct Drive {
     map: Arc<Mutex<Option<Edition>>>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
+    is_starved: Arc<AtomicBool>,
     strain: Option<Strain>,
 }
 
@@ -54,6 +55,7 @@ impl Drive {
             map: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
+            is_starved: Arc::default(),
             strain: None,
         }
     }
@@ -68,6 +70,7 @@ impl Drive {
             map,
             fragments,
             sync_time: Arc::default(),
+            is_starved: Arc::default(),
             strain: None,
         }
     }
@@ -79,6 +82,12 @@ impl Drive {
     pub fn set_sync_time(&self, time: Millis) {
         self.sync_time.store(time, Relaxed);
         self.fragments.set_latency(Duration::from_millis(time));
+    }
+
+    /// Keeps its server's replicas from their turns, while the rest of that process runs.
+    #[cfg(test)]
+    pub fn starve(&self, is_starved: bool) {
+        self.is_starved.store(is_starved, Relaxed);
     }
 
     /// Flips a bit of some fragment.
@@ -132,13 +141,19 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
     if drive.strain.is_some() {
         tokio::spawn(drive.clone().keep_bursting(env.clone()));
     }
-    let platform = Arc::new(Tasks { env: env.clone(), disk: drive.replicas.clone() });
+    let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
+    let pulse = tokio::runtime::Handle::current();
     let end = match config.role {
         Role::Manager => {
-            format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)
+            format!(
+                "{:?}",
+                shoal_manager::serve(endpoint, pulse, &config, platform, || SPACE).await
+            )
         }
-        Role::Meta => format!("{:?}", shoal_meta::serve(endpoint, &config, platform, drive).await),
+        Role::Meta => {
+            format!("{:?}", shoal_meta::serve(endpoint, pulse, &config, platform, drive).await)
+        }
         Role::Object => {
             format!("{:?}", shoal_object::serve(endpoint, &config, drive.fragments).await)
         }
@@ -149,7 +164,7 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
 /// Runs each replica as a task of its process.
 struct Tasks {
     env: Env,
-    disk: MemoryDisk,
+    drive: Drive,
 }
 
 #[derive(Default)]
@@ -167,7 +182,7 @@ impl Platform for Tasks {
     }
 
     fn disk(&self) -> Arc<dyn Disk> {
-        Arc::new(self.disk.clone())
+        Arc::new(self.drive.replicas.clone())
     }
 
     fn limits(&self) -> Limits {
@@ -176,12 +191,15 @@ impl Platform for Tasks {
 
     fn spawn(&self, _: GroupId, mut work: Work) -> Waker {
         let (env, bell) = (self.env.clone(), Arc::<Bell>::default());
-        let waker = Waker::from(bell.clone());
+        let (waker, is_starved) = (Waker::from(bell.clone()), self.drive.is_starved.clone());
         tokio::spawn(async move {
             let waker = Waker::from(bell.clone());
             while let Some(due) = work(&waker) {
                 let pause = (due - env.now()).max(Duration::from_millis(1));
                 let _ = timeout(pause, bell.0.notified()).await;
+                while is_starved.load(Relaxed) {
+                    sleep(Duration::from_millis(10)).await;
+                }
             }
         });
         waker

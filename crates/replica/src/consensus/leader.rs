@@ -32,6 +32,8 @@ pub struct Leadership {
 struct Follower {
     /// When the latest heartbeat that it has echoed was sent.
     confirmed: Option<Time>,
+    /// When an echo last came, be it only a repeat.
+    heard: Option<Time>,
     applied: Option<u64>,
     is_short_of_space: bool,
     caught_up_since: Option<Time>,
@@ -62,14 +64,24 @@ impl Leadership {
 
     pub fn forget(&mut self, node: NodeId) {
         if let Some(follower) = self.followers.get_mut(&node) {
-            *follower = Follower { confirmed: follower.confirmed, ..Follower::default() };
+            *follower = Follower {
+                confirmed: follower.confirmed,
+                heard: follower.heard,
+                ..Follower::default()
+            };
         }
     }
 
-    /// The latest time since which a majority has heard from this leader.
-    fn confirmed(&self, now: Time, me: NodeId, membership: &Membership) -> Option<Time> {
+    /// The latest that `time_of` is for a majority. For this leader it is now.
+    fn of_majority(
+        &self,
+        now: Time,
+        me: NodeId,
+        membership: &Membership,
+        time_of: fn(&Follower) -> Option<Time>,
+    ) -> Option<Time> {
         let heard = |node: &NodeId| match self.followers.get(node) {
-            Some(follower) => follower.confirmed,
+            Some(follower) => time_of(follower),
             None => (*node == me).then_some(now),
         };
         let voters = &membership.voters;
@@ -111,8 +123,9 @@ impl Consensus {
     /// Whether it is in office, and a majority's promises rule out another leader at `now`.
     pub fn is_confirmed(&self, now: Time) -> bool {
         let leadership = self.leadership.as_ref().filter(|_| self.office().is_some());
-        let confirmed =
-            leadership.and_then(|it| it.confirmed(now, self.me, &self.applied.membership));
+        let confirmed = leadership.and_then(|it| {
+            it.of_majority(now, self.me, &self.applied.membership, |it| it.confirmed)
+        });
         confirmed.is_some_and(|sent| now < sent + timing::LEASE)
     }
 
@@ -166,6 +179,7 @@ impl Consensus {
 
     pub(super) fn handle_echo(&mut self, now: Time, from: NodeId, echo: Echo) {
         let Some(follower) = self.follower(from, echo.term) else { return };
+        follower.heard = Some(now);
         let sent = Time(echo.sent);
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
@@ -189,8 +203,8 @@ impl Consensus {
     pub(super) fn tick_leader(&mut self, now: Time) {
         let Some(leadership) = &mut self.leadership else { return };
         let membership = &self.applied.membership;
-        let confirmed = leadership.confirmed(now, self.me, membership);
-        let is_cut_off = now >= confirmed.unwrap_or(leadership.elected) + timing::ABDICATION;
+        let heard = leadership.of_majority(now, self.me, membership, |it| it.heard);
+        let is_cut_off = now >= heard.unwrap_or(leadership.elected) + timing::ABDICATION;
         if is_cut_off || leadership.leaving_by.is_some_and(|deadline| now >= deadline) {
             tracing::warn!(group = %self.group, is_cut_off, "stepping down");
             self.raft.become_follower(leadership.term, raft::INVALID_ID);

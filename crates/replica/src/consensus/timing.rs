@@ -8,6 +8,10 @@ const fn millis(count: u64) -> Duration {
 }
 
 pub const HEARTBEAT: Duration = millis(100);
+/// A replica that has sent no heartbeat or echo for this long has its last one repeated.
+pub const LATE: Duration = millis(200);
+/// But after this long its thread is taken to be stuck, and not starved.
+pub const STUCK: Duration = millis(10_000);
 /// How long a leader counts on an echo, from the *sending* of its heartbeat.
 pub const LEASE: Duration = millis(800);
 /// How long a follower elects nobody, from hearing its leader. It outlasts [`LEASE`] even if one

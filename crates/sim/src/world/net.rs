@@ -253,6 +253,8 @@ struct Socket {
     incoming: PipeId,
 }
 
+impl Stream for Socket {}
+
 impl AsyncRead for Socket {
     fn poll_read(
         self: Pin<&mut Self>,

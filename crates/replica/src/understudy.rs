@@ -1,0 +1,80 @@
+//! Speaks for a replica whose thread is late.
+//!
+//! A thread with much to do gets only its share of a crowded machine, so one turn can outlast an
+//! election's timeout. Its last heartbeats or echo are then sent again, by a thread that has little to
+//! do and so is soon run. The network may repeat any message, so this is safe. It renews no lease, and
+//! only tells the others that the process lives.
+
+use std::time::Duration;
+
+use shoal_proto::{NodeId, Time};
+
+use crate::Message;
+use crate::consensus::timing::{HEARTBEAT, LATE, STUCK};
+use crate::message::Body;
+
+#[derive(Default)]
+pub struct Understudy {
+    lines: Vec<(NodeId, Message)>,
+    spoken: Time,
+}
+
+impl Understudy {
+    /// How often [`Self::repeat`] is due.
+    pub const PERIOD: Duration = HEARTBEAT;
+
+    pub fn is_line(message: &Message) -> bool {
+        matches!(message.body, Body::Heartbeat(_) | Body::Echo(_))
+    }
+
+    /// Learns the lines of a turn that ends now, and whose successor is `due`.
+    pub fn listen(&mut self, now: Time, due: Time, lines: Vec<(NodeId, Message)>) {
+        if !lines.is_empty() {
+            (self.lines, self.spoken) = (lines, now);
+        } else if due > self.spoken + HEARTBEAT {
+            // A leader would be due in time for new ones.
+            self.lines.retain(|(_, line)| !matches!(line.body, Body::Heartbeat(_)));
+        }
+    }
+
+    /// An echo is owed only while messages are waiting.
+    pub fn repeat(&self, now: Time, has_unread: bool) -> Vec<(NodeId, Message)> {
+        let is_late = (LATE..STUCK).contains(&(now - self.spoken));
+        let is_owed = |line: &Message| has_unread || matches!(line.body, Body::Heartbeat(_));
+        self.lines.iter().filter(|(_, line)| is_late && is_owed(line)).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GroupId;
+    use crate::message::{Heartbeat, Incarnation};
+
+    fn at(millis: u64) -> Time {
+        Time(Duration::from_millis(millis))
+    }
+
+    fn of_a_leader() -> Understudy {
+        let heartbeat = Heartbeat { term: 2, committed: 1, everyone_has: 1, sent: Duration::ZERO };
+        let (sender, body) = (Incarnation(1), Body::Heartbeat(heartbeat));
+        let line = Message { group: GroupId(0), sender, receiver: None, body };
+        let mut understudy = Understudy::default();
+        understudy.listen(at(0), at(10), vec![(NodeId(1), line)]);
+        understudy
+    }
+
+    #[test]
+    fn a_leader_is_spoken_for_while_it_is_late_and_not_once_it_is_stuck() {
+        let repeats =
+            [100, 200, 9999, 10_000].map(|now| of_a_leader().repeat(at(now), false).len());
+        assert_eq!(repeats, [0, 1, 1, 0]);
+    }
+
+    #[test]
+    fn a_leader_that_has_stepped_down_is_not_spoken_for() {
+        let mut understudy = of_a_leader();
+        understudy.listen(at(10), at(1000), Vec::new());
+        assert!(understudy.repeat(at(500), true).is_empty());
+    }
+}
