@@ -99,6 +99,8 @@ It found:
 - **`shoal status` told a user without the key that the cluster was not healthy.**
 - **The 27 verbs under `bench`, `check`, `local` and `server` had no example** in their help or manual
   pages. They now share their command's, and a test gives every example to the parser.
+- **The recipe for moving a manager stopped at its first restart**, to wait for a health that comes only once
+  both other managers have restarted. This was tried apart, on five namespaces, with the recipe that needs no systemd.
 
 No Grafana has drawn the dashboard. A test gives every panel's query to a real Prometheus that
 watches a cluster, and wants a series with the label that the legend names. It used to want only that the
