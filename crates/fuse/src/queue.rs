@@ -8,6 +8,7 @@
 
 use std::ffi::CStr;
 use std::os::unix::fs::FileExt;
+use std::time::Instant;
 
 use futures_util::future::join_all;
 use procfs::process::{Process, Syscall};
@@ -19,7 +20,7 @@ use crate::volume::Volume;
 impl Volume {
     /// For the thread that has the lock of `dir`, and is about to wait for a shard.
     pub fn look_ahead(&self, caller: &Caller, dir: FileId) {
-        let waiting = self.walks.notice_arrivals(dir);
+        let waiting = self.walks.notice_queue(Instant::now(), dir);
         if waiting.is_empty() {
             return;
         }

@@ -4,6 +4,8 @@
 //! them. With other clients about, that is not so. A thread's last lookups are all that ties a
 //! request to the one before it.
 
+use std::time::{Duration, Instant};
+
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use shoal_proto::{FileId, Name};
@@ -12,6 +14,9 @@ use shoal_proto::{FileId, Name};
 const MOST_TRAILS: usize = 1 << 16;
 /// How many of the latest trails may be of threads that queue for a directory.
 const LONGEST_QUEUE: usize = 256;
+/// A thread that still queues after this long is noticed again. What was looked up for it is lost
+/// when the directory splits or a lease lapses, and a checkpoint brings both.
+const NOTICE_PERIOD: Duration = Duration::from_millis(100);
 
 /// By thread, oldest first.
 #[derive(Default)]
@@ -30,8 +35,8 @@ pub struct Trail {
     last: Option<(FileId, Name, Option<FileId>)>,
     /// What the name before that stood for.
     earlier: Option<FileId>,
-    /// [`Walks::notice_arrivals`] has told of `last`.
-    is_noticed: bool,
+    /// When [`Walks::notice_queue`] last told of it.
+    noticed: Option<Instant>,
 }
 
 impl Walks {
@@ -41,21 +46,26 @@ impl Walks {
 
     pub fn record(&self, thread: u32, trail: Trail) {
         let mut trails = self.0.lock();
-        trails.insert(thread, Trail { is_noticed: false, ..trail });
+        trails.insert(thread, Trail { noticed: None, ..trail });
         if trails.len() > MOST_TRAILS {
             trails.pop_front();
         }
     }
 
-    /// The threads that have walked into `dir`, and done nothing since. Each is told of once.
-    pub fn notice_arrivals(&self, dir: FileId) -> Vec<u32> {
+    /// The threads that have walked into `dir`, and done nothing since. Each is told of once in
+    /// a [`NOTICE_PERIOD`].
+    pub fn notice_queue(&self, now: Instant, dir: FileId) -> Vec<u32> {
         let mut trails = self.0.lock();
         let latest = trails.iter_mut().rev().take(LONGEST_QUEUE);
-        let new = latest.filter_map(|(thread, trail)| {
+        let due = latest.filter_map(|(thread, trail)| {
             let has_arrived = trail.last.as_ref()?.2 == Some(dir);
-            (has_arrived && !std::mem::replace(&mut trail.is_noticed, true)).then_some(*thread)
+            let is_due = trail.noticed.is_none_or(|noticed| now >= noticed + NOTICE_PERIOD);
+            (has_arrived && is_due).then(|| {
+                trail.noticed = Some(now);
+                *thread
+            })
         });
-        new.collect()
+        due.collect()
     }
 }
 
@@ -83,6 +93,19 @@ impl Trail {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_is_noticed_now_and_then_for_as_long_as_it_queues() {
+        let (walks, dir, now) = (Walks::default(), FileId(7), Instant::now());
+        let mut trail = Trail::default();
+        trail.extend(FileId::ROOT, &Name::new("run").unwrap(), Some(dir));
+        walks.record(17, trail);
+        assert_eq!(walks.notice_queue(now, dir), [17]);
+        assert!(walks.notice_queue(now + NOTICE_PERIOD / 2, dir).is_empty());
+        assert_eq!(walks.notice_queue(now + NOTICE_PERIOD, dir), [17]);
+        walks.take(17);
+        assert!(walks.notice_queue(now + 2 * NOTICE_PERIOD, dir).is_empty());
+    }
 
     #[test]
     fn a_renames_source_is_remembered_while_its_target_is_looked_up_again() {
