@@ -8,9 +8,9 @@ use std::vec::Drain;
 use parking_lot::Mutex;
 use shoal_config::NodeConfig;
 use shoal_node::Peers;
-use shoal_proto::meta::{Body, Refusal, Request, ToShard};
+use shoal_proto::meta::{Body, Refusal, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
-use shoal_relay::{Inbound, Outbound, Relay, Shards};
+use shoal_relay::{Haste, Inbound, Outbound, Relay, Shards};
 use shoal_replica::{GroupId, Message, Owner, Priority, Rejected, Replicas};
 use shoal_rpc::{Endpoint, Env};
 use shoal_shard::{Config, Input, Output, Shard};
@@ -37,13 +37,16 @@ impl Shards for Intake {
     fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
         // Requests that are already taken wait for releases and for peers, so those go first.
         let (priority, input) = match inbound {
-            Inbound::Client(session, message) => {
-                let priority = match &message {
-                    ToShard::Release(_) => Priority::Urgent,
-                    ToShard::Request(Request { body: Body::Query(_), .. }) => Priority::Read,
-                    ToShard::Request(_) => Priority::Normal,
+            Inbound::Request(session, request, haste) => {
+                let priority = match (&request.body, haste) {
+                    (Body::Query(_), _) => Priority::Read,
+                    (Body::Change(..), Haste::Lone) => Priority::Lone,
+                    (Body::Change(..), _) => Priority::Normal,
                 };
-                (priority, Input::Client(session, message))
+                (priority, Input::Client(session, ToShard::Request(request)))
+            }
+            Inbound::Release(session, locks) => {
+                (Priority::Urgent, Input::Client(session, ToShard::Release(locks)))
             }
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shoal_proto::codec::{self, Malformed};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::meta::{Refusal, Reply, ToShard};
+use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::{Errno, NodeId, ShardId, Time};
 use shoal_rpc::{
     Closed, Connection, Endpoint, Frame, Frames, Identity, Lane, Link, LinkEvent, Listener, Outbox,
@@ -91,7 +91,7 @@ impl Driver {
         let mut refusals = Vec::new();
         for (shard, sender, payload) in leftovers.deliveries {
             if let Err(refusal) = self.deliver(shard, sender, payload)
-                && let Sender::Requester(session, seq) = sender
+                && let Sender::Requester(session, seq, _) = sender
             {
                 let reply = Reply { seq, result: Err(refusal), grant: None };
                 refusals.push((shard, Emitted::reply(session, &reply)));
@@ -125,10 +125,12 @@ impl Driver {
 
     fn deliver(&self, shard: ShardId, sender: Sender, payload: Bytes) -> Result<(), Refusal> {
         let input = match sender {
-            Sender::Requester(session, _) => codec::decode(&payload)
-                .map(|request| Inbound::Client(session, ToShard::Request(request))),
-            Sender::Releaser(session) => codec::decode(&payload)
-                .map(|locks| Inbound::Client(session, ToShard::Release(locks))),
+            Sender::Requester(session, _, haste) => {
+                codec::decode(&payload).map(|request| Inbound::Request(session, request, haste))
+            }
+            Sender::Releaser(session) => {
+                codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
+            }
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
             Sender::Relays(called) => Ok(Inbound::AllPresent(called)),
         };

@@ -24,13 +24,15 @@ mod wiring;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shoal_proto::lock::Release;
 use shoal_proto::map::{ClusterMap, Fences};
-use shoal_proto::meta::{FromShard, Refusal, ToShard};
+use shoal_proto::meta::{FromShard, Refusal, Request};
 use shoal_proto::{SessionId, ShardId, Term, Time};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::driver::Driver;
+pub use crate::pacer::Haste;
 use crate::router::Emitted;
 
 /// The replicas on this server.
@@ -43,7 +45,8 @@ pub trait Shards: Send + Sync + 'static {
 /// What a relay has for a shard on this server.
 #[derive(Debug)]
 pub enum Inbound {
-    Client(SessionId, ToShard),
+    Request(SessionId, Request, Haste),
+    Release(SessionId, Vec<Release>),
     /// From this other shard.
     Peer(ShardId, Bytes),
     /// Every relay that may have sessions has answered the [`Outbound::RollCall`] of this time.

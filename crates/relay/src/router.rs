@@ -18,7 +18,7 @@ use crate::front::{Answered, Arrival, Front, Held, Key, Place};
 use crate::gate::Gate;
 use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
-use crate::pacer::{Linger, Urgency};
+use crate::pacer::{Haste, Linger, Urgency};
 use crate::passes::Passes;
 use crate::touch::Touch;
 
@@ -63,7 +63,7 @@ pub trait Wires {
 /// Who sent a shard a payload, which also says what the payload is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
-    Requester(SessionId, RequestSeq),
+    Requester(SessionId, RequestSeq, Haste),
     Releaser(SessionId),
     Shard(ShardId),
     /// All relays, in answer to the roll call of this time. There is no payload.
@@ -240,7 +240,7 @@ impl<W: Wires> Router<W> {
         match hop {
             Hop::Request { session, shard, seq, haste } => {
                 self.back.note(now, session, seq, shard, Origin { relay: server, lane, haste });
-                self.wires.deliver(shard, Sender::Requester(session, seq), payload);
+                self.wires.deliver(shard, Sender::Requester(session, seq, haste), payload);
             }
             Hop::Reply { session, seq, fate } => {
                 self.settle(now, server, (session, seq), fate, &payload)

@@ -1,6 +1,6 @@
 //! A node's replicas, each with its queues and a thread of control of its own.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -12,11 +12,10 @@ use shoal_proto::{Membership, NodeId, Time};
 use shoal_rpc::Env;
 
 use crate::disk::Disk;
+use crate::inputs::{Inputs, Priority};
 use crate::understudy::Understudy;
 use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
 
-/// How many inputs of each priority may wait for a group.
-const QUEUED_INPUTS: usize = 1 << 16;
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
 /// A turn takes no more inputs after this long, so that no load can delay a heartbeat.
@@ -60,20 +59,6 @@ pub trait Platform: Send + Sync {
     fn spawn(&self, group: GroupId, work: Work) -> Waker;
 }
 
-/// Which of a group's queues an input waits in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// Goes first, and is taken even while the log is behind. For inputs that others wait on.
-    Urgent,
-    /// Adds nothing to the log, so need not wait for it. Takes turns with `Normal`, so that neither
-    /// queues behind a flood of the other.
-    Read,
-    Normal,
-}
-
-/// A queue for each [`Priority`].
-type Queues<Input> = [VecDeque<Input>; 3];
-
 /// An input that was not taken.
 #[derive(Debug)]
 pub enum Rejected<Input> {
@@ -105,7 +90,7 @@ struct Handle<Input> {
 struct Mailbox<Input> {
     messages: Vec<(NodeId, Message)>,
     message_bytes: usize,
-    inputs: Queues<Input>,
+    inputs: Inputs<Input>,
     placement: Option<Placement>,
     hearsay: Option<Membership>,
     is_vouched: bool,
@@ -175,14 +160,8 @@ impl<M: Machine> Replicas<M> {
         let Some(handle) = directory.running.get(&group) else {
             return Err(Rejected::Absent(input));
         };
-        let mut mailbox = handle.mailbox.lock();
-        let queue = &mut mailbox.inputs[priority as usize];
-        if queue.len() >= QUEUED_INPUTS {
-            return Err(Rejected::Full(input));
-        }
-        queue.push_back(input);
-        let is_first = queue.len() == 1;
-        drop(mailbox);
+        let is_first =
+            handle.mailbox.lock().inputs.push(priority, input).map_err(Rejected::Full)?;
         if is_first {
             handle.waker.wake_by_ref();
         }
@@ -231,7 +210,7 @@ impl<M: Machine> Replicas<M> {
         let mailbox = Arc::new(Mutex::new(Mailbox {
             messages: Vec::new(),
             message_bytes: 0,
-            inputs: Queues::default(),
+            inputs: Inputs::new(),
             placement: directory.placements.get(&group).cloned(),
             hearsay: directory.hearsay.get(&group).cloned(),
             is_vouched: false,
@@ -246,7 +225,7 @@ impl<M: Machine> Replicas<M> {
             owner: self.owner.clone(),
             mailbox: mailbox.clone(),
             replica: None,
-            inputs: Queues::default(),
+            inputs: Inputs::new(),
             leader: None,
             reported: Time::default(),
         };
@@ -274,15 +253,12 @@ struct Worker<M: Machine> {
     /// Opened by the first turn, so that a node's replicas load side by side.
     replica: Option<Replica<M>>,
     /// Taken from the mailbox, and not yet handled.
-    inputs: Queues<M::Input>,
+    inputs: Inputs<M::Input>,
     leader: Option<NodeId>,
     reported: Time,
 }
 
 impl<M: Machine> Worker<M> {
-    /// How many inputs of each priority are taken from the mailbox ahead of a turn.
-    const BATCH: usize = 1024;
-
     fn turn(&mut self, waker: &Waker) -> Option<Time> {
         let (group, platform) = (self.group, self.platform.as_ref());
         let replica = self.replica.get_or_insert_with(|| {
@@ -304,8 +280,7 @@ impl<M: Machine> Worker<M> {
         mailbox.message_bytes = 0;
         let (placement, hearsay) = (mailbox.placement.take(), mailbox.hearsay.take());
         let is_vouched = std::mem::take(&mut mailbox.is_vouched);
-        let is_left: [bool; 3] =
-            std::array::from_fn(|at| Self::refill(&mut self.inputs[at], &mut mailbox.inputs[at]));
+        self.inputs.refill(&mut mailbox.inputs);
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
@@ -317,20 +292,10 @@ impl<M: Machine> Worker<M> {
             replica.vouch(now);
         }
         let has_room = replica.has_room();
-        let (mut end, mut is_reads_turn) = (None, false);
-        let [urgent, reads, normal] = &mut self.inputs;
+        let mut end = None;
         let inputs = std::iter::from_fn(|| {
-            let has_normal = has_room && !normal.is_empty();
-            let is_idle = urgent.is_empty() && reads.is_empty() && !has_normal;
-            if is_idle
-                || platform.env().now() >= *end.get_or_insert_with(|| platform.env().now() + TURN)
-            {
-                return None;
-            }
-            is_reads_turn = !(reads.is_empty() || is_reads_turn && has_normal);
-            urgent
-                .pop_front()
-                .or_else(|| if is_reads_turn { reads.pop_front() } else { normal.pop_front() })
+            let now = self.inputs.has_next(has_room).then(|| platform.env().now())?;
+            (now < *end.get_or_insert(now + TURN)).then(|| self.inputs.pop(has_room))?
         });
         let deadline = replica.turn(now, platform.env().wall(), inputs);
 
@@ -356,18 +321,9 @@ impl<M: Machine> Worker<M> {
             self.reported = now;
         }
 
-        let [has_urgent, has_reads, has_normal] =
-            std::array::from_fn(|at| is_left[at] || !self.inputs[at].is_empty());
-        Some(if has_urgent || has_reads || (has_normal && replica.has_room()) {
-            now
-        } else {
-            deadline
-        })
-    }
-
-    /// Says whether any are left waiting.
-    fn refill(batch: &mut VecDeque<M::Input>, waiting: &mut VecDeque<M::Input>) -> bool {
-        batch.extend(waiting.drain(..waiting.len().min(Self::BATCH - batch.len())));
-        !waiting.is_empty()
+        let has_room = replica.has_room();
+        let has_next =
+            self.inputs.has_next(has_room) || self.mailbox.lock().inputs.has_next(has_room);
+        Some(if has_next { now } else { deadline })
     }
 }

@@ -14,6 +14,7 @@ mod consensus;
 pub mod disk;
 mod group;
 mod host;
+mod inputs;
 pub mod memory;
 mod message;
 mod native;
@@ -23,7 +24,8 @@ mod understudy;
 
 pub use consensus::Limits;
 pub use group::{GroupId, Placement};
-pub use host::{Owner, Platform, Priority, Rejected, Replicas, Work};
+pub use host::{Owner, Platform, Rejected, Replicas, Work};
+pub use inputs::Priority;
 pub use message::{Message, Parcel};
 pub use native::{Native, OpenError};
 pub use replica::{Replica, Setup};

@@ -10,12 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
 use shoal_proto::lock::{FileLock, LockFamily, LockKey, LockMode, Release, Stamp};
-use shoal_proto::meta::{
-    Answer, Body, Change, FromShard, NewNode, Query, Refusal, ToShard, XattrMode,
-};
+use shoal_proto::meta::{Answer, Body, Change, FromShard, NewNode, Query, Refusal, XattrMode};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, NodeId, ShardId, Slot, Term};
-use shoal_relay::{Inbound, Outbound};
+use shoal_relay::{Haste, Inbound, Outbound};
 use shoal_rpc::PATIENCE;
 use shoal_session::{Outcome, Session};
 use tokio::time::{Instant, sleep};
@@ -48,6 +46,18 @@ async fn start() -> (World, Session) {
     let world = World::start().await;
     let (session, _) = world.open(RoutePolicy::Relay).await;
     (world, session)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_is_told_whether_a_request_came_alone() {
+    let (mut world, session) = start().await;
+    for (count, haste) in [(1, Haste::Lone), (3, Haste::Burst)] {
+        let _calls = Vec::from_iter((0..count).map(|_| change(&session, SHARD)));
+        for _ in 0..count {
+            let Inbound::Request(.., told) = world.next().await.input else { panic!() };
+            assert_eq!(told, haste);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -294,10 +304,11 @@ async fn recalls_releases_and_peers_find_their_way() {
     world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(locks.clone())));
     assert_eq!(recalls.next().await, Some((SHARD, locks.clone())));
     session.release(SHARD, locks.clone());
-    let Delivery { server: 1, input: Inbound::Client(_, released), .. } = world.next().await else {
+    let Delivery { server: 1, input: Inbound::Release(_, released), .. } = world.next().await
+    else {
         panic!()
     };
-    assert_eq!(released, ToShard::Release(locks));
+    assert_eq!(released, locks);
 
     world.emit(1, SHARD, Outbound::Peer(ShardId(3), "prepare".into()));
     let Delivery { server: 3, input: Inbound::Peer(SHARD, message), .. } = world.next().await

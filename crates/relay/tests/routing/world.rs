@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shoal_config::{ClusterId, RoutePolicy, ServerKeys};
 use shoal_proto::manager::{self, REPORT_PERIOD};
 use shoal_proto::map::{ClusterMap, Fences, Node, Role};
-use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request, ToShard};
+use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request};
 use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
@@ -40,7 +40,7 @@ pub struct Delivery {
 
 impl Delivery {
     pub fn request(&self) -> (SessionId, &Request) {
-        let Inbound::Client(session, ToShard::Request(request)) = &self.input else {
+        let Inbound::Request(session, request, _) = &self.input else {
             panic!("{:?} is not a request", self.input)
         };
         (*session, request)
