@@ -83,4 +83,19 @@ shard, and a reader asked for them 0 to 2 s after the fault:
 waits until about 3.1 s, and not 2.3 s. Creates, closes and lookups of names wait no longer than before.
 
 **Not cured:** a writer that the network parts from a relay that lives, or whose relay it parts from the shard and not
-from the writer for over 3 s. Those count as out of reach.
+from the writer for over 3 s. Those count as out of reach. In the same simulator, a server that is cut off from
+everybody for 0.9, 1.2 and 1.8 s gave 35, 25 and 14 wrong answers of 504, and for 5 s none:
+it is back in time to answer the roll, before its sessions are heard. Cut off from the other servers alone for 5 s, it gave 144.
+
+## A writer in arrears
+
+A review of the roll call found four more bugs, each now a story in `sim/src/writers.rs`. The first two need no fault, and were
+as old as the `Write` lock. Every test had followed *one* file of a writer, and the random workload does not judge unflushed bytes.
+Both come of the rule that a session which owes an answer gets no grant.
+
+| bug | before | cure |
+|---|---|---|
+| A reader goes through 200 open files of one writer, as `ls -l` does. The writer nearly always owes an answer, is never renewed, and is dropped as silent. | up to 110 of 200 sizes were 0 | An answer counts as a sign of life. Not if it passes over an older recall, or one stuck commit could hold a reader for good. |
+| A writer appends to 8 logs that are followed. While it owes one it is refused the lock of the next, and writes without. | 24 to 61 of 320 sizes were stale | It gets those locks, in a grant that renews nothing. Recording them without telling it would have needed no change of the wire, but nobody would have given them back. |
+| A shard's thread is starved while its relay runs. A `stat` is ahead of the renewal in the queue, and every relay answers the roll. | 48 of 504 wrong after 1.1 s | A shard that has not served for 0.4 s excuses those who fell due meanwhile. |
+| A server that was forgotten runs on. It announces itself, is never called, and so is always missing. | a stuck writer cost 3.2 s, for good | Only servers on the map are awaited. |

@@ -78,6 +78,9 @@ struct Lease {
     /// The client stops trusting its locks no later than this. It does not move while a recall
     /// is unanswered.
     ends: Time,
+    /// As a writer it is silent from then on. An answer to a recall moves this too, unless it passes
+    /// over an older one: who is asked for file after file always owes one, and is never renewed.
+    silent_from: Time,
     /// Unanswered recalls, with the stamp of the grant that each is to end.
     recalls: BTreeMap<LockKey, (Stamp, Round)>,
     recall_at: Time,
@@ -86,7 +89,12 @@ struct Lease {
 impl Lease {
     /// When a writer would be heard again, had its relay died.
     fn detour(&self) -> Range<Time> {
-        self.ends..self.ends + DETOUR
+        self.silent_from..self.silent_from + DETOUR
+    }
+
+    fn owes_writes_from_before(&self, round: Round) -> bool {
+        let writes = LockKey::Write(FileId(0))..=LockKey::Write(FileId(u64::MAX));
+        self.recalls.range(writes).any(|(_, (_, asked))| *asked < round)
     }
 }
 
@@ -155,36 +163,51 @@ impl LockTable {
         self.poll_at = Some(called);
     }
 
+    /// To be called in every turn in which the shard can renew leases.
+    pub fn note_serving(&mut self, now: Time) {
+        self.roll.note_serving(now);
+    }
+
     /// Renews a lease and grants those of `wanted` that nothing stands against.
     ///
-    /// A session that owes an answer gets nothing. Otherwise it could miss the recall, and have
-    /// an unrelated reply keep the dead lock alive.
+    /// A session that owes an answer is not renewed. Otherwise it could miss the recall, and have
+    /// an unrelated reply keep the dead lock alive. It still gets the `Write` locks that it does not
+    /// owe, since it would write without them, and no reader would ask for those bytes.
     pub fn grant(
         &mut self,
         now: Time,
         session: SessionId,
         wanted: impl IntoIterator<Item = LockKey>,
     ) -> Option<Grant> {
-        if self.owing.contains(&session) {
+        let owed = self.owing.contains(&session).then(|| &self.leases[&session].recalls);
+        let is_granted = |key: &LockKey| match owed {
+            Some(owed) => matches!(key, LockKey::Write(_)) && !owed.contains_key(key),
+            None => self.may_grant(session, *key),
+        };
+        let locks: smallvec::SmallVec<_> = wanted.into_iter().filter(is_granted).collect();
+        let is_in_arrears = owed.is_some();
+        if is_in_arrears && locks.is_empty() {
             return None;
         }
         self.last_stamp.serial += 1;
         let stamp = self.last_stamp;
-        let locks: smallvec::SmallVec<_> =
-            wanted.into_iter().filter(|key| self.may_grant(session, *key)).collect();
         self.held.extend(locks.iter().map(|key| ((*key, session), stamp.serial)));
         let lease = self.leases.entry(session).or_insert_with(|| Lease {
             epoch: stamp,
             first_serial: stamp.serial,
             ends: now,
+            silent_from: now,
             recalls: BTreeMap::new(),
             recall_at: now,
         });
-        lease.ends = now + LEASE_WITH_DRIFT;
+        if !is_in_arrears {
+            lease.ends = now + LEASE_WITH_DRIFT;
+            lease.silent_from = lease.ends;
+        }
         // Those who keep asking for more are then to give their oldest back. Otherwise the table
         // would fill with locks on files that were read once, and leave none for anybody's paths.
         let is_scarce = self.held.len() > self.room / 4 * 3;
-        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce })
+        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce, is_in_arrears })
     }
 
     fn may_grant(&self, session: SessionId, key: LockKey) -> bool {
@@ -236,9 +259,7 @@ impl LockTable {
         let holders: Vec<_> = self.holders(scope).filter(|held| Some(held.1) != spared).collect();
         for (key, session, serial) in holders {
             self.held.remove(&(key, session));
-            let has_lapsed =
-                self.is_valid(key, session, serial) && self.leases[&session].ends <= now;
-            if has_lapsed {
+            if self.is_valid(key, session, serial) && self.leases[&session].ends <= now {
                 self.void(now, session);
             }
             if !self.is_valid(key, session, serial) {
@@ -246,8 +267,9 @@ impl LockTable {
             }
             let lease = self.leases.get_mut(&session).expect("a valid lock has a lease");
             lease.recalls.insert(key, (Stamp { serial, ..self.last_stamp }, self.last_round));
-            if self.owing.insert(session) || !has_lapsed {
-                lease.recall_at = if has_lapsed { now + ROLL_FIRST } else { now };
+            let is_silent = lease.silent_from <= now;
+            if self.owing.insert(session) || !is_silent {
+                lease.recall_at = if is_silent { now + ROLL_FIRST } else { now };
             }
             self.recalled.insert((key, self.last_round, session));
             self.poll_at = Some(now);
@@ -280,7 +302,7 @@ impl LockTable {
         }
     }
 
-    pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
+    pub fn release(&mut self, now: Time, session: SessionId, Release { key, stamp }: Release) {
         // A release that is older than the grant is of an earlier lock on the same thing.
         let term = self.last_stamp.term;
         if self.held.get(&(key, session)).is_some_and(|&serial| Stamp { term, serial } <= stamp) {
@@ -290,6 +312,9 @@ impl LockTable {
             && granted <= stamp
         {
             lease.recalls.remove(&key);
+            if !lease.owes_writes_from_before(round) {
+                lease.silent_from = now + LEASE_WITH_DRIFT;
+            }
             if lease.recalls.is_empty() {
                 self.owing.remove(&session);
             }
@@ -313,11 +338,11 @@ impl LockTable {
                         lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
                     recalls.push((session, owed.collect()));
                 }
-                let mut due = lease.recall_at.min(lease.ends);
-                if lease.ends <= now {
+                if lease.silent_from <= now {
                     self.roll.want();
-                    due = lease.recall_at.min(now + ROLL_FIRST);
                 }
+                let next_end = [lease.ends, lease.silent_from].into_iter().find(|end| now < *end);
+                let due = lease.recall_at.min(next_end.unwrap_or(now + ROLL_FIRST));
                 self.poll_at = Some(self.poll_at.map_or(due, |other| other.min(due)));
             }
         }
@@ -414,7 +439,8 @@ impl LockTable {
         if self.sweep_from.is_none() {
             let is_crowded = self.held.len() > self.room / 2;
             let patience = if is_crowded { DETOUR } else { IDLE_LEASE };
-            self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
+            self.leases
+                .retain(|_, lease| now < lease.silent_from + patience || !lease.recalls.is_empty());
         }
     }
 }

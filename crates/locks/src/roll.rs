@@ -3,13 +3,17 @@
 //! A writer whose relay dies without a sound needs longer than a lease to find another. Giving it up
 //! would hide its bytes from readers, and waiting as long for every silent writer would let a stuck
 //! one hold them up. So the roll of the relays is called, and only if one is missing is there a wait.
+//! The silence may also be the shard's own: while it serves nobody, no lease can be renewed.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use shoal_proto::Time;
+use shoal_proto::time::RECOVERY;
 
 const CALL_PERIOD: Duration = Duration::from_millis(100);
+/// A shard that has not served for this long may have cost a writer its lease.
+const ABSENT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Roll {
@@ -17,12 +21,28 @@ pub struct Roll {
     complete: Time,
     next_call: Time,
     is_wanted: bool,
+    served: Option<Time>,
+    last_absence: Range<Time>,
 }
 
 impl Roll {
     /// Whether a writer may yet come that is due at the start of `span`, and by a detour at its end.
     pub fn excuses(&self, now: Time, span: &Range<Time>) -> bool {
-        now < span.start || (now < span.end && self.complete < span.start)
+        let absence = self.absence(now);
+        let was_kept_waiting = absence.start < span.start && now < absence.end;
+        now < span.start || (now < span.end && self.complete < span.start) || was_kept_waiting
+    }
+
+    pub fn note_serving(&mut self, now: Time) {
+        (self.last_absence, self.served) = (self.absence(now), Some(now));
+    }
+
+    /// From when the shard last stopped serving, until writers will have been heard again.
+    fn absence(&self, now: Time) -> Range<Time> {
+        match self.served {
+            Some(served) if now - served > ABSENT => served..now + RECOVERY,
+            _ => self.last_absence.clone(),
+        }
     }
 
     /// Somebody waits for a writer that is overdue.

@@ -24,7 +24,7 @@ fn a_lock_that_is_given_back_clears_the_way_and_spares_the_lease() {
     assert_eq!(table.poll(at(10)).recalls, [(HOLDER, vec![release])]);
     assert!(!table.is_clear(SCOPE, round));
 
-    table.release(HOLDER, release);
+    table.release(at(0), HOLDER, release);
     assert!(table.is_clear(SCOPE, round));
     assert!(table.poll(at(20)).cleared.contains(&SCOPE));
     assert_eq!(table.grant(at(20), HOLDER, []).unwrap().epoch, grant.epoch);
@@ -56,9 +56,9 @@ fn a_lapsed_holder_costs_nothing_but_loses_every_lock() {
 fn a_late_release_does_not_end_a_newer_grant() {
     let (mut table, old) = table_with_holder();
     table.grant(at(5), HOLDER, [KEY]).unwrap();
-    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(at(0), HOLDER, Release { key: KEY, stamp: old.stamp });
     let round = table.recall(at(10), SCOPE, None);
-    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(at(0), HOLDER, Release { key: KEY, stamp: old.stamp });
     assert!(!table.is_clear(SCOPE, round));
 }
 
@@ -144,6 +144,21 @@ fn a_writer_with_an_excuse_loses_its_other_locks_on_time_and_holds_up_no_change(
 
     let round = table.recall(at(1200), Scope::One(WRITE), None);
     assert!(!table.is_clear(Scope::One(WRITE), round));
-    table.release(HOLDER, Release { key: WRITE, stamp: grant.stamp });
+    table.release(at(1200), HOLDER, Release { key: WRITE, stamp: grant.stamp });
     assert!(table.grant(at(2000), HOLDER, []).unwrap().epoch > grant.stamp);
+}
+
+#[test]
+fn a_writer_in_arrears_gets_new_locks_but_holds_up_a_reader_no_longer_by_answering_for_those() {
+    let (mut table, other) = (LockTable::new(Term(1), LOCK_ROOM), LockKey::Write(FileId(10)));
+    table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    let round = table.recall(at(500), Scope::One(WRITE), None);
+    let grant = table.grant(at(900), HOLDER, [KEY, WRITE, other]).unwrap();
+    assert!(grant.is_in_arrears && *grant.locks == [other]);
+
+    table.recall(at(1000), Scope::One(other), None);
+    table.release(at(1000), HOLDER, Release { key: other, stamp: grant.stamp });
+    table.all_relays_answered(at(1100));
+    table.poll(at(1100));
+    assert!(table.is_clear(Scope::One(WRITE), round));
 }

@@ -40,6 +40,8 @@ pub struct Grant {
     pub locks: SmallVec<[LockKey; 4]>,
     /// The shard is running out of room for locks, so the session should give up more than it gets.
     pub is_scarce: bool,
+    /// The session owes the answer to a recall, so this renews nothing and has only `Write` locks.
+    pub is_in_arrears: bool,
 }
 
 /// Ends a lock that was granted at or before `stamp`. A shard sends it to call the lock back. A

@@ -13,6 +13,8 @@ pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(1100);
 /// How much later than its lease's end a writer is heard again, if its relay dies without a sound:
 /// its patience with that silence, and time to commit by another.
 pub const DETOUR: Duration = Duration::from_millis(2200);
+/// How long sessions need to be heard again, once what had stopped runs or has hung up on them.
+pub const RECOVERY: Duration = Duration::from_millis(500);
 /// How often a client shows that its session lives.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::time::RECOVERY;
 use shoal_proto::{NodeId, Time};
 
 use crate::router::TICK;
 
 /// A relay that is unheard for so long has no sessions left.
 const DESERTED: Duration = Duration::from_secs(5);
-/// How long sessions need to be heard again, once their relay runs or has hung up on them.
-const RECOVERY: Duration = Duration::from_millis(500);
 /// A tick this late tells of a stop that may have cost a session its lease.
 const LATE: Duration = Duration::from_millis(200);
 
@@ -31,8 +31,15 @@ struct Attendee {
 }
 
 impl Attendance {
+    /// Only these are called. One that was struck from the map may run on, and would be awaited for good.
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        let relays = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
+        self.relays =
+            relays.map(|(id, _)| (*id, self.relays.remove(id).unwrap_or_default())).collect();
+    }
+
     pub fn hear(&mut self, now: Time, relay: NodeId) {
-        self.relays.entry(relay).or_default().awaited_until = now + DESERTED;
+        self.relays.entry(relay).and_modify(|it| it.awaited_until = now + DESERTED);
     }
 
     /// `relay` has hung up, and so its sessions know that it is gone.

@@ -351,6 +351,7 @@ impl<W: Wires> Router<W> {
         if is_news {
             self.map = Some((map.epoch, codec::encode(map).into()));
             self.touch.set_map(map);
+            self.attendance.set_map(map);
         }
         is_news
     }

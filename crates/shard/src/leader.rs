@@ -165,11 +165,16 @@ impl Turn<'_, '_> {
         let mut request = match message {
             ToShard::Request(request) => request,
             ToShard::Release(locks) => {
-                return locks.into_iter().for_each(|lock| self.leader.locks.release(session, lock));
+                return locks
+                    .into_iter()
+                    .for_each(|lock| self.leader.locks.release(self.cx.now, session, lock));
             }
         };
         self.leader.tally.count(&request);
-        request.released.drain(..).for_each(|lock| self.leader.locks.release(session, lock));
+        request
+            .released
+            .drain(..)
+            .for_each(|lock| self.leader.locks.release(self.cx.now, session, lock));
         let Request { seq, mut caller, body, .. } = request;
         let asker = Asker { session, seq };
         if !self.leader.unanswered.insert(asker) {
@@ -237,6 +242,7 @@ impl Turn<'_, '_> {
     pub fn flush(&mut self) {
         let now = self.cx.now;
         if self.is_serving() {
+            self.leader.locks.note_serving(now);
             self.leader.waits.signal(Event::Confirmed);
             self.log_errands();
         }

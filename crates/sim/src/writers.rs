@@ -1,12 +1,16 @@
-//! A reader sees a live writer's unflushed bytes, whichever metadata server falls silent.
+//! A reader sees a live writer's unflushed bytes, however often it asks, and whichever metadata
+//! server falls silent.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_client::{Client, File, OpenFlags};
-use shoal_proto::Caller;
+use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
+use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -29,6 +33,17 @@ struct Sighting {
     after: Duration,
 }
 
+async fn size_of(client: &Client, file: FileId) -> u64 {
+    client.stat(&Caller::root(), file).await.unwrap().size
+}
+
+async fn create_with_bytes(client: &Client, path: String) -> File {
+    let flags = OpenFlags::WRITE.create_new(0o644);
+    let file = client.paths(&Caller::root()).open(path, flags).await.unwrap();
+    file.write(0, BYTES).await.unwrap();
+    file
+}
+
 /// Leaves unflushed bytes in files on every shard.
 async fn write(client: &Client) -> Vec<(File, Millis)> {
     let (root, mut homes, mut files) = (Caller::root(), BTreeMap::new(), Vec::new());
@@ -40,12 +55,15 @@ async fn write(client: &Client) -> Vec<(File, Millis)> {
         }
     }
     for (dir, delay) in homes.values().flat_map(|dir| DELAYS.map(|delay| (dir, delay))) {
-        let flags = OpenFlags::WRITE.create_new(0o644);
-        let file = paths.open(format!("{dir}/{delay}"), flags).await.unwrap();
-        file.write(0, BYTES).await.unwrap();
-        files.push((file, delay));
+        files.push((create_with_bytes(client, format!("{dir}/{delay}")).await, delay));
     }
     files
+}
+
+/// A writer and a reader, once the cluster has formed.
+fn users(cluster: &mut Cluster) -> [User; 2] {
+    cluster.world.run_for(15_000);
+    [0, 1].map(|at| cluster.clients[at]).map(|host| User::start(cluster, host))
 }
 
 /// Has `strike` befall each metadata server in turn, in a new cluster each time. So it befalls the
@@ -54,9 +72,7 @@ fn sightings(strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
     let trial = |seed, victim| {
         let mut cluster = Cluster::boot(seed);
         let victim = *cluster.hosts_of(Some(Role::Meta)).get(victim)?;
-        cluster.world.run_for(15_000);
-        let [writer, reader] = [0, 1].map(|at| cluster.clients[at]);
-        let [writer, reader] = [writer, reader].map(|host| User::start(&mut cluster, host));
+        let [writer, reader] = users(&mut cluster);
         let files = writer.run(&mut cluster, write);
         let wanted: Vec<_> = files.iter().map(|(file, delay)| (file.id(), *delay)).collect();
         let phase = cluster.world.rng.u64(1000..2000);
@@ -66,8 +82,7 @@ fn sightings(strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
             let began = Instant::now();
             let look = async |(file, delay)| {
                 sleep(Duration::from_millis(delay)).await;
-                let size = client.stat(&Caller::root(), file).await.unwrap().size;
-                Sighting { size, after: began.elapsed() }
+                Sighting { size: size_of(client, file).await, after: began.elapsed() }
             };
             join_all(wanted.into_iter().map(look)).await
         });
@@ -116,4 +131,100 @@ fn a_live_writer_is_not_missed_when_a_metadata_server_is_killed() {
         FOR_GOOD
     });
     assert_all_seen(&seen, 3000);
+}
+
+#[test]
+fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_a_detour() {
+    let seen = sightings(|cluster, server| {
+        cluster.servers[&server].drive.starve(true);
+        cluster.world.run_for(4000);
+        cluster.servers[&server].drive.starve(false);
+        0
+    });
+    assert_all_seen(&seen, 5000);
+}
+
+/// Tells `story` of a writer and a reader in each cluster.
+fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+    for seed in SEEDS {
+        let telling = || {
+            let mut cluster = Cluster::boot(seed);
+            let [writer, reader] = users(&mut cluster);
+            story(&mut cluster, &writer, &reader);
+        };
+        assert_eq!(panics::catch(telling), Ok(()), "seed {seed}");
+    }
+}
+
+/// They are all on one shard.
+fn open_files(cluster: &mut Cluster, writer: &User, count: usize) -> (Vec<File>, Vec<FileId>) {
+    let files = writer.run(cluster, async move |client| {
+        join_all((0..count).map(|number| create_with_bytes(client, format!("/{number}")))).await
+    });
+    let ids = files.iter().map(File::id).collect();
+    (files, ids)
+}
+
+#[test]
+fn a_writer_that_is_asked_for_file_after_file_is_not_taken_for_silent() {
+    tell(|cluster, writer, reader| {
+        let (files, ids) = open_files(cluster, writer, 200);
+        reader.run(cluster, async |client| {
+            for file in ids {
+                assert_eq!(size_of(client, file).await, BYTES.len() as u64);
+            }
+        });
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+#[test]
+fn a_reader_follows_several_logs_of_one_writer_at_once() {
+    tell(|cluster, writer, reader| {
+        let (files, ids) = open_files(cluster, writer, 8);
+        let sizes = Rc::new(vec![Cell::new(BYTES.len() as u64); files.len()]);
+        let written = sizes.clone();
+        let mut appending = writer.begin(async move |_| {
+            let append = async |(file, size): (&File, &Cell<u64>)| {
+                for _ in 0..200 {
+                    file.write(size.get(), b".").await.unwrap();
+                    size.update(|size| size + 1);
+                    sleep(Duration::from_millis(13)).await;
+                }
+            };
+            join_all(files.iter().zip(&*sizes).map(append)).await;
+        });
+        reader.run(cluster, async move |client| {
+            let follow = async |at: usize| {
+                for _ in 0..40 {
+                    sleep(Duration::from_millis(30 + 7 * at as u64)).await;
+                    let least = written[at].get();
+                    assert!(size_of(client, ids[at]).await >= least);
+                }
+            };
+            join_all((0..ids.len()).map(follow)).await;
+        });
+        assert!(cluster.world.run_until(FOR_GOOD, || appending.try_recv().is_ok()));
+    });
+}
+
+#[test]
+fn a_stuck_writer_costs_under_two_seconds_though_a_forgotten_server_runs_on() {
+    tell(|cluster, writer, reader| {
+        let Some(&spare) = cluster.hosts_of(Some(Role::Meta)).get(3) else { return };
+        for verb in [Verb::Drain, Verb::Forget] {
+            cluster.operate(spare, verb);
+            cluster.world.run_for(60_000);
+        }
+        let (files, ids) = open_files(cluster, writer, 1);
+        cluster.world.set_paused(writer.host, true);
+        reader.run(cluster, async move |client| {
+            assert_eq!(client.map().nodes.values().filter(|it| it.role == Role::Meta).count(), 3);
+            let began = Instant::now();
+            size_of(client, ids[0]).await;
+            assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+        });
+        cluster.world.set_paused(writer.host, false);
+        writer.run(cluster, async |_| drop(files));
+    });
 }

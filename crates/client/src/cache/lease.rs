@@ -81,7 +81,9 @@ impl Lease {
         if grant.epoch > self.epoch {
             (self.epoch, self.end) = (grant.epoch, Time::default());
         }
-        self.end = self.end.max(first_sent + LEASE);
+        if !grant.is_in_arrears {
+            self.end = self.end.max(first_sent + LEASE);
+        }
         Some(grant.stamp) > self.released_through
     }
 

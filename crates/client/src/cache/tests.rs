@@ -39,7 +39,8 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
 }
 
 fn grant(epoch: u64, serial: u64, locks: &[LockKey]) -> Grant {
-    Grant { epoch: stamp(epoch), stamp: stamp(serial), locks: locks.into(), is_scarce: false }
+    let (epoch, stamp) = (stamp(epoch), stamp(serial));
+    Grant { epoch, stamp, locks: locks.into(), is_scarce: false, is_in_arrears: false }
 }
 
 impl Cache {
