@@ -7,17 +7,10 @@
 #
 # DIR must not exist. It needs room for twice the checkpoint: 6 GiB by default. The machines take
 # the first cores that this script may run on.
-set -euo pipefail
-shoal=$1 dir=$2 cores=${3:-1} clients=${4:-480} objects=${5:-12} machines=4
+. "$(dirname "$0")/common.sh"
+cores=${3:-1} clients=${4:-480} objects=${5:-12} machines=4
+isolate "$@"
 
-if [ $$ != 1 ]; then
-    mkdir "$dir"
-    trap 'rm -rf "$dir"' EXIT
-    unshare --net --mount --pid --mount-proc --kill-child "$0" "$@"
-    exit
-fi
-
-ip link set lo up
 "$shoal" local up --dir "$dir" --meta $machines --object $((machines * objects)) --mounts 0 >/dev/null
 # Until each shard has been handed to the server that is meant to lead it.
 sleep 5
@@ -31,7 +24,7 @@ done
 logged() { cat "$dir"/log/$1*.log | grep -c "$2" || true; }
 elected=$(logged m elected) status=0 parts=()
 for part in $(seq 0 $((machines - 1))); do
-    setsid taskset -c "$(cores_of "$part")" timeout 200 "$shoal" bench checkpoint --config "$dir/client.toml" \
+    setsid taskset -c "$(cores_of "$part")" timeout 200 "$shoal" bench checkpoint "${config[@]}" \
         --part "$part/$machines" --barrier 127.0.0.1:7999 --workers 4 --clients $((machines * clients)) \
         --ranks $((21 * machines * clients)) --bytes 69632 >"$dir/result$part" &
     parts+=($!)

@@ -11,7 +11,7 @@ tell of the code as it was at the time. [docs/](../docs/architecture.md) tells h
 | Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md) |
 | Ways in | [the mount](mount.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md) |
 | Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md) |
-| Failover | [noticing the dead](connections.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md) |
+| Failover | [noticing the dead](connections.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md) |
 | Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |
 | File data | [writing and reading](data-path.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md) |
 | Running it | [installing and watching](operations.md), [keys and TLS](authentication.md) |
