@@ -59,6 +59,17 @@ before servers kept the memory that they free, peaked at 1.6 GiB; there a server
 was whole again in 47 s, from 909 MiB of table. Three of the 4.6 s are the wait before a returning
 server is given its groups back.
 
+Again at 503e8a8, one run. The first 24 million went in slowly, on 12 shared cores. Nine minutes later an empty
+cluster took its three checkpoints; then this one took its last 6 million, at over 220,000 a second, and straight away its own.
+
+| | empty | full |
+|---|---|---|
+| slowest create, s | 1.59, 1.31, 1.43 | 1.92, 1.25, 1.49 |
+| server CPU for a create, µs | 33, 38, 40 | 64, 38, 40 |
+
+That is 1.04 times by the medians, and 1.21 by the worst. Each server peaked at 1.7 GiB, and one that was killed
+made the cluster healthy 4.4 s after its start. All the disks held 4.4 GiB. A filling that is fast throughout may peak higher.
+
 **Damage.** A test flips, zeroes, cuts or deletes a piece of a real folder, and opens it in another
 process. In 3,000 tries nothing wrong was ever read. But one sent RocksDB round an endless loop in its
 manifest, so that the server would never have come back. A timeout would throw away a disk that is only
