@@ -6,7 +6,7 @@ a turn already took no more requests after 2 ms, so we did not know what could h
 
 `benchmarks/crowded-cores.sh` makes it far worse, and so certain. Four "machines" of *one* core each carry a metadata
 server, 12 object servers and 480 clients, which write 68 KiB a rank. All figures here are from a shared machine at a load
-average of 45 to 190, with the disks on tmpfs.
+average of 30 to 190, with the disks on tmpfs.
 
 ## Where a heartbeat waited
 
@@ -19,7 +19,7 @@ the follower's mailbox. With 960 clients a core there were 119 elections, and:
 | waking that thread when it had been idle | 0.45 s |
 | a heartbeat, from its making to the follower's mailbox | 5.9 s |
 
-Locks played no part, and a real disk was not tried. The scheduler is fair: a busy thread gets its share and no more, so it runs
+A real disk was not tried. The scheduler is fair: a busy thread gets its share and no more, so it runs
 70 times slower, and waking 8,192 waiting requests takes seconds. A heartbeat needed three such threads: the group's, and a
 network thread at each end. But a thread that *does little* is run soon. So what must be prompt needs a thread with nothing else to do.
 
@@ -39,19 +39,38 @@ network thread at each end. But a thread that *does little* is run soon. So what
 | Raft on one thread, and the machine on another | It would renew leases too, but puts two more wake-ups in the way of every change. |
 | Pulses between servers, apart from Raft | More packets at all times, and a second notion of who is alive. |
 
-| | elections in each run | slowest close, s |
-|---|---|---|
-| before | 31, 87, 60, 39 | 42, 72, 50, 49 |
-| with the pulse thread | 0, 0, 2, 0, 0, 0 | 52, 63, 46, 56, 43, 81 |
-| with 960 clients a core: before, and with it | 119; 1 | 116; 130 |
+## Measured
 
-The job is no faster: it is short of cores either way. The 2 are one election and the handing back.
-`sim/src/starving.rs` holds the rule exactly, and fails without the understudy.
+Each run lasts about a minute, and they differ mostly by what else the machine was doing. An election's handing back
+counts as another. "Late" is how often a pulse thread was over 0.3 s late, by a probe.
 
-**A wrong guess** was that the last elections came from the pulse thread waiting for a lock, which a group's thread holds
-while it writes a small message itself. With those writes off it was as late: up to 1.1 s, all of it in the run queue.
+| | elections in each run | late | clients evicted, of 1,920 |
+|---|---|---|---|
+| before | 31, 87, 60, 39 | | none |
+| the design above | 0, 0, 2, 0, 0, 0, 4 | 28 to 130 | 0 to 63 |
+| and the first two changes below | 0, 3, 0, 0, 0, 0, 0, 0 | 5 to 30 | 0 to 169 |
+| **and the third** | **0, 0, 0, 0** | 1 to 7 | 0, 0, 0, 23 |
+
+With 960 clients a core, one run each, the design alone took 119 elections down to 1. The job is no faster: it is short of
+cores either way. `sim/src/starving.rs` holds the rule exactly, and fails without the understudy.
+
+We guessed that the last elections came from a lock, but the pulse thread's worst delays, up to 2.3 s, were all in the run
+queue. Only when that was cured did locks show. So three things were added:
+
+1. It asks the scheduler for precedence, if it is allowed to. The packaged unit allows it.
+2. A group's thread writes small messages itself, under the connection's lock. If it loses its core meanwhile, it leaves
+   that connection's writing to the pulse thread for 10 s. This one showed no gain by itself.
+3. Requests no longer wait under the same lock as heartbeats.
+
+It still waited for some lock, for up to 1.4 s, and we have not found which. So an election is rare here, and not impossible.
+
+In one pair of runs on a busy machine, a create took 38 and 32 µs of server CPU before, and 42 and 34 with the first two
+changes. What the pulse thread does to a lone change's latency is not measured.
 
 ## Evictions
 
-Some runs evicted clients, 5 and 35 of 1,920, and 700 to 950 of 3,840. The load generator keeps 120 or 240 clients and
-their data on one thread, and its timers fired up to 28 s late. Those clients really were silent. A mount moves data on other threads.
+The load generator keeps 120 clients and their data on one thread, and in such runs its timers fired up to 28 s late.
+So those clients really were silent, for about the 30 s that evicts. A mount moves data on other threads.
+
+The four runs before the change evicted nobody. Presumably the elections held the clients' work back, but that is not shown.
+With 960 clients a core both builds evicted: 729 before, and 951 after.

@@ -31,7 +31,20 @@ pub enum Error {
 pub fn run(most: usize, serve: impl AsyncFnOnce(Handle) -> Result<(), Error>) -> Result<(), Error> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (network, pulse) = (runtime("network", cores.min(most))?, runtime("pulse", 1)?);
+    pulse.spawn(async { claim_precedence() });
     network.block_on(serve(pulse.handle().clone()))
+}
+
+/// Has the scheduler prefer this thread, but none that it starts. Without leave to, it goes on as it is.
+fn claim_precedence() {
+    let (policy, plain) =
+        (libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 0 });
+    // SAFETY: the only pointer is to a local. On Linux both calls concern just the calling thread.
+    unsafe {
+        if libc::sched_setscheduler(0, policy, &plain) == 0 {
+            libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+        }
+    }
 }
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {

@@ -82,15 +82,17 @@ struct Directory<Input> {
 }
 
 struct Handle<Input> {
-    mailbox: Arc<Mutex<Mailbox<Input>>>,
+    mailbox: Arc<Mutex<Mailbox>>,
+    /// Apart from the mailbox: this lock is so busy that its holder often loses its core, and no
+    /// heartbeat may wait for that.
+    waiting: Arc<Mutex<Inputs<Input>>>,
     waker: Waker,
 }
 
-/// What passes between a replica and the rest of the process.
-struct Mailbox<Input> {
+/// What else passes between a replica and the rest of the process.
+struct Mailbox {
     messages: Vec<(NodeId, Message)>,
     message_bytes: usize,
-    inputs: Inputs<Input>,
     placement: Option<Placement>,
     hearsay: Option<Membership>,
     is_vouched: bool,
@@ -160,8 +162,7 @@ impl<M: Machine> Replicas<M> {
         let Some(handle) = directory.running.get(&group) else {
             return Err(Rejected::Absent(input));
         };
-        let is_first =
-            handle.mailbox.lock().inputs.push(priority, input).map_err(Rejected::Full)?;
+        let is_first = handle.waiting.lock().push(priority, input).map_err(Rejected::Full)?;
         if is_first {
             handle.waker.wake_by_ref();
         }
@@ -195,7 +196,7 @@ impl<M: Machine> Replicas<M> {
         directory.running.values().filter_map(|it| it.mailbox.lock().status.clone()).collect()
     }
 
-    fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox<M::Input>)) {
+    fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox)) {
         if let Some(handle) = self.directory.read().running.get(&group) {
             write(&mut handle.mailbox.lock());
             handle.waker.wake_by_ref();
@@ -210,7 +211,6 @@ impl<M: Machine> Replicas<M> {
         let mailbox = Arc::new(Mutex::new(Mailbox {
             messages: Vec::new(),
             message_bytes: 0,
-            inputs: Inputs::new(),
             placement: directory.placements.get(&group).cloned(),
             hearsay: directory.hearsay.get(&group).cloned(),
             is_vouched: false,
@@ -218,19 +218,21 @@ impl<M: Machine> Replicas<M> {
             status: None,
             understudy: Understudy::default(),
         }));
+        let waiting = Arc::new(Mutex::new(Inputs::new()));
         let mut worker = Worker {
             group,
             node: self.node,
             platform: self.platform.clone(),
             owner: self.owner.clone(),
             mailbox: mailbox.clone(),
+            waiting: waiting.clone(),
             replica: None,
             inputs: Inputs::new(),
             leader: None,
             reported: Time::default(),
         };
         let waker = self.platform.spawn(group, Box::new(move |waker| worker.turn(waker)));
-        directory.running.insert(group, Handle { mailbox, waker });
+        directory.running.insert(group, Handle { mailbox, waiting, waker });
     }
 }
 
@@ -249,10 +251,11 @@ struct Worker<M: Machine> {
     node: NodeId,
     platform: Arc<dyn Platform>,
     owner: Arc<dyn Owner<Machine = M>>,
-    mailbox: Arc<Mutex<Mailbox<M::Input>>>,
+    mailbox: Arc<Mutex<Mailbox>>,
+    waiting: Arc<Mutex<Inputs<M::Input>>>,
     /// Opened by the first turn, so that a node's replicas load side by side.
     replica: Option<Replica<M>>,
-    /// Taken from the mailbox, and not yet handled.
+    /// Taken from `waiting`, and not yet handled.
     inputs: Inputs<M::Input>,
     leader: Option<NodeId>,
     reported: Time,
@@ -272,6 +275,7 @@ impl<M: Machine> Worker<M> {
             )
         });
 
+        self.inputs.refill(&mut self.waiting.lock());
         let mut mailbox = self.mailbox.lock();
         if mailbox.is_stopped {
             return None;
@@ -280,7 +284,6 @@ impl<M: Machine> Worker<M> {
         mailbox.message_bytes = 0;
         let (placement, hearsay) = (mailbox.placement.take(), mailbox.hearsay.take());
         let is_vouched = std::mem::take(&mut mailbox.is_vouched);
-        self.inputs.refill(&mut mailbox.inputs);
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
@@ -322,8 +325,7 @@ impl<M: Machine> Worker<M> {
         }
 
         let has_room = replica.has_room();
-        let has_next =
-            self.inputs.has_next(has_room) || self.mailbox.lock().inputs.has_next(has_room);
+        let has_next = self.inputs.has_next(has_room) || self.waiting.lock().has_next(has_room);
         Some(if has_next { now } else { deadline })
     }
 }

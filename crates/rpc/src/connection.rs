@@ -24,6 +24,9 @@ use crate::{
 
 /// The most pieces handed to one write.
 const WRITE_CHUNKS: usize = 128;
+/// A thread whose small write took this long lost its core, while the connection's task waited for
+/// the lock. For so long afterwards the task does all the writing.
+const PREEMPTION: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(10));
 
 /// Why a connection has ended.
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +62,7 @@ pub(crate) struct Wire {
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
+    reserved_until: Option<Instant>,
     seat: Option<Seat>,
     _counted: Counted,
 }
@@ -188,6 +192,7 @@ impl Wire {
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
+            reserved_until: None,
             seat: None,
             _counted: counted,
         }
@@ -198,11 +203,15 @@ impl Wire {
     ///
     /// Only while a tick is due, since that is what has the task judge the silence that follows.
     pub(crate) fn write_at_once(&mut self) -> bool {
-        if !self.is_ticking || !self.writing.is_empty() || self.gathering != Gathering::Never {
+        let began = Instant::now();
+        let is_free = self.writing.is_empty() && self.reserved_until < Some(began);
+        if !self.is_ticking || !is_free || self.gathering != Gathering::Never {
             return false;
         }
         self.writing = self.outbox.take();
-        matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
+        let written = self.poll_write(&mut Context::from_waker(Waker::noop()));
+        self.reserved_until = (began.elapsed() > PREEMPTION.0).then(|| began + PREEMPTION.1);
+        matches!(written, Poll::Ready(Ok(())))
     }
 
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {
