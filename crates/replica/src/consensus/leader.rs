@@ -8,7 +8,6 @@ use shoal_proto::{NodeId, Term, Time, codec};
 
 use super::reshape::{self, Change, Step, View};
 use super::snapshot::Outgoing;
-use super::sparing::Sparing;
 use super::{Consensus, raft_id, timing};
 use crate::disk::{Entry, Membership, Position};
 use crate::group::quorum;
@@ -27,7 +26,6 @@ pub struct Leadership {
     next_sample: Time,
     /// Of its own proposals.
     pub unapplied_bytes: usize,
-    pub sparing: Sparing,
 }
 
 #[derive(Default)]
@@ -61,7 +59,6 @@ impl Leadership {
             commits: [last.index; 2],
             next_sample: now,
             unapplied_bytes: 0,
-            sparing: Sparing::default(),
         }
     }
 
@@ -187,7 +184,6 @@ impl Consensus {
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
             follower.is_short_of_space = !echo.has_space;
-            self.leadership.iter_mut().for_each(|it| it.sparing.note_echo(now, from, sent));
         }
         self.step(now, from, super::message(MessageType::MsgHeartbeatResponse, echo.term));
     }
@@ -221,27 +217,6 @@ impl Consensus {
             self.steer(now);
         }
         self.send_snapshots(now);
-        self.spare(now);
-    }
-
-    /// Only in a short burst, and in a group of three that is at rest.
-    fn spare(&mut self, now: Time) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let (log, Membership { voters, learners, .. }) =
-            (&self.raft.raft_log, &self.applied.membership);
-        leadership.sparing.note_commit(now, log.committed, log.last_index());
-        let is_at_rest =
-            voters.len() == 3 && learners.is_empty() && leadership.leaving_by.is_none();
-        let mut others = voters.iter().copied().filter(|node| *node != self.me);
-        match (others.next(), others.next()) {
-            (Some(first), Some(second)) if is_at_rest && self.yielding.is_early(now) => {
-                let matched = |node| self.raft.prs().get(raft_id(node)).map_or(0, |it| it.matched);
-                leadership.sparing.choose(now, [first, second], |slow, quick| {
-                    matched(slow) >= self.horizon.near_index() && matched(quick) >= log.committed
-                });
-            }
-            _ => leadership.sparing.follower = None,
-        }
     }
 
     fn send_heartbeats(&mut self, now: Time) {

@@ -306,9 +306,4 @@ impl Horizon {
     pub fn index(&self) -> u64 {
         self.marks[0]
     }
-
-    /// A member that has this much is well clear of needing a snapshot.
-    pub fn near_index(&self) -> u64 {
-        self.marks[Self::MARKS / 4]
-    }
 }

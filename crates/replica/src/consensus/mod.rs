@@ -12,7 +12,6 @@ mod rejoin;
 mod reshape;
 mod salvage;
 mod snapshot;
-mod sparing;
 mod standing;
 pub mod timing;
 mod yielding;
@@ -301,9 +300,9 @@ impl Consensus {
         let state = self.raft.hard_state();
         self.raft.mut_store().write(now, &state, entries);
 
-        let (held, due) = self.sort_messages();
+        let (premature, due) = self.sort_messages();
         if self.leadership.is_some() {
-            self.raft.msgs = held;
+            self.raft.msgs = premature;
         }
         for message in due {
             let to = node_id(message.to);
@@ -323,12 +322,10 @@ impl Consensus {
     /// Takes raft-rs's messages: those that must wait, and the rest. A learner gets only what is
     /// committed, lest it outlive the leader's disk with a log that sets a floor out of voters' reach.
     fn sort_messages(&mut self) -> (Vec<eraftpb::Message>, Vec<eraftpb::Message>) {
-        let spared = self.leadership.as_ref().and_then(|it| it.sparing.follower);
         std::mem::take(&mut self.raft.msgs).into_iter().partition(|message| {
-            let (to, last) = (node_id(message.to), message.index + message.entries.len() as u64);
-            let is_premature = !self.applied.membership.voters.contains(&to)
-                && last > self.raft.raft_log.committed;
-            message.msg_type == MessageType::MsgAppend && (is_premature || spared == Some(to))
+            message.msg_type == MessageType::MsgAppend
+                && !self.applied.membership.voters.contains(&node_id(message.to))
+                && message.index + message.entries.len() as u64 > self.raft.raft_log.committed
         })
     }
 

@@ -34,10 +34,6 @@ pub const ALLOWED_LAG: Duration = millis(500);
 pub const YIELD: Duration = millis(6000);
 /// But after this much silence from its leader it applies them, to be ready for the election.
 pub const UNEASE: Duration = millis(300);
-/// A leader that has committed nothing for this long sends to the follower that it was sparing.
-pub const HOLDUP: Duration = millis(150);
-/// And spares nobody for this long.
-pub const RELIANCE: Duration = millis(1000);
 /// How often a replica in doubt asks the others.
 pub const QUESTION: Duration = millis(200);
 /// How often the table is checkpointed and the log compacted.

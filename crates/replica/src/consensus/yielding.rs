@@ -18,27 +18,20 @@ pub struct Yielding {
     put_off_through: u64,
 }
 
-impl Yielding {
-    /// Whether there is a burst, and it may yet turn out to be a short one.
-    pub fn is_early(&self, now: Time) -> bool {
-        self.burst_since.is_some_and(|since| now < since + timing::YIELD)
-    }
-}
-
 impl Consensus {
     pub(super) fn tick_yielding(&mut self, now: Time) {
         let is_needed = self.leadership.is_some() || !self.is_whole() || !self.questions.is_empty();
         let (is_in_burst, applied) = (self.disk.is_in_burst(), self.applied.position.index);
-        let yielding = &mut self.yielding;
-        let is_pending = is_in_burst || applied < yielding.put_off_through;
-        yielding.burst_since = yielding.burst_since.or(Some(now)).filter(|_| is_pending);
-        yielding.is_on = is_in_burst
-            && yielding.is_early(now)
-            && now < yielding.led_at + timing::UNEASE
+        let Yielding { is_on, led_at, burst_since, put_off_through } = &mut self.yielding;
+        *burst_since =
+            burst_since.or(Some(now)).filter(|_| is_in_burst || applied < *put_off_through);
+        *is_on = is_in_burst
+            && burst_since.is_some_and(|since| now < since + timing::YIELD)
+            && now < *led_at + timing::UNEASE
             && !is_needed
             && self.raft.store().can_wait(applied);
-        if yielding.is_on {
-            yielding.put_off_through = self.raft.raft_log.committed;
+        if *is_on {
+            *put_off_through = self.raft.raft_log.committed;
         }
     }
 
