@@ -87,6 +87,7 @@ given back. The first 1,000 passed at 773270b, and the next 1,000 at 5030014.
 
 **A seed is no regression test.** Any change of the protocol deals it afresh. After one, seed 103185 passed with its
 bug put back, so that bug has a story of its own as well.
+At 2dec257 seed 140991 too passed with its bug put back. Both stories failed, as they should.
 
 A seed takes 0.4 s of one core. Each of the thirteen faults that destroy nothing struck about 8,800 times in each
 10,000, besides 2,300 old disks, 5,000 empty ones, 3,800 flipped bits, 4,000 new servers and 2,700

@@ -43,12 +43,10 @@ fn a_seed_replays_to_the_byte() {
     }
 }
 
+/// Changes of the protocol have dealt them afresh, so each one's bug has a story as well.
 #[test]
-fn a_chmod_of_a_split_directory_that_is_removed_just_after_it_still_succeeds() {
-    pass(103_185..103_186);
-}
-
-#[test]
-fn an_old_disk_just_after_a_drain_loses_nothing() {
-    pass(140_991..140_992);
+fn the_seeds_that_once_failed_pass() {
+    for seed in [103_185, 140_991] {
+        pass(seed..seed + 1);
+    }
 }
