@@ -43,6 +43,21 @@ So what is left of the tail is the slowest machine. Moving its shards' leaders a
 path, since two followers make a majority without it. That is not built. Each move stalls a shard for a lease, load
 alone would then cause elections, and on these hosts the slow machine is a different one a few minutes later.
 
+**Sparing it as a follower gained too little.** Two of every three files that a server takes in are for groups that it only follows, and that can
+do without it. So we had a leader hold its entries back, in a burst, from a follower whose echoes took twice as long as the other's, until the burst ended
+or commits stalled for 150 ms (a681d0d, removed in 2f6854e). A first trial, with the slow server named by hand, promised a quarter: median
+closes of 2.1 s against 2.8. That machine's load average was 200. On an idle one, `benchmarks/slow-server.sh` in turns, three runs of five rounds, with eight servers:
+
+| median (range), s | slowest create | slowest close | read back |
+|---|---|---|---|
+| all alike | 0.42 (0.34 to 0.71) | 0.84 (0.77 to 1.16) | 0.58 (0.49 to 0.69) |
+| the same, sparing | 0.38 (0.32 to 0.42) | 0.79 (0.74 to 0.83) | 0.49 (0.43 to 0.65) |
+| one loses about 60% of its time | 0.65 (0.48 to 1.00) | 1.41 (1.23 to 1.79) | 1.40 (1.01 to 1.74) |
+| the same, sparing | 0.62 (0.50 to 0.95) | 1.33 (1.13 to 1.84) | 0.95 (0.60 to 1.69) |
+
+The right server was picked 29 times of a possible 60, and a wrong one 4 times. But the closes gained 6%, and so did the second row, where
+nobody was spared but once. That does not pay for keeping two copies where there could be three. Where packets cost more CPU than on loopback, it might.
+
 **The start is no better a place to gain.** Nothing is answered for about 0.15 s while the directory splits, of which
 up to 50 ms go to waiting for recalls. Without that wait, on one busy machine with 9,600 clients, the first 2% came some 20 ms
 sooner and the slowest no sooner: 0.51 to 0.87 s against 0.47 to 0.60, in ten rounds each.
