@@ -104,6 +104,21 @@ thing; 812 clients at 100 operations a second. Two runs of each in turn, and the
 
 In the cold first rounds it did not help: p99 178 and 691 ms between, against 240 and 266. On one idle machine with
 16 servers, where packets are cheap, a cold 20 s took 1.24 requests an operation against 1.12, and the p99 was **worse**: 374, 97 and 340 ms
-against 84, 102 and 148. That build also puts off the work of making the tree for longer, and we did not tell the two apart. Upkeep also means that a change
+against 84, 102 and 148. That build also puts off the work of making the tree for longer, which proved the likelier cause (below). Upkeep also means that a change
 to a directory finds more live holders to recall, where a lapsed one cost nothing.
 [docs/performance.md](../docs/performance.md) has the latencies.
+
+## A cold start meets the work that was put off
+
+We took the two apart with switches in a throwaway build. One busy machine: 16 servers on tmpfs and 600 clients share 16 cores, at
+60,000 operations a second, for the 10 s after 600,000 files were made. Variants took turns, two to four runs each.
+
+| p99, ms | upkeep (1.07 requests an operation) | lapsing (0.92) |
+|---|---|---|
+| followers and saving [wait for a burst's end](closes.md#work-that-nobody-waits-for) | 42, 307, 13, 57 | 170, 115 |
+| they do not wait | 63, 19, 28, 29 | 88, 28 |
+| they wait, and saving and RocksDB's threads are at `nice` 10 | 43, 23, 30, 257 | |
+
+It is noisy, but every run over 100 ms had work put off, with upkeep or without, and upkeep was no worse than lapsing in three pairs of four. So we put the
+regression down to the waiting: making the tree is a burst, and the analysis starts just as its bill falls due. It stays, since the
+closes gain by it. A lower priority for saving did not cure it. Having followers catch up at a measured pace might, and is not built.
