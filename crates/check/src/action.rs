@@ -17,6 +17,7 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(15);
 const WRITES_TO_A_FILE: u64 = 4;
 const LATE: Duration = Duration::from_secs(10);
 const LOCK_HELD: Duration = Duration::from_millis(150);
+const DICTATION: Duration = Duration::from_millis(4500);
 const LABEL: &str = "user.stamp";
 const COUNTER_BYTES: u64 = size_of::<u64>() as u64;
 
@@ -35,6 +36,13 @@ pub enum Action {
     Append {
         path: String,
         stamp: Stamp,
+    },
+    /// Makes files in a directory and adds a block to each in turn, slowly, before it closes any.
+    Dictate {
+        path: String,
+        stamp: Stamp,
+        files: u64,
+        lines: u64,
     },
     /// Reads all of a file.
     Inspect {
@@ -92,7 +100,10 @@ pub struct Outcome {
     /// When an `fsync` returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub synced: Option<Nanos>,
-    /// From the return of a lock to the call that frees it.
+    /// When each write of a dictation returned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub written: Vec<Nanos>,
+    /// From the return of a lock to the call that frees it, or from the last open to the first close.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held: Option<(Nanos, Nanos)>,
     /// The label or count that was read.
@@ -116,6 +127,7 @@ impl Action {
             Self::Name(op) => op.path(),
             Self::Save { path, .. }
             | Self::Append { path, .. }
+            | Self::Dictate { path, .. }
             | Self::Inspect { path }
             | Self::Survey { path, .. }
             | Self::Walk { path }
@@ -130,6 +142,7 @@ impl Action {
     pub fn idles(&self) -> Duration {
         match self {
             Self::Save { manner: Manner::ReplaceLate, .. } => LATE,
+            Self::Dictate { .. } => DICTATION,
             _ => Duration::ZERO,
         }
     }
@@ -178,6 +191,32 @@ impl Action {
             Self::Append { path, stamp } => {
                 let append = async |file: &_| calls.append(file, &blocks::make(*stamp, 0..1)).await;
                 calls.with_file(path, Opening::Append, append).await
+            }
+            Self::Dictate { path, stamp, files, lines } => {
+                // Every second file is appended to, and the rest are written at offsets.
+                let openings = [Opening::Create, Opening::Append].into_iter().cycle();
+                let mut open = Vec::new();
+                for (number, opening) in (0..*files).zip(openings) {
+                    let file = calls.open(&format!("{path}/{number}"), opening).await?;
+                    open.push((file, opening, stamp ^ number));
+                }
+                let opened = clock.now();
+                for line in 0..*lines {
+                    for (file, opening, stamp) in &open {
+                        let block = blocks::make(*stamp, line..line + 1);
+                        match opening {
+                            Opening::Append => calls.append(file, &block).await?,
+                            _ => calls.write(file, line * BLOCK_BYTES, &block).await?,
+                        }
+                        got.written.push(clock.now());
+                    }
+                    sleep(DICTATION / *lines as u32);
+                }
+                got.held = Some((opened, clock.now()));
+                for (file, ..) in open {
+                    calls.close(file).await?;
+                }
+                Ok(())
             }
             Self::Inspect { path } => {
                 let inspect = async |file: &_| {

@@ -112,6 +112,12 @@ impl Rig {
         self.verdict.lock().count(what, more);
     }
 
+    /// Requires that the run has brought about what is counted under this name.
+    pub fn require_some(&self, what: &str) {
+        let count = self.verdict.lock().counts.get(what).copied();
+        self.require(Promise::Exercised, count > Some(0), format!("there were no {what}"));
+    }
+
     /// Reports a time, which must be under the `limit`.
     pub fn time(&self, what: &str, time: Duration, promise: Promise, limit: Duration) {
         self.verdict.lock().time(what, time.as_secs_f64());

@@ -4,6 +4,7 @@
 mod attrition;
 mod contention;
 mod faults;
+mod live_writers;
 mod managers_away;
 mod recovery_storm;
 mod rush;
@@ -15,6 +16,7 @@ mod vouch;
 pub use self::attrition::attrition;
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
+pub use self::live_writers::live_writers;
 pub use self::managers_away::managers_away;
 pub use self::recovery_storm::{Storm, recovery_storm};
 pub use self::rush::{Rush, rush};

@@ -2,6 +2,7 @@
 //! name in it is a *subject* that is judged by itself.
 
 mod crowd;
+pub mod diaries;
 mod documents;
 mod knots;
 mod locks;
@@ -36,19 +37,27 @@ pub enum Topic {
     Stumps,
     /// All clients raise counters under range locks.
     Tallies,
+    /// Each file is read while its writer has it open.
+    Diaries,
 }
 
 /// Which topics are played.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Repertoire {
     Basic,
+    /// Also stumps and tallies.
     Wide,
+    /// Also diaries, whose promise does not hold under every fault.
+    Unflushed,
 }
 
 impl Repertoire {
     pub(crate) fn topics(self) -> impl Iterator<Item = Topic> {
-        let is_basic = |topic: &Topic| !matches!(topic, Topic::Stumps | Topic::Tallies);
-        Topic::ALL.into_iter().filter(move |topic| self == Self::Wide || is_basic(topic))
+        Topic::ALL.into_iter().filter(move |topic| match topic {
+            Topic::Stumps | Topic::Tallies => self == Self::Wide,
+            Topic::Diaries => self == Self::Unflushed,
+            _ => true,
+        })
     }
 }
 
@@ -67,7 +76,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Names,
         Self::Crowd,
         Self::Knots,
@@ -76,6 +85,7 @@ impl Topic {
         Self::Locks,
         Self::Stumps,
         Self::Tallies,
+        Self::Diaries,
     ];
 
     pub fn directory(self) -> &'static str {
@@ -88,6 +98,7 @@ impl Topic {
             Self::Locks => "/check-locks",
             Self::Stumps => "/check-stumps",
             Self::Tallies => "/check-tallies",
+            Self::Diaries => "/check-diaries",
         }
     }
 
@@ -131,6 +142,14 @@ impl Topic {
             Self::Locks => &[locks::play],
             Self::Stumps => &[stumps::change, stumps::read],
             Self::Tallies => &[tallies::play],
+            Self::Diaries => &[
+                |player| diaries::LOGS.write(player),
+                |player| diaries::LOGS.read(player),
+                |player| diaries::SHELF.write(player),
+                |player| diaries::SHELF.read(player),
+                |player| diaries::NOTES.write(player),
+                |player| diaries::NOTES.read(player),
+            ],
         }
     }
 
@@ -145,6 +164,7 @@ impl Topic {
             Self::Locks => vec![Action::Hold { path }],
             Self::Stumps => stumps::audit(subject),
             Self::Tallies => tallies::audit(),
+            Self::Diaries => vec![Action::Inspect { path: format!("{path}/0") }],
         }
     }
 
@@ -153,7 +173,9 @@ impl Topic {
         match self {
             Self::Names => names::REFUSALS,
             Self::Knots => knots::REFUSALS,
-            Self::Crowd | Self::Documents | Self::Logs | Self::Stumps => &["ENOENT"],
+            Self::Crowd | Self::Documents | Self::Logs | Self::Stumps | Self::Diaries => {
+                &["ENOENT"]
+            }
             Self::Locks | Self::Tallies => &["EAGAIN"],
         }
     }
@@ -168,6 +190,7 @@ impl Topic {
             Self::Locks => locks::judge(subject, verdict),
             Self::Stumps => stumps::judge(subject, verdict),
             Self::Tallies => tallies::judge(subject, verdict),
+            Self::Diaries => diaries::judge(subject, verdict),
         }
     }
 }

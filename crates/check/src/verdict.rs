@@ -26,6 +26,8 @@ pub enum Promise {
     Linearizable,
     /// After fsync or close, whoever opens the file reads those bytes.
     CloseToOpen,
+    /// So does whoever opens or stats it while its writer is live and has not closed it.
+    LiveWriter,
     ExactlyOnce,
     /// An evicted client's unflushed writes leave no trace.
     DroppedWhole,

@@ -102,7 +102,7 @@ impl Scene<'_> {
                 rig.require(Promise::Linearizable, found == Err(Errno::ENOENT), how);
             }
         }
-        self.require_some("directories found with no lookup");
+        self.rig.require_some("directories found with no lookup");
         Ok(())
     }
 
@@ -130,7 +130,7 @@ impl Scene<'_> {
             is_over.store(true, SeqCst);
             result
         })?;
-        self.require_some("changes that waited for a new leader");
+        self.rig.require_some("changes that waited for a new leader");
         Ok(())
     }
 
@@ -177,11 +177,6 @@ impl Scene<'_> {
         let found = self.call(door, Op::Stat { path: format!("{}/{turn}", beacon.directory) });
         let how = format!("a name that never was: {found:?}");
         self.rig.require(Promise::Available, found == Err(Errno::ENOENT), how);
-    }
-
-    fn require_some(&self, what: &str) {
-        let count = self.rig.verdict.lock().counts.get(what).copied();
-        self.rig.require(Promise::Exercised, count > Some(0), format!("there were no {what}"));
     }
 }
 

@@ -203,3 +203,22 @@ fn a_count_under_a_lock_neither_repeats_nor_falls() {
         assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Promise::FileLocks)));
     }
 }
+
+#[test]
+fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
+    let diary = "/check-diaries/x";
+    for (size, waits, broken) in [
+        (512, 0, vec![]),
+        (0, 0, vec![Promise::LiveWriter]),
+        (0, 2 * SECOND, vec![Promise::Prompt]),
+    ] {
+        let mut story = Story::default();
+        let writer =
+            story.call(Action::Dictate { path: diary.into(), stamp: 1, files: 2, lines: 2 }, "ok");
+        writer.outcome.written = vec![1, 2, 3, SECOND + 1];
+        (writer.outcome.held, writer.end) = (Some((0, 4 * SECOND)), 5 * SECOND);
+        let look = story.op(Op::Stat { path: format!("{diary}/1") }, "ok");
+        (look.outcome.seen.got_size, look.end) = (Some(size), look.end + waits);
+        assert_eq!(story.broken(), broken);
+    }
+}

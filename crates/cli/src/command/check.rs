@@ -68,6 +68,19 @@ enum Check {
         #[arg(long, value_name = "LIBRARY")]
         preload: Option<PathBuf>,
     },
+    /// Files are read before their writers close them, while metadata servers stop.
+    LiveWriters {
+        #[command(flatten)]
+        stage: Stage,
+        /// How many faults follow a time with none.
+        #[arg(long, default_value_t = 20)]
+        count: usize,
+        /// Have this library preloaded on one of the mounts.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// All managers die with a map half given out, and servers die and restart in their absence.
     ManagersAway {
         #[command(flatten)]
@@ -208,6 +221,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let faults =
                 Faults { count, seed, is_brief: brief, repertoire, preload: preload.as_deref() };
             stage.play(|dir| scenario::faults(dir, faults))
+        }
+        Check::LiveWriters { stage, count, preload, seed } => {
+            stage.play(|dir| scenario::live_writers(dir, count, preload.as_deref(), seed))
         }
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))

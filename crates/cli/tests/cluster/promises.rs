@@ -53,6 +53,11 @@ fn truncations_labels_and_range_locks_hold_under_faults_while_servers_come_and_g
 }
 
 #[test]
+fn readers_see_what_live_writers_have_not_flushed() {
+    check("live-writers --count 2");
+}
+
+#[test]
 fn no_cache_outlives_a_deposed_leader_or_a_directory() {
     check("stale-caches --rounds 3");
 }

@@ -1,0 +1,84 @@
+//! Beside the usual load, clients read files that others have written and not closed: first with no
+//! fault, and then while one metadata server after another stops. Nobody is cut off from a server that
+//! runs, since such a writer does not count as live.
+
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use shoal_local::{Node, Role, Shape};
+
+use crate::history::Excuse;
+use crate::rig::Rig;
+use crate::rig::company::{Cast, Company, Preload};
+use crate::rig::network::{Cut, Direction};
+use crate::topic::diaries::LOOKS;
+use crate::{Error, Repertoire, Verdict};
+
+/// Servers and blows have no common factor, so each server gets each blow.
+const SHAPE: Shape = Shape { meta: 5, object: 3, mounts: 2 };
+const BLOWS: [Blow; 4] = [Blow::SilentDeath, Blow::Kill, Blow::BriefPause, Blow::Pause];
+const UNDISTURBED: Duration = Duration::from_secs(20);
+const BETWEEN_BLOWS: Duration = Duration::from_secs(4);
+/// Longer than a reader waits for anybody.
+const ABSENCE: Duration = Duration::from_secs(5);
+/// Longer than a lease, and too short for clients to give their relay up.
+const BRIEF_ABSENCE: Duration = Duration::from_millis(1200);
+
+#[derive(Clone, Copy)]
+enum Blow {
+    SilentDeath,
+    Kill,
+    BriefPause,
+    Pause,
+}
+
+/// Plays the scenario in `dir`, with `count` faults.
+pub fn live_writers(
+    dir: &Path,
+    count: usize,
+    preload: Option<&Path>,
+    seed: u64,
+) -> Result<Verdict, Error> {
+    let rig = Rig::start(dir, SHAPE)?;
+    let (preload, repertoire) = (preload.map(Preload::Instead), Repertoire::Unflushed);
+    let company = Company::start(&rig, Cast { libraries: 3, preload, repertoire, seed })?;
+    sleep(UNDISTURBED);
+    let servers = Vec::from_iter(rig.cluster.of_role(Role::Meta));
+    for (blow, victim) in BLOWS.iter().cycle().zip(servers.iter().cycle()).take(count) {
+        rig.disturb(blow.label(), &victim.name, Excuse::Nothing, || blow.strike(&rig, victim))?;
+        rig.heal()?;
+        sleep(BETWEEN_BLOWS);
+    }
+    rig.judge(company)?;
+    rig.require_some(LOOKS);
+    rig.finish()
+}
+
+impl Blow {
+    fn label(self) -> &'static str {
+        match self {
+            Self::SilentDeath => "meta: silent death",
+            Self::Kill => "meta: kill",
+            Self::BriefPause | Self::Pause => "meta: pause",
+        }
+    }
+
+    fn strike(self, rig: &Rig, victim: &Node) -> Result<(), Error> {
+        let (cluster, name) = (&rig.cluster, &victim.name);
+        cluster.pause(name)?;
+        match self {
+            Self::BriefPause => sleep(BRIEF_ABSENCE),
+            Self::Pause => sleep(ABSENCE),
+            Self::Kill | Self::SilentDeath => {
+                let silence = || Cut::make(victim.address.ip(), &[], Direction::Both);
+                let cut = matches!(self, Self::SilentDeath).then(silence).transpose()?;
+                cluster.kill(name)?;
+                sleep(ABSENCE);
+                cut.map_or(Ok(()), Cut::heal)?;
+                return rig.start_server(victim);
+            }
+        }
+        Ok(cluster.resume(name)?)
+    }
+}

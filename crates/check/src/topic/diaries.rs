@@ -1,0 +1,118 @@
+//! A live writer's bytes. Each client keeps files open and never syncs them, while the next reads along.
+//! Whatever a `write` has returned from, a later `stat` or open must show.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use shoal_bench::op::Op;
+use shoal_proto::time::LEASE;
+
+use super::{Subject, Topic};
+use crate::action::Action;
+use crate::actor::Player;
+use crate::blocks::{BLOCK_BYTES, Run};
+use crate::clock::nanos;
+use crate::history::{History, Record};
+use crate::verdict::{Promise, Verdict};
+
+pub const LOOKS: &str = "looks at files that a writer had open";
+const DIARY_LIFE: Duration = Duration::from_secs(7);
+const GLANCE_PERIOD: Duration = Duration::from_millis(50);
+
+/// How one kind of diary, a directory of files, is written and read.
+pub struct Habit {
+    name: &'static str,
+    files: u64,
+    lines: u64,
+    between_looks: Duration,
+}
+
+/// As under `tail -f`: one file is written while another is being asked for.
+pub const LOGS: Habit =
+    Habit { name: "logs", files: 8, lines: 80, between_looks: Duration::from_millis(4) };
+/// As under `ls -l`: the writer is asked for one file after another, with no rest.
+pub const SHELF: Habit =
+    Habit { name: "shelf", files: 400, lines: 1, between_looks: Duration::ZERO };
+/// So slowly that, whenever a fault strikes, some have not been asked for yet.
+pub const NOTES: Habit =
+    Habit { name: "notes", files: 80, lines: 1, between_looks: Duration::from_millis(50) };
+
+impl Habit {
+    fn diary(&self, owner: u32, era: u64) -> String {
+        format!("{}/{}-{owner}-{era}", Topic::Diaries.directory(), self.name)
+    }
+
+    pub fn write(&self, player: &mut Player) {
+        while player.tick(DIARY_LIFE) {
+            let path = self.diary(player.actor.number, player.era(DIARY_LIFE));
+            let (stamp, files, lines) = (rand::random(), self.files, self.lines);
+            player.actor.op(Op::Mkdir { path: path.clone() });
+            player.actor.act(Action::Dictate { path, stamp, files, lines });
+        }
+    }
+
+    pub fn read(&self, player: &mut Player) {
+        let (actor, last) = (player.actor, self.files - 1);
+        while player.tick(DIARY_LIFE) {
+            let era = player.era(DIARY_LIFE);
+            let diary = self.diary((actor.number + 1) % actor.company, era);
+            let glance = || actor.op(Op::Stat { path: format!("{diary}/{last}") });
+            let is_begun = || glance().seen.got_size > Some(0);
+            while player.tick(GLANCE_PERIOD) && player.era(DIARY_LIFE) == era && !is_begun() {}
+            for file in (0..self.lines).flat_map(|_| 0..=last) {
+                if player.era(DIARY_LIFE) != era {
+                    break;
+                }
+                let path = format!("{diary}/{file}");
+                actor.act(match player.chance(0.7) {
+                    true => Action::Name(Op::Stat { path }),
+                    false => Action::Inspect { path },
+                });
+                sleep(self.between_looks);
+            }
+        }
+    }
+}
+
+pub fn judge(diary: &Subject, verdict: &mut Verdict) {
+    let dictation = diary.records.iter().find_map(|&record| match record.action {
+        Action::Dictate { stamp, files, .. } if record.is_ok() => Some((record, stamp, files)),
+        _ => None,
+    });
+    let Some((writer, stamp, files)) = dictation else { return };
+    let (written, closing) = (&writer.outcome.written, writer.outcome.held.map(|held| held.1));
+    for &look in diary.records.iter().filter(|it| it.is_ok() || it.outcome.result == "ENOENT") {
+        let file = look.action.path()[diary.path.len()..].trim_start_matches('/');
+        let Ok(file) = file.parse::<u64>() else { continue };
+        let runs = &look.outcome.runs[..];
+        let lines = match runs {
+            [] => look.outcome.seen.got_size.unwrap_or(0) / BLOCK_BYTES,
+            &[Run { stamp: found, first: 0, count }] if found == Some(stamp ^ file) => count,
+            _ => {
+                verdict.contradicted(Promise::CloseToOpen, "not what was written", [look]);
+                continue;
+            }
+        };
+        let own = written.iter().skip(file as usize).step_by(files as usize);
+        let due = own.take_while(|&&at| at < look.start).count() as u64;
+        // A close that takes long is documented to hide its bytes, so a look beside one proves nothing.
+        let is_open = Some(look.end) < closing;
+        verdict.count(LOOKS, (is_open && due > 0).into());
+        let why = format!("{due} blocks had been written, and it found {lines}");
+        if lines < due && is_open {
+            let is_late = was_anybody_kept_waiting(diary.history, look);
+            let promise = if is_late { Promise::Prompt } else { Promise::LiveWriter };
+            verdict.contradicted(promise, &why, [look]);
+        } else if lines < due && writer.end < look.start {
+            verdict.contradicted(Promise::CloseToOpen, &why, [look]);
+        }
+    }
+}
+
+/// A writer is waited for only so long, and on a busy machine it may have needed longer.
+fn was_anybody_kept_waiting(history: &History, miss: &Record) -> bool {
+    let lease = nanos(LEASE);
+    let is_look = |it: &&Record| matches!(it.action, Action::Name(_) | Action::Inspect { .. });
+    let earlier = history.records.iter().take_while(|it| it.start < miss.end);
+    earlier.filter(is_look).any(|it| it.end - it.start >= lease && it.end > miss.start - 2 * lease)
+}
