@@ -16,6 +16,8 @@ pub struct Holdings {
     withheld: (Scopes, Round),
     /// The file whose writers were asked to commit.
     flushing: Option<(FileId, Round)>,
+    /// The last operation that had come when they had all answered, or been given up.
+    flushed_by: Option<OpId>,
     pub claimed: Option<(Age, ClaimSet)>,
 }
 
@@ -59,13 +61,33 @@ impl Turn<'_, '_> {
             return Err(self.block_on(id, Event::WritersKnown));
         }
         let scope = Scope::One(LockKey::Write(file));
-        holdings.flushing.take_if(|(flushing, _)| *flushing != file);
+        if holdings.flushing.take_if(|(flushing, _)| *flushing != file).is_some() {
+            holdings.flushed_by = None;
+        }
         let recall = || (file, self.leader.locks.recall(self.cx.now, scope, Some(session)));
         let (_, round) = *holdings.flushing.get_or_insert_with(recall);
         if self.leader.locks.is_clear(scope, round) {
             return Ok(());
         }
         Err(self.block_on(id, Event::Cleared(scope)))
+    }
+
+    /// As [`Self::await_writers`], and then for the commits that are in hand. Their writers may have
+    /// been given up, or have no lock under this leader, but the delay is the shard's own.
+    pub fn await_writes(
+        &mut self,
+        id: OpId,
+        holdings: &mut Holdings,
+        file: FileId,
+        session: SessionId,
+    ) -> Result<(), Blocked> {
+        self.await_writers(id, holdings, file, session)?;
+        let last = *holdings.flushed_by.get_or_insert(self.leader.last_op);
+        let mut commits = self.leader.commits.range((file, OpId(0))..=(file, last));
+        if commits.all(|(_, writer)| *writer == session) {
+            return Ok(());
+        }
+        Err(self.block_on(id, Event::Committed(file)))
     }
 
     pub fn unclaim(&mut self, holdings: &mut Holdings) {

@@ -53,7 +53,7 @@ pub struct Asker {
 
 pub struct Leader {
     last_stamp: Stamp,
-    last_op: OpId,
+    pub last_op: OpId,
     /// For the ids of new inodes.
     pub last_serial: u64,
     /// Until then a client may trust a lock from the last leader, which we know nothing of.
@@ -70,6 +70,8 @@ pub struct Leader {
     pub locks: LockTable,
     pub claims: Claims,
     pub lines: Lines,
+    /// The commits under way, and whose each is.
+    pub commits: BTreeMap<(FileId, OpId), SessionId>,
     /// What each prepared transaction would change.
     pub doubts: BTreeSet<(LockKey, Ticket)>,
     pub deliveries: Deliveries,
@@ -113,6 +115,7 @@ impl Leader {
             locks,
             claims: Claims::default(),
             lines: Lines::default(),
+            commits: BTreeMap::new(),
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),
             listings: Listings::default(),
@@ -188,11 +191,13 @@ impl Turn<'_, '_> {
         if self.config.squash_root && caller.is_root() && !is_inspection {
             caller = Caller { job: caller.job, ..Caller::new(Caller::NOBODY, Caller::NOBODY) };
         }
+        let id = self.new_op();
         let op = match body {
             Body::Query(query) => Op::Query(self.new_query(asker, caller, query)),
-            Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
+            Body::Change(slot, change) => {
+                Op::Change(self.new_request(id, asker, slot, caller, change))
+            }
         };
-        let id = self.new_op();
         self.run(id, Box::new(op));
     }
 

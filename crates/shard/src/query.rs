@@ -250,7 +250,7 @@ impl Turn<'_, '_> {
         if rights.is_some_and(|rights| self.opens_as_writer(session, file, rights)) {
             self.begin_writing(id, reader, file)?;
         } else {
-            self.await_writers(id, &mut reader.holdings, file, session)?;
+            self.await_writes(id, &mut reader.holdings, file, session)?;
         }
         let opened = rights.map(|rights| {
             self.leader.collector.keep(self.cx.now, file);

@@ -28,6 +28,8 @@ pub enum Event {
     Cleared(Scope),
     /// The last leader's writers have had time to take their locks again.
     WritersKnown,
+    /// A commit of this file has ended.
+    Committed(FileId),
     /// A claim was given up.
     Unclaimed(Subject),
     /// A prepared transaction that would change this has its outcome.

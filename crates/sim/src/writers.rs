@@ -179,6 +179,19 @@ fn a_writer_that_is_asked_for_file_after_file_is_not_taken_for_silent() {
 }
 
 #[test]
+fn a_reader_waits_for_a_commit_that_takes_its_shard_longer_than_a_lease() {
+    tell(|cluster, writer, reader| {
+        let (files, ids) = open_files(cluster, writer, 1);
+        for server in cluster.hosts_of(Some(Role::Meta)) {
+            cluster.servers[&server].drive.set_sync_time(1500);
+        }
+        let size = reader.run(cluster, async move |client| size_of(client, ids[0]).await);
+        assert_eq!(size, BYTES.len() as u64);
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+#[test]
 fn a_reader_follows_several_logs_of_one_writer_at_once() {
     tell(|cluster, writer, reader| {
         let (files, ids) = open_files(cluster, writer, 8);

@@ -197,6 +197,7 @@ fn a_replay_writes_down_what_each_operation_got() {
         assert_eq!(&got["result"], added.get("result").unwrap_or(&json!("ok")), "{got}");
         assert!(fields(added).all(|(key, value)| got[key] == value), "{got}");
     }
-    let nanos = |index: usize, field| history[index][field].as_u64().unwrap();
-    assert!(nanos(12, "start_ns") >= nanos(6, "end_ns") + 200_000_000);
+    let nanos =
+        |op, field| history.iter().find(|it| it["op"] == op).unwrap()[field].as_u64().unwrap();
+    assert!(nanos("list", "start_ns") >= nanos("rename", "end_ns") + 200_000_000);
 }

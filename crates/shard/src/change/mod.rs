@@ -64,6 +64,8 @@ pub struct ChangeOp {
     attempts: u32,
     /// What it stands in line for.
     line: Option<Subject>,
+    /// Its place among the leader's commits, if it is one.
+    commit: Option<(FileId, OpId)>,
     /// It has been counted towards its directory's split.
     is_counted: bool,
     inquiry: Option<Box<Inquiry>>,
@@ -105,6 +107,7 @@ impl Task {
 impl Turn<'_, '_> {
     pub fn new_request(
         &mut self,
+        id: OpId,
         asker: Asker,
         slot: Slot,
         caller: Caller,
@@ -114,7 +117,11 @@ impl Turn<'_, '_> {
             self.leader.collector.sweep(objects);
         }
         self.note_arrival(asker.session, &change);
-        self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now)
+        let mut op = self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now);
+        if let Task::Request { change: Change::Commit { capability, .. }, .. } = &op.task {
+            self.leader.commits.insert(*op.commit.insert((capability.file, id)), asker.session);
+        }
+        op
     }
 
     /// Starts a change of the shard's own.
@@ -136,6 +143,7 @@ impl Turn<'_, '_> {
             began: self.cx.now,
             attempts: 0,
             line: None,
+            commit: None,
             is_counted: false,
             inquiry: None,
             claimed_at: 0,
@@ -391,6 +399,10 @@ impl Turn<'_, '_> {
     fn retire(&mut self, op: &mut ChangeOp) {
         self.let_go(&mut op.holdings);
         self.leave_line(op);
+        if let Some(commit @ (file, _)) = op.commit {
+            self.leader.commits.remove(&commit);
+            self.leader.waits.signal(Event::Committed(file));
+        }
     }
 
     /// Also for one whose question goes unanswered: those behind it may not need the silent shard.
