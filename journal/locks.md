@@ -99,3 +99,15 @@ Both come of the rule that a session which owes an answer gets no grant.
 | A writer appends to 8 logs that are followed. While it owes one it is refused the lock of the next, and writes without. | 24 to 61 of 320 sizes were stale | It gets those locks, in a grant that renews nothing. Recording them without telling it would have needed no change of the wire, but nobody would have given them back. |
 | A shard's thread is starved while its relay runs. A `stat` is ahead of the renewal in the queue, and every relay answers the roll. | 48 of 504 wrong after 1.1 s | A shard that has not served for 0.4 s excuses those who fell due meanwhile. |
 | A server that was forgotten runs on. It announces itself, is never called, and so is always missing. | a stuck writer cost 3.2 s, for good | Only servers on the map are awaited. |
+
+## Judged at last
+
+So unflushed bytes got a judge of their own, `shoal check live-writers`. Its first two runs found three more wrong answers, 4 in 209,000 looks.
+
+| bug | cure |
+|---|---|
+| A commit was under way at a handover. Its writer did not take the lock again, and the new leader freed the reader just before it had synced the commit. A slow disk did the same with no handover. | A reader waits for the commits that the shard has in hand. Waiting half a second longer would have cured only the first. |
+| A new leader let a write begin while a reader still trusted the last one's lock on the inode. | A write waits for those leases, as a change does. |
+| A writer asked for its lock again before its release had arrived, was refused twice, and wrote without. | The shard holds that request until the release has come. |
+
+Each was a rule that we had given to changes, and not to writes, since "the lock is for readers, not for safety".

@@ -281,9 +281,19 @@ impl Turn<'_, '_> {
         reader: &mut Reader,
         file: FileId,
     ) -> Result<(), Blocked> {
+        let (key, session) = (LockKey::Write(file), reader.asker.session);
+        // The last leader's locks cannot be called back. Readers here know of the writer at once.
+        if self.cx.now < self.leader.changes_from {
+            self.leader.locks.grant(self.cx.now, session, [key]);
+            return Err(self.block_until(id, self.leader.changes_from));
+        }
+        // Its release is on the way. Until that has come, the reply could not bring the lock.
+        if self.leader.locks.owed_in(Scope::One(key)).any(|(_, holder)| holder == session) {
+            return Err(self.block_on(id, Event::Cleared(Scope::One(key))));
+        }
+        reader.locks.push(key);
         let cached = smallvec![Scope::One(LockKey::Inode(file))];
-        reader.locks.push(LockKey::Write(file));
-        self.revoke(id, &mut reader.holdings, &cached, Some(reader.asker.session))
+        self.revoke(id, &mut reader.holdings, &cached, Some(session))
     }
 
     fn attrs(&mut self, id: OpId, reader: &mut Reader, files: &[FileId]) -> Answering<Vec<Attr>> {
