@@ -149,6 +149,8 @@ impl Topic {
                 |player| diaries::SHELF.read(player),
                 |player| diaries::NOTES.write(player),
                 |player| diaries::NOTES.read(player),
+                |player| diaries::NEWS.write(player),
+                |player| diaries::NEWS.read(player),
             ],
         }
     }

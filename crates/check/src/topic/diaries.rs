@@ -1,4 +1,4 @@
-//! A live writer's bytes. Each client keeps files open and never syncs them, while the next reads along.
+//! A live writer's bytes. Each client keeps files open and never syncs them, while others read along.
 //! Whatever a `write` has returned from, a later `stat` or open must show.
 
 use std::thread::sleep;
@@ -25,17 +25,41 @@ pub struct Habit {
     files: u64,
     lines: u64,
     between_looks: Duration,
+    /// Whose diary a client reads, given its own number and the era. It wraps around the company.
+    followed: fn(u64, u64) -> u64,
 }
 
 /// As under `tail -f`: one file is written while another is being asked for.
-pub const LOGS: Habit =
-    Habit { name: "logs", files: 8, lines: 80, between_looks: Duration::from_millis(4) };
+pub const LOGS: Habit = Habit {
+    name: "logs",
+    files: 8,
+    lines: 80,
+    between_looks: Duration::from_millis(4),
+    followed: next,
+};
 /// As under `ls -l`: the writer is asked for one file after another, with no rest.
 pub const SHELF: Habit =
-    Habit { name: "shelf", files: 400, lines: 1, between_looks: Duration::ZERO };
+    Habit { name: "shelf", files: 400, lines: 1, between_looks: Duration::ZERO, followed: next };
 /// So slowly that, whenever a fault strikes, some have not been asked for yet.
-pub const NOTES: Habit =
-    Habit { name: "notes", files: 80, lines: 1, between_looks: Duration::from_millis(50) };
+pub const NOTES: Habit = Habit {
+    name: "notes",
+    files: 80,
+    lines: 1,
+    between_looks: Duration::from_millis(50),
+    followed: next,
+};
+/// All follow one file, so that its writer is asked again as soon as it has answered.
+pub const NEWS: Habit = Habit {
+    name: "news",
+    files: 1,
+    lines: 1500,
+    between_looks: Duration::ZERO,
+    followed: |_, era| era,
+};
+
+fn next(reader: u64, _era: u64) -> u64 {
+    reader + 1
+}
 
 impl Habit {
     fn diary(&self, owner: u32, era: u64) -> String {
@@ -55,7 +79,8 @@ impl Habit {
         let (actor, last) = (player.actor, self.files - 1);
         while player.tick(DIARY_LIFE) {
             let era = player.era(DIARY_LIFE);
-            let diary = self.diary((actor.number + 1) % actor.company, era);
+            let owner = (self.followed)(actor.number.into(), era) % u64::from(actor.company);
+            let diary = self.diary(owner as u32, era);
             let glance = || actor.op(Op::Stat { path: format!("{diary}/{last}") });
             let is_begun = || glance().seen.got_size > Some(0);
             while player.tick(GLANCE_PERIOD) && player.era(DIARY_LIFE) == era && !is_begun() {}
