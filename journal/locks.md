@@ -102,12 +102,14 @@ Both come of the rule that a session which owes an answer gets no grant.
 
 ## Judged at last
 
-So unflushed bytes got a judge of their own, `shoal check live-writers`. Its first two runs found three more wrong answers, 4 in 209,000 looks.
+So unflushed bytes got a judge of their own, `shoal check live-writers`. Its first two runs found three more wrong answers, 4 in 209,000 looks, and
+its third a fourth, 189 times in 20 s.
 
 | bug | cure |
 |---|---|
 | A commit was under way at a handover. Its writer did not take the lock again, and the new leader freed the reader just before it had synced the commit. A slow disk did the same with no handover. | A reader waits for the commits that the shard has in hand. Waiting half a second longer would have cured only the first. |
 | A new leader let a write begin while a reader still trusted the last one's lock on the inode. | A write waits for those leases, as a change does. |
 | A writer asked for its lock again before its release had arrived, was refused twice, and wrote without. | The shard holds that request until the release has come. |
+| Five clients followed one file. Each grant was called back before the write could use it, and after two the writer went on without. | That write is committed before it returns. Asking until it has the lock could starve it. |
 
-Each was a rule that we had given to changes, and not to writes, since "the lock is for readers, not for safety".
+All came of one comment of ours, that the lock is "for readers, not for safety". So we had been content with nearly always.

@@ -117,19 +117,22 @@ impl OpenInode {
 
     /// Waits until a write made now would be called for by the next reader.
     ///
-    /// The lock is for such readers, not for safety. So a shard that grants none does not keep us
-    /// from writing, and the keeper goes on asking.
-    pub(super) async fn enter(&self, permit: &Permit) -> Result<RwLockReadGuard<'_, ()>, Errno> {
+    /// Readers may take the lock back faster than it can be used. The write then gets no gate, and
+    /// must be committed before it is acknowledged.
+    pub(super) async fn enter(
+        &self,
+        permit: &Permit,
+    ) -> Result<Option<RwLockReadGuard<'_, ()>>, Errno> {
         self.writing.lock().written_at = permit.tenure.session.env().wall();
+        let try_gate =
+            async || Some(self.gate.read().await).filter(|_| self.is_locked(&permit.tenure));
         for _ in 0..2 {
-            let gate = self.gate.read().await;
-            if self.is_locked(&permit.tenure) {
-                return Ok(gate);
+            if let Some(gate) = try_gate().await {
+                return Ok(Some(gate));
             }
-            drop(gate);
             Box::pin(self.take_write_lock()).await?;
         }
-        Ok(self.gate.read().await)
+        Ok(try_gate().await)
     }
 
     /// The lease has to last until the keeper can renew it. Only a reply that has just come is

@@ -179,18 +179,22 @@ impl File {
                 return Err(Errno::Io);
             }
             let (data, link) = (&binding.inode.data, &binding.permit);
-            let _gate = match binding.inode.enter(link).await {
+            let gate = match binding.inode.enter(link).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
-            return match edit {
+            let start = match edit {
                 Edit::Write { offset, bytes } => {
                     data.write(link, offset, bytes).await.and(Ok(offset))
                 }
                 Edit::Append(bytes) => data.append(link, bytes).await,
                 Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
                 Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
-            };
+            }?;
+            if gate.is_none() {
+                Box::pin(binding.inode.commit()).await?;
+            }
+            return Ok(start);
         }
     }
 
