@@ -103,7 +103,7 @@ Both come of the rule that a session which owes an answer gets no grant.
 ## Judged at last
 
 So unflushed bytes got a judge of their own, `shoal check live-writers`. Its first two runs found three more wrong answers, 4 in 209,000 looks, and
-its third a fourth, 189 times in 20 s.
+its third two more, 189 times in 20 s.
 
 | bug | cure |
 |---|---|
@@ -111,5 +111,6 @@ its third a fourth, 189 times in 20 s.
 | A new leader let a write begin while a reader still trusted the last one's lock on the inode. | A write waits for those leases, as a change does. |
 | A writer asked for its lock again before its release had arrived, was refused twice, and wrote without. | The shard holds that request until the release has come. |
 | Five clients followed one file. Each grant was called back before the write could use it, and after two the writer went on without. | That write is committed before it returns. Asking until it has the lock could starve it. |
+| While one reader's recall was out, another's lookup got the inode's lock with the old size. | A `Write` lock stands against that until it is back, and not just until it is asked for. |
 
 All came of one comment of ours, that the lock is "for readers, not for safety". So we had been content with nearly always.

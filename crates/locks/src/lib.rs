@@ -219,10 +219,11 @@ impl LockTable {
             LockKey::Write(_) => true,
             // Whoever cached the inode would not come and ask, and so not see another's writes.
             LockKey::Inode(file) => {
-                let mut writers = self.holders(Scope::One(LockKey::Write(file)));
+                let writes = Scope::One(LockKey::Write(file));
                 is_free()
                     && self.knows_writers()
-                    && writers.all(|(key, writer, serial)| {
+                    && self.owed_in(writes).all(|(_, writer)| writer == session)
+                    && self.holders(writes).all(|(key, writer, serial)| {
                         writer == session || !self.is_valid(key, writer, serial)
                     })
             }

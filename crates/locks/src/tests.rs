@@ -31,6 +31,17 @@ fn a_lock_that_is_given_back_clears_the_way_and_spares_the_lease() {
 }
 
 #[test]
+fn nobody_caches_an_inode_while_its_writer_has_yet_to_answer_a_recall() {
+    let (write, inode) = (LockKey::Write(FileId(9)), LockKey::Inode(FileId(9)));
+    let mut table = LockTable::new(Term(3), LOCK_ROOM);
+    let stamp = table.grant(at(0), HOLDER, [write]).unwrap().stamp;
+    table.recall(at(10), Scope::One(write), None);
+    assert_eq!(table.grant(at(20), OTHER, [inode]).unwrap().locks[..], []);
+    table.release(at(30), HOLDER, Release { key: write, stamp });
+    assert_eq!(table.grant(at(40), OTHER, [inode]).unwrap().locks[..], [inode]);
+}
+
+#[test]
 fn a_silent_holder_costs_the_rest_of_its_lease_and_cannot_renew_it() {
     let (mut table, grant) = table_with_holder();
     let round = table.recall(at(500), SCOPE, None);

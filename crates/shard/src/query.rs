@@ -319,9 +319,12 @@ impl Turn<'_, '_> {
         Ok(Answer::Xattrs { attr, xattrs })
     }
 
-    /// Asks for the lock on an inode, unless it would only be recalled by the next create.
+    /// Asks for the lock on an inode, unless it would only be recalled by the next create, or by a
+    /// commit that is in hand.
     pub fn offer_lock(&self, reader: &mut Reader, attr: &Attr) {
+        let commits = (attr.file, OpId(0))..=(attr.file, OpId(u64::MAX));
         if !attr.stripes.is_split()
+            && self.leader.commits.range(commits).next().is_none()
             && !self.leader.heat.is_contended(attr.file, reader.asker.session)
         {
             reader.locks.push(LockKey::Inode(attr.file));
