@@ -114,3 +114,6 @@ its third two more, 189 times in 20 s.
 | While one reader's recall was out, another's lookup got the inode's lock with the old size. | A `Write` lock stands against that until it is back, and not just until it is asked for. |
 
 All came of one comment of ours, that the lock is "for readers, not for safety". So we had been content with nearly always.
+
+Its next run found one of another kind, in 20 faults but needing none: a read on the writer's own mount ended in a block of zeros. It had taken
+the unflushed extents and then the size, with a write between the two.

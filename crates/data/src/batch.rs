@@ -58,9 +58,11 @@ impl Batch {
         committed.max(self.base(committed) + self.0.state.lock().dirty.min_size())
     }
 
-    /// See [`Dirty::overlay`].
-    pub fn overlay(&self, range: &Range<u64>, committed: Vec<Extent>) -> Vec<Extent> {
-        self.0.state.lock().dirty.overlay(range, committed)
+    /// The size that these writes need, and their [`Dirty::overlay`], as of one moment. With a write
+    /// between the two, its bytes would read as a hole.
+    pub fn overlay(&self, range: &Range<u64>, committed: Vec<Extent>) -> (u64, Vec<Extent>) {
+        let dirty = &self.0.state.lock().dirty;
+        (dirty.min_size(), dirty.overlay(range, committed))
     }
 
     pub fn punch(&self, range: Range<u64>) {

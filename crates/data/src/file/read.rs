@@ -79,8 +79,8 @@ impl FileData {
         let (mut size, mut extents) = self.committed(link, &wanted).await?;
         if let Some(batch) = self.state.lock().visible().filter(|it| it.mode() == CommitMode::Write)
         {
-            extents = batch.overlay(&wanted, extents);
-            size = batch.size(size);
+            let (written, overlaid) = batch.overlay(&wanted, extents);
+            (size, extents) = (size.max(written), overlaid);
         }
         Ok((wanted.start..wanted.end.min(size).max(wanted.start), extents))
     }

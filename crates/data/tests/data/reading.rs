@@ -123,3 +123,20 @@ async fn nor_does_it_wait_for_a_dead_server_that_may_have_the_last_copy_of_what_
     assert_eq!(reader.read(50 * KIB, KIB).await.unwrap(), newer[50 * KIB..51 * KIB]);
     assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_beside_a_write_at_the_end_of_the_file_meets_no_hole() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let handle = std::sync::Arc::new(Handle::open(&servers, &shard));
+    let writer = handle.clone();
+    let writing = tokio::spawn(async move {
+        for offset in 0..60_000 {
+            writer.write(offset, b"!").await.unwrap();
+        }
+    });
+    while !writing.is_finished() {
+        let tail = handle.read(handle.file.size() as usize, 64).await.unwrap();
+        assert!(!tail.contains(&0));
+    }
+    writing.await.unwrap();
+}
