@@ -74,3 +74,7 @@ So those clients really were silent, for about the 30 s that evicts. A mount mov
 
 The four runs before the change evicted nobody. Presumably the elections held the clients' work back, but that is not shown.
 With 960 clients a core both builds evicted: 729 before, and 951 after.
+
+**Moving the load generator's data to threads of its own**, as a mount does, did not cure it. Two runs of each went side by side, on a machine
+that was also running the long fault checks: 7 and 60 evictions as it is, and 85 and 164 so. With that further load on the same cores,
+**elections came back** too: 5, 2, 1 and 0. A client's heartbeat would need a thread with nothing else to do, and so would its reconnecting. That is not built.
