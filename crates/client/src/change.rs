@@ -88,8 +88,13 @@ impl Client {
         if let Some(open) = self.current().files.get(file) {
             open.commit().await?;
         }
+        let is_resized = set.size.is_some();
         let change = Change::SetAttr { file, set, capability };
         let node = unpack!(self.change(file.shard(), caller, change).await?, Node(it) => it)?;
+        if is_resized {
+            let tenure = self.current();
+            tenure.files.note(tenure.now(), &node.attr);
+        }
         // The change is made, even if the directory is gone before its stripes can be asked.
         Ok(self.complete(caller, node.attr.clone()).await.unwrap_or(node.attr))
     }

@@ -117,7 +117,11 @@ impl Client {
                 attr.merge_stripe(&stripe);
             }
         } else if attr.kind == Kind::File {
-            self.current().files.reconcile(&mut attr);
+            let tenure = self.current();
+            if let Some(open) = tenure.files.get(attr.file) {
+                Box::pin(open.data.place_appends(&attr)).await;
+            }
+            tenure.files.reconcile(&mut attr);
         }
         Ok(attr)
     }

@@ -59,6 +59,7 @@ enum Unflushed {
     /// The commit is on its way, and will make the file at least this long.
     Sent {
         size: u64,
+        mode: CommitMode,
     },
     Lost(Errno),
 }
@@ -82,7 +83,7 @@ impl State {
     fn size(&self) -> u64 {
         let committed = self.committed.size;
         match self.unflushed {
-            Unflushed::Sent { size } => committed.max(size),
+            Unflushed::Sent { size, .. } => committed.max(size),
             _ => self.visible().map_or(committed, |batch| batch.size(committed)),
         }
     }
@@ -102,6 +103,17 @@ impl FileData {
     pub fn refresh(&self, attr: &Attr, head: Option<Segment>) {
         let span = 0..u64::from(head.is_some());
         self.state.lock().committed.learn(attr, span, head.into_iter().collect());
+    }
+
+    /// Makes [`size`](Self::size) count both our appends and all that `attr` does. While ours are on
+    /// their way, only their commit's answer can tell whether they are among those.
+    pub async fn place_appends(&self, attr: &Attr) {
+        self.refresh(attr, None);
+        let is_sent =
+            matches!(self.state.lock().unflushed, Unflushed::Sent { mode: CommitMode::Append, .. });
+        if is_sent {
+            drop(self.turn.read().await);
+        }
     }
 
     /// The size, with this client's unflushed writes.

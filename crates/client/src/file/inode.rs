@@ -51,7 +51,9 @@ impl Link for Permit {
 
     async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
         let change = Change::Commit { capability: self.capability, commit };
-        unpack!(self.change(change).await?, Committed(committed) => committed)
+        let committed = unpack!(self.change(change).await?, Committed(committed) => committed)?;
+        self.tenure.files.note(self.tenure.now(), &committed.attr);
+        Ok(committed)
     }
 }
 

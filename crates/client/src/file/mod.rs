@@ -3,6 +3,7 @@
 mod held;
 mod inode;
 mod keeper;
+mod latest;
 mod lock;
 mod open;
 mod table;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Opened;
-use shoal_proto::{Attr, Caller, FileId, HashMap};
+use shoal_proto::{Attr, Caller, FileId, HashMap, Time};
 
 use super::held::HandleId;
 use super::inode::{OpenInode, Permit};
 use super::keeper;
+use super::latest::Latest;
 use crate::tenure::Tenure;
 
 #[derive(Default)]
@@ -21,6 +22,7 @@ struct Table {
     /// Invariant: true while there are rows.
     has_keeper: bool,
     last_handle: HandleId,
+    latest: Latest,
 }
 
 struct Row {
@@ -41,12 +43,21 @@ impl OpenFiles {
         self.0.lock().rows.get(&file).map(|row| row.inode.clone())
     }
 
-    /// If the file is open, tells it what its shard said, and adds our own writes to size and times.
+    /// Takes in the outcome of our own change to a file's bytes or size.
+    pub fn note(&self, now: Time, attr: &Attr) {
+        self.0.lock().latest.note(now, attr.clone());
+    }
+
+    /// Adds our own writes to size and times, and if the file is open tells it what its shard said.
     pub fn reconcile(&self, attr: &mut Attr) {
-        if let Some(inode) = self.get(attr.file) {
+        // In this order, as a commit is noted before its writes stop being unflushed.
+        let inode = self.get(attr.file);
+        let written = inode.as_ref().and_then(|inode| inode.unflushed_write());
+        self.0.lock().latest.catch_up(attr);
+        if let Some(inode) = inode {
             inode.data.refresh(attr, None);
             attr.size = inode.data.size();
-            if let Some(written) = inode.unflushed_write() {
+            if let Some(written) = written {
                 attr.modified = attr.modified.max(written);
                 attr.changed = attr.changed.max(written);
             }
@@ -66,12 +77,15 @@ impl Binding {
         let permit = Permit { tenure, caller, capability: opened.capability };
         let tenure = &permit.tenure;
         let mut table = tenure.files.0.lock();
+        let mut latest = attr.clone();
+        table.latest.catch_up(&mut latest);
         let row = table.rows.entry(attr.file).or_insert_with(|| Row {
             inode: Arc::new(OpenInode::new(&tenure.data, attr)),
             handles: 0,
             writers: 0,
         });
         row.inode.data.refresh(attr, opened.head);
+        row.inode.data.refresh(&latest, None);
         row.handles += 1;
         if permit.may_write() {
             row.writers += 1;

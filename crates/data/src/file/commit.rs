@@ -18,7 +18,7 @@ impl FileData {
         let batch = {
             let mut state = self.state.lock();
             let Some(batch) = state.batch()? else { return Ok(None) };
-            state.unflushed = Unflushed::Sent { size: state.size() };
+            state.unflushed = Unflushed::Sent { size: state.size(), mode: batch.mode() };
             batch
         };
         let result = self.send(link, &batch).await;

@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use shoal_testkit::{cluster, run};
@@ -197,4 +198,51 @@ fn an_open_file_outlives_its_unlink_on_another_mount_under_no_name() {
     let mut read = Vec::new();
     (&file).read_to_end(&mut read).unwrap();
     assert!(read == [&bytes[..], b"more"].concat());
+}
+
+#[test]
+fn a_stat_or_open_beside_another_threads_last_close_misses_none_of_its_writes() {
+    let cluster = cluster!(mounts: 2);
+    let [path, _] = on_both(&cluster, "file");
+    fs::write(&path, "").unwrap();
+    let written = AtomicU64::new(0);
+    thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for offset in 0..1500 {
+                let file = File::options().write(true).open(&path).unwrap();
+                file.write_all_at(b"!", offset).unwrap();
+                written.fetch_add(1, SeqCst);
+            }
+        });
+        while !writer.is_finished() {
+            let before = written.load(SeqCst);
+            assert!(fs::metadata(&path).unwrap().len() >= before);
+            let file = File::open(&path).unwrap();
+            let before = written.load(SeqCst) as usize;
+            assert_eq!(file.read_at(&mut vec![0; before], 0).unwrap(), before);
+        }
+    });
+}
+
+#[test]
+fn a_stat_counts_the_appends_of_both_mounts_while_its_own_are_being_committed() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    fs::write(&paths[0], "").unwrap();
+    let written = AtomicU64::new(0);
+    let append = |path| {
+        let mut log = File::options().append(true).open(path).unwrap();
+        for _ in 0..1000 {
+            log.write_all(b"!").unwrap();
+            written.fetch_add(1, SeqCst);
+            log.sync_data().unwrap();
+        }
+    };
+    thread::scope(|threads| {
+        let writers = paths.each_ref().map(|path| threads.spawn(|| append(path.clone())));
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            let before = written.load(SeqCst);
+            assert!(fs::metadata(&paths[0]).unwrap().len() >= before);
+        }
+    });
 }
