@@ -117,3 +117,8 @@ All came of one comment of ours, that the lock is "for readers, not for safety".
 
 Its next run found one of another kind, in 20 faults but needing none: a read on the writer's own mount ended in a block of zeros. It had taken
 the unflushed extents and then the size, with a write between the two.
+
+That made us try several threads of one mount on one file, which the simulator cannot. It gave two more, about 190 times in 25 s, and after
+the cures none in 355,000 looks. A `stat` or `open` could be overtaken by another thread's commit *and* its close, so that the writes were
+neither in the answer nor unflushed; a session now remembers its latest commits (`file::latest`). And a `stat` took the larger of another
+client's appends and its own under way, not their sum.
