@@ -85,6 +85,27 @@ overwritten, mapped or made unreadable, through failovers and 70 s without manag
 but one: a new leader knew of no writer, so a `stat` missed unflushed bytes. It now waits a lease for them. That mended kills (no stale
 answer in 9 trials), but not silent deaths (some in 14 of 24), presumably since a writer takes longer than its lease to give up its relay.
 
+## A live writer's bytes
+
+That promise was still only tried by hand and in stories, and two wrong answers that needed no fault had hidden there. A record of whole
+calls cannot judge it, so a writer's record now has the time at which each `write` returned. Every later look must count those.
+
+It is a scenario of its own, `live-writers`, since the promise does not hold under a partition, and the other workloads were to stay as they were.
+The documents let a reader give up after a lease. We did not excuse that: a miss beside a call that took a second is only filed under
+`Prompt`, which fails the command but not `make test`. The first four misses were all of that kind, and all were [bugs](locks.md#judged-at-last).
+
+At first each file had one reader, and the fixed code passed 340,000 looks. Reading the fix suggested that two readers might take the lock back
+faster than a writer could use it, so a file was added that all follow. It failed within seconds. That guess was only half of it:
+
+| with no fault, for 20 s | looks that missed |
+|---|---|
+| e9d2230 | 189 |
+| the writer asks until it has the lock | 474 |
+| nobody caches the inode during a recall | 3,460 |
+| both | 0 of 39,255 |
+
+The writer follows that file too, by an accident of the numbering. That found the read of zeros.
+
 ## Means
 
 - **Namespaces.** A scenario runs in its own network, mount and process namespaces. Its firewall rules
