@@ -57,6 +57,15 @@ wrong answer or a wrong error. The linearizability check found the first three.
 | `ESTALE` from `opendir` | The C library calls `fstat` on it, which is never retried | A removed directory reads as empty, with no links |
 | A new lock vanished (found in review) | A closed file's release comes late, and the kernel gives its lock owner's id to the next open | A release ends only the bytes that were last locked through its handle ([review.md](review.md)) |
 | `flock(LOCK_NB)` could fail after the holder's `close` (foreseen; HDF5 does just this) | Nobody waits for a release | It waits 250 ms before it fails |
+| `ESTALE` from `chmod`, `utimes`, `chdir`, `access` and `listxattr`, 131 times in 964 calls on a directory that others kept replacing | Only `stat` and listings had been taught about removed directories | A question by name is asked of the name's next directory, and a change succeeds and shows nowhere (`removed.rs`) |
+| `ESTALE` from `lstat`, once in 4,455 calls | The directory had become a file, on both of the kernel's tries | The second try finds it absent |
+| `ENOENT` for every create in a directory that existed | Another client had exchanged it during an `rmdir`. The kernel marked its inode dead, and was later given the same number | An `rmdir` gives up the place's number |
+| `F_OFD_SETLK` failed after the holder's `close`, 19 times in 1,158 tries of three kinds of lock | As for `flock`; but the request looks just like `F_SETLK`, which must not wait | After a refusal, `/proc` tells which it is |
+
+Leaving permissions to the daemon had two more costs. `fs.protected_hardlinks` asks the file system whether the caller may read
+and write, and FUSE says yes, so any user could link root's files; the daemon now applies it. And a directory's made-up owner was
+root, so that its real one was refused `O_NOATIME`; it is now the caller. Also, all of a mount's writes to a file were committed as
+whoever had opened it first, and if that was root, a user's write left the setuid bit.
 
 Other bugs that tests found: an unflushed `fallocate` or write did not move its own client's times
 (pjdfstest, its only failure); two holders of a shared `flock` that both asked for it alone waited

@@ -15,6 +15,7 @@ use shoal_proto::{Caller, Errno, Name};
 use tokio::runtime::Handle;
 
 use crate::caller::Thread;
+use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::{convert, locks};
 
@@ -60,13 +61,25 @@ impl Dispatcher {
     ) where
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
+        self.serve_walker(request, reply, |volume, walker| work(volume, walker.caller));
+    }
+
+    /// For one that also depends on what its thread has just looked up.
+    pub fn serve_walker<R: Reply, F>(
+        &self,
+        request: &Request,
+        reply: R,
+        work: impl FnOnce(Arc<Volume>, Walker) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
+    {
         // The kernel may have no number for the user or the group.
         let [uid, gid] = [request.uid(), request.gid()].map(|id| id.unwrap_or(Caller::NOBODY));
         let thread = Thread { id: request.pid(), uid, gid };
-        self.volume.walks.take(thread.id);
+        let trail = self.volume.walks.take(thread.id);
         self.serve(reply, |volume| async move {
             let caller = volume.callers.identify(thread).await;
-            work(volume, caller).await
+            work(volume, Walker { caller, thread: thread.id, trail }).await
         });
     }
 }

@@ -100,7 +100,7 @@ impl Inodes {
         self.held.get_mut(&inode).expect("what has a place is held").place = Some(place);
     }
 
-    fn vacate(&mut self, place: &Place) -> Option<INodeNo> {
+    pub fn vacate(&mut self, place: &Place) -> Option<INodeNo> {
         let inode = self.places.remove(place)?;
         self.held.get_mut(&inode).expect("what has a place is held").place = None;
         Some(inode)

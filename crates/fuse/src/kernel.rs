@@ -79,7 +79,8 @@ impl Kernel {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
         let thread = request.pid();
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?).await
+            let set = volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?);
+            volume.unless_removed(inode, set.await).map(drop)
         });
     }
 
@@ -92,8 +93,10 @@ impl Kernel {
         reply: ReplyEmpty,
     ) {
         let wait = blocks.then(|| self.names.volume.waits.begin(request.request_id()));
-        self.names
-            .serve(reply, |volume| async move { volume.files.get(handle)?.lock(lock, wait).await });
+        let thread = request.pid();
+        self.names.serve(reply, |volume| async move {
+            volume.files.get(handle)?.lock(thread, lock, wait).await
+        });
     }
 }
 
@@ -123,9 +126,8 @@ impl Filesystem for Kernel {
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = convert::name(name);
-        let walk = (request.pid(), self.names.volume.walks.take(request.pid()));
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.lookup(&caller, walk, (dir, name?)).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            volume.lookup(walker, (dir, name?)).await
         });
     }
 
@@ -134,9 +136,8 @@ impl Filesystem for Kernel {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let trail = self.names.volume.walks.take(request.pid());
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.stat(&caller, trail, inode).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            volume.stat(&walker, inode).await
         });
     }
 
@@ -163,13 +164,15 @@ impl Filesystem for Kernel {
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_attr(&caller, volume.file(inode), handle, set).await
+            volume.set_attr(&caller, inode, handle, set).await
         });
     }
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client().access(&caller, volume.file(inode), Rights(wanted.bits() as u8)).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            let ask =
+                |file| volume.client().access(&walker.caller, file, Rights(wanted.bits() as u8));
+            volume.inquire(&walker, inode, ask).await.map(drop)
         });
     }
 
@@ -245,7 +248,7 @@ impl Filesystem for Kernel {
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client().remove_dir(&caller, volume.file(dir), &name?).await
+            volume.remove_dir(&caller, (dir, name?)).await
         });
     }
 
@@ -416,16 +419,18 @@ impl Filesystem for Kernel {
         reply: ReplyXattr,
     ) {
         match xattrs::name(name) {
-            Ok(name) => self.names.serve_caller(request, reply, move |volume, caller| async move {
-                volume.xattr(&caller, volume.file(inode), &name, room).await
+            Ok(name) => self.names.serve_walker(request, reply, move |volume, walker| async move {
+                let ask = |file| volume.xattr(&walker.caller, file, &name, room);
+                volume.inquire(&walker, inode, ask).await?.ok_or(Errno::NoAttribute)
             }),
             Err(error) => reply.send(Err(error)),
         }
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.xattr_names(&caller, volume.file(inode), room).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            let ask = |file| volume.xattr_names(&walker.caller, file);
+            xattrs::fit(volume.inquire(&walker, inode, ask).await?.unwrap_or_default(), room)
         });
     }
 

@@ -5,8 +5,8 @@
 //! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks` and `xattrs`. `dispatch` decides which thread runs it. `queue` works ahead
-//! for threads that wait in the kernel. `bypass` serves programs that have the preload library.
+//! `listing`, `locks`, `xattrs` and `removed`. `dispatch` decides which thread runs it. `queue` works
+//! ahead for threads that wait in the kernel. `bypass` serves programs that have the preload library.
 
 mod bypass;
 mod caller;
@@ -19,6 +19,7 @@ mod listing;
 mod locks;
 mod names;
 mod queue;
+mod removed;
 mod volume;
 mod walks;
 mod xattrs;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fuser::RequestId;
 use parking_lot::Mutex;
+use procfs::process::{Process, Syscall};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::{Errno, HashMap};
 use tokio::sync::oneshot;
@@ -13,8 +14,8 @@ use tokio::time::sleep;
 
 use crate::files::OpenFile;
 
-/// How long a `flock` that is not to block waits all the same. The kernel tells a daemon of a
-/// file's last `close` only after that call has returned, so the holder may already believe the
+/// How long an open file's lock that is not to block waits all the same. The kernel tells a daemon of
+/// a file's last `close` only after that call has returned, so the holder may already believe the
 /// lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
 const CLOSING_GRACE: Duration = Duration::from_millis(250);
 /// The last byte of a lock that has no end.
@@ -50,18 +51,26 @@ impl Drop for Wait {
 }
 
 impl OpenFile {
-    pub async fn lock(&self, lock: FileLock, wait: Option<Wait>) -> Result<(), Errno> {
+    pub async fn lock(&self, thread: u32, lock: FileLock, wait: Option<Wait>) -> Result<(), Errno> {
         match wait {
             Some(mut wait) => {
                 self.file.lock(lock, async { (&mut wait.interrupted).await.unwrap_or(()) }).await
             }
-            None if lock.family == LockFamily::Flock => {
-                match self.file.lock(lock, sleep(CLOSING_GRACE)).await {
-                    Err(Errno::Interrupted) => Err(Errno::WouldBlock),
-                    result => result,
+            None if lock.family == LockFamily::Flock => self.lock_with_grace(lock).await,
+            None => match self.file.try_lock(lock).await {
+                Err(Errno::WouldBlock) if is_locking_open_file(thread).await => {
+                    self.lock_with_grace(lock).await
                 }
-            }
-            None => self.file.try_lock(lock).await,
+                result => result,
+            },
+        }
+    }
+
+    /// The grace begins at the first refusal, so that a failover before that does not use it up.
+    async fn lock_with_grace(&self, lock: FileLock) -> Result<(), Errno> {
+        match self.file.lock(lock, async { sleep(CLOSING_GRACE).await }).await {
+            Err(Errno::Interrupted) => Err(Errno::WouldBlock),
+            result => result,
         }
     }
 
@@ -73,4 +82,14 @@ impl OpenFile {
             .try_lock(FileLock { family, mode, owner: process, pid: 0, first: 0, last: END })
             .await
     }
+}
+
+/// Whether `thread` is in `F_OFD_SETLK`, which the kernel passes on just as it does `F_SETLK`.
+async fn is_locking_open_file(thread: u32) -> bool {
+    let call = tokio::task::spawn_blocking(move || Process::new(thread as i32)?.syscall());
+    matches!(
+        call.await,
+        Ok(Ok(Syscall::Blocked { syscall_number: libc::SYS_fcntl, argument_registers: [_, command, ..], .. }))
+            if command as i32 == libc::F_OFD_SETLK
+    )
 }

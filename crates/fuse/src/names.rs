@@ -1,22 +1,22 @@
 //! Names and attributes, as the kernel wants them told.
 
+use std::fs;
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, FileType, INodeNo};
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
-use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name};
+use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name, Rights};
 
 use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
+use crate::removed::Walker;
 use crate::volume::Volume;
-use crate::walks::{Step, Trail};
 
 impl Volume {
     pub async fn lookup(
         &self,
-        caller: &Caller,
-        (thread, mut trail): (u32, Trail),
+        Walker { ref caller, thread, mut trail }: Walker,
         (parent, name): Place,
     ) -> Result<Inode, Errno> {
         let dir = self.file(parent);
@@ -43,7 +43,10 @@ impl Volume {
     async fn walk(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Inode, Errno> {
         let attr = match self.client().walk(caller, dir, name).await? {
             (_, Some(attr)) => convert::attributes(&attr),
-            (entry, None) => convert::bare_attributes(entry.file, entry.kind),
+            // The kernel would refuse `O_NOATIME` to the real owner, and decides nothing else by this.
+            (entry, None) => {
+                FileAttr { uid: caller.uid, ..convert::bare_attributes(entry.file, entry.kind) }
+            }
         };
         // Even a file's are only as last committed, which is not good enough for a `stat`.
         Ok(Inode { attr, name_for: self.kernel_cache, attr_for: Duration::ZERO })
@@ -56,50 +59,40 @@ impl Volume {
         inode
     }
 
-    /// If `trail` leads to this inode, this is the second half of a `stat` by name, and another
-    /// client may have removed or replaced it since the first.
-    pub async fn stat(
-        &self,
-        caller: &Caller,
-        trail: Trail,
-        inode: INodeNo,
-    ) -> Result<Inode, Errno> {
+    /// If the walker's trail leads to this inode, this is the second half of a `stat` by name, and
+    /// another client may have removed or replaced it since the first.
+    pub async fn stat(&self, walker: &Walker, inode: INodeNo) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        let by_name = trail.step_to(file);
-        let is_directory = || self.inodes.lock().is_directory(inode);
-        match (self.client().stat(caller, file).await, by_name) {
+        let stat = |file| self.client().stat(&walker.caller, file);
+        Ok(match self.inquire(walker, inode, stat).await? {
+            None => removed(file),
+            Some(attr) if attr.file != file => {
+                Inode { attr_for: Duration::ZERO, ..self.inode(&attr) }
+            }
             // No path leads to a file without links, so show it as it was just before.
-            (Ok(attr), Some(_)) => Ok(self.inode(&Attr { links: attr.links.max(1), ..attr })),
-            // Shards keep nothing of a directory that is gone. The kernel would take ESTALE as a
-            // hint to walk the path again, but only once.
-            (Err(Errno::Stale), Some(Step { dir, name, .. })) if is_directory() => {
-                let successor = self.client().stat_at(caller, dir, &name).await?;
-                let inode = Inode { attr_for: Duration::ZERO, ..self.inode(&successor) };
-                (successor.kind == Kind::Directory).then_some(inode).ok_or(Errno::Stale)
+            Some(attr) if attr.links == 0 && walker.trail.step_to(file).is_some() => {
+                self.inode(&Attr { links: 1, ..attr })
             }
-            (Err(Errno::Stale), None) if is_directory() => {
-                let attr = FileAttr { nlink: 0, ..convert::bare_attributes(file, Kind::Directory) };
-                Ok(Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO })
-            }
-            (attr, _) => Ok(self.inode(&attr?)),
-        }
+            Some(attr) => self.inode(&attr),
+        })
     }
 
     pub async fn set_attr(
         &self,
         caller: &Caller,
-        file: FileId,
+        inode: INodeNo,
         handle: Option<FileHandle>,
         set: SetAttr,
     ) -> Result<Inode, Errno> {
+        let file = self.file(inode);
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
-            Some(handle) if set.size.is_some() => {
-                self.files.get(handle)?.file.set_attr(set).await?
-            }
-            _ => self.client().set_attr(caller, file, set).await?,
+            Some(handle) if set.size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
+            _ => self.client().set_attr(caller, file, set).await,
         };
-        Ok(self.inode(&attr))
+        Ok(self
+            .unless_removed(inode, attr)?
+            .map_or_else(|| removed(file), |attr| self.inode(&attr)))
     }
 
     pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
@@ -112,6 +105,14 @@ impl Volume {
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
         self.look_ahead(caller, dir);
         self.client().unlink(caller, dir, name).await
+    }
+
+    pub async fn remove_dir(&self, caller: &Caller, place: Place) -> Result<(), Errno> {
+        self.client().remove_dir(caller, self.file(place.0), &place.1).await?;
+        // The kernel takes the inode that it had there for dead. Another client may have moved that
+        // directory away just in time, and should it come back it needs a new number.
+        self.inodes.lock().vacate(&place);
+        Ok(())
     }
 
     pub async fn rename(
@@ -137,6 +138,9 @@ impl Volume {
     ) -> Result<Inode, Errno> {
         // Asked first, since once the link is made no failure may be reported.
         let mut attr = self.client().stat(caller, file).await?;
+        if is_protected(&attr, caller) {
+            return Err(Errno::NotPermitted);
+        }
         self.client().link(caller, file, dir, name).await?;
         attr.links += 1;
         Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
@@ -146,4 +150,17 @@ impl Volume {
         let attr = convert::attributes(attr);
         Inode { attr, name_for: self.kernel_cache, attr_for: self.kernel_cache }
     }
+}
+
+fn removed(dir: FileId) -> Inode {
+    let attr = FileAttr { nlink: 0, ..convert::bare_attributes(dir, Kind::Directory) };
+    Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO }
+}
+
+/// Under `fs.protected_hardlinks` only its owner may link a file that one cannot read and write.
+/// The kernel applies the rest of that rule, but leaves modes to us.
+fn is_protected(attr: &Attr, caller: &Caller) -> bool {
+    let is_on = || fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n");
+    let may_use = attr.access.check(attr.kind, caller, Rights::READ | Rights::WRITE).is_ok();
+    !caller.owns(attr.access) && !may_use && is_on()
 }

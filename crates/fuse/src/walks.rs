@@ -37,6 +37,8 @@ pub struct Trail {
     earlier: Option<FileId>,
     /// When [`Walks::notice_queue`] last told of it.
     noticed: Option<Instant>,
+    /// The request before these lookups was answered with `ESTALE`.
+    pub is_second_try: bool,
 }
 
 impl Walks {
@@ -70,6 +72,10 @@ impl Walks {
 }
 
 impl Trail {
+    pub fn second_try() -> Self {
+        Self { is_second_try: true, ..Self::default() }
+    }
+
     /// Notes a lookup, and says whether it found the same file as the name before it did.
     ///
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
@@ -84,9 +90,9 @@ impl Trail {
     }
 
     /// The last lookup, if it found `file`.
-    pub fn step_to(self, file: FileId) -> Option<Step> {
-        let (dir, name, found) = self.last?;
-        (found? == file).then_some(Step { dir, name, found: file })
+    pub fn step_to(&self, file: FileId) -> Option<Step> {
+        let (dir, name, found) = self.last.as_ref()?;
+        (*found == Some(file)).then(|| Step { dir: *dir, name: name.clone(), found: file })
     }
 }
 

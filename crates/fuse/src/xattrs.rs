@@ -95,19 +95,14 @@ impl Volume {
         }
     }
 
-    pub async fn xattr_names(
-        &self,
-        caller: &Caller,
-        file: FileId,
-        room: u32,
-    ) -> Result<Fitted, Errno> {
+    pub async fn xattr_names(&self, caller: &Caller, file: FileId) -> Result<Bytes, Errno> {
         let all = self.client().xattrs(caller, file).await?;
         let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
-        fit(visible.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
+        Ok(visible.flat_map(|name| name.iter().copied().chain([0])).collect())
     }
 }
 
-fn fit(bytes: Bytes, room: u32) -> Result<Fitted, Errno> {
+pub fn fit(bytes: Bytes, room: u32) -> Result<Fitted, Errno> {
     match bytes.len() as u32 {
         size if room == 0 => Ok(Fitted::Size(size)),
         size if size <= room => Ok(Fitted::Data(bytes)),

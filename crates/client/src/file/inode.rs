@@ -51,7 +51,11 @@ impl Link for Permit {
 
     async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
         let change = Change::Commit { capability: self.capability, commit };
-        let committed = unpack!(self.change(change).await?, Committed(committed) => committed)?;
+        // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
+        let open = self.caller.is_root().then(|| self.tenure.files.get(self.capability.file));
+        let writer = open.flatten().and_then(|open| open.writing.lock().permit.clone());
+        let author = writer.as_ref().unwrap_or(self);
+        let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
         self.tenure.files.note(self.tenure.now(), &committed.attr);
         Ok(committed)
     }
@@ -70,7 +74,7 @@ pub struct OpenInode {
 
 #[derive(Default)]
 struct Writing {
-    /// That of any handle that is open to write.
+    /// That of any handle that is open to write, but not root's once another user has written.
     permit: Option<Permit>,
     /// When a reply last gave us the `Write` lock.
     locked_at: Time,
@@ -81,6 +85,15 @@ struct Writing {
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
     is_recalled: bool,
+}
+
+impl Writing {
+    fn note_write(&mut self, by: &Permit) {
+        self.written_at = by.tenure.session.env().wall();
+        if !by.caller.is_root() && self.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
+            self.permit = Some(by.clone());
+        }
+    }
 }
 
 /// Counts as one of [`Writing::commits`], even if it is cancelled.
@@ -125,7 +138,7 @@ impl OpenInode {
         &self,
         permit: &Permit,
     ) -> Result<Option<RwLockReadGuard<'_, ()>>, Errno> {
-        self.writing.lock().written_at = permit.tenure.session.env().wall();
+        self.writing.lock().note_write(permit);
         let try_gate =
             async || Some(self.gate.read().await).filter(|_| self.is_locked(&permit.tenure));
         for _ in 0..2 {

@@ -80,6 +80,38 @@ fn a_users_write_clears_setuid() {
 }
 
 #[test]
+fn a_users_write_clears_setuid_also_while_root_has_the_file_open() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    let _roots = File::create(&tool).unwrap();
+    chmod(&tool, 0o4777);
+    assert!(user_may("1", r#"echo more >> "$0""#, &tool));
+    assert_eq!(fs::metadata(&tool).unwrap().mode() & 0o7777, 0o777);
+}
+
+#[test]
+fn a_user_links_anothers_file_only_as_protected_hardlinks_allows() {
+    let cluster = cluster!(mounts: 1);
+    let file = cluster.mount(0).join("file");
+    File::create(&file).unwrap();
+    chmod(file.parent().unwrap(), 0o777);
+    let is_protected = fs::read("/proc/sys/fs/protected_hardlinks").unwrap() != b"0\n";
+    for (mode, may) in [(0o644, !is_protected), (0o666, true)] {
+        chmod(&file, mode);
+        assert_eq!(user_may("1", r#"ln "$0" "$0.$$""#, &file), may, "{mode:o}");
+    }
+}
+
+#[test]
+fn a_user_opens_a_directory_of_their_own_with_noatime() {
+    let cluster = cluster!(mounts: 1);
+    let home = cluster.mount(0).join("home");
+    fs::create_dir(&home).unwrap();
+    chown(&home, Some(1000), None).unwrap();
+    assert!(user_may("1", r#"dd if="$0" iflag=directory,noatime count=0"#, &home));
+}
+
+#[test]
 fn a_program_runs_from_another_mount_if_its_mode_allows() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "dash");

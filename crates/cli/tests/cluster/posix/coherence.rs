@@ -2,13 +2,15 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use shoal_testkit::{cluster, run};
+use xattr::FileExt as _;
 
 use super::{errno, on_both};
 
@@ -110,6 +112,64 @@ fn directories_that_other_mounts_move_and_replace_never_turn_stale() {
         }
     };
     thread::scope(|threads| (0..9).for_each(|seed| _ = threads.spawn(move || churn(seed))));
+}
+
+#[test]
+fn a_directory_that_another_mount_has_removed_is_empty_and_never_stale() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    fs::create_dir(&here).unwrap();
+    let held = File::open(&here).unwrap();
+    fs::remove_dir(&there).unwrap();
+    fs::create_dir(&there).unwrap();
+    let successor = fs::metadata(&there).unwrap();
+
+    held.set_permissions(Permissions::from_mode(0o500)).unwrap();
+    held.set_xattr("user.label", b"gone").unwrap();
+    assert_eq!(held.get_xattr("user.other").unwrap(), None);
+    held.list_xattr().unwrap();
+    assert_eq!(held.metadata().unwrap().nlink(), 0);
+    let script = "cd /proc/self/fd/0 && test -r . && touch . && ls -A && ! touch new";
+    assert_eq!(run(Command::new("bash").args(["-ec", script]).stdin(held)), "");
+    assert_eq!(fs::metadata(&here).unwrap().mode(), successor.mode());
+}
+
+/// The kernel tries a call again after one `ESTALE`, but passes the second on. Opening with `O_PATH`
+/// is a lookup and no more, so it stands for the first half of each try.
+#[test]
+fn a_stat_whose_directory_turns_into_a_file_on_both_tries_finds_it_absent() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "name");
+    for expected in [libc::ESTALE, libc::ENOENT] {
+        fs::create_dir(&there).unwrap();
+        let found = File::options().read(true).custom_flags(libc::O_PATH).open(&here).unwrap();
+        fs::remove_dir(&there).and_then(|()| fs::write(&there, "")).unwrap();
+        assert_eq!(errno(nix::sys::stat::fstat(&found).map_err(Into::into)), expected);
+        fs::remove_file(&there).unwrap();
+    }
+}
+
+#[test]
+fn a_directory_that_another_mount_snatches_from_an_rmdir_can_be_used_when_it_is_back() {
+    let cluster = cluster!(mounts: 2);
+    for round in 0..300 {
+        let [[here, there], [_, aside]] =
+            ["dir", "aside"].map(|name| on_both(&cluster, &format!("{name}{round}")));
+        fs::create_dir(&there).and_then(|()| fs::create_dir(&aside)).unwrap();
+        let _held = File::open(&here).unwrap();
+        let is_exchanged = thread::scope(|threads| {
+            let exchange = threads.spawn(|| {
+                renameat2(AT_FDCWD, &there, AT_FDCWD, &aside, RenameFlags::RENAME_EXCHANGE)
+            });
+            thread::sleep(std::time::Duration::from_micros(10 * round));
+            fs::remove_dir(&here).unwrap();
+            exchange.join().unwrap().is_ok()
+        });
+        if is_exchanged {
+            fs::rename(&aside, &there).unwrap();
+            File::create(here.join("file")).unwrap();
+        }
+    }
 }
 
 #[test]

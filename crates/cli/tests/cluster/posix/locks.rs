@@ -87,6 +87,21 @@ fn a_flock_is_free_as_soon_as_its_file_is_closed() {
 }
 
 #[test]
+fn an_open_files_range_lock_is_free_as_soon_as_the_file_is_closed() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "file");
+    let take_turns = move || {
+        // With descriptors of its own: a child that one of our threads forks would share the lock.
+        // SAFETY: this thread uses none of the others'.
+        assert_eq!(unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) }, 0);
+        for path in paths.into_iter().cycle().take(200) {
+            fcntl(open(path), F_OFD_SETLK(&range(F_WRLCK, 0, 0))).unwrap();
+        }
+    };
+    thread::spawn(take_turns).join().unwrap();
+}
+
+#[test]
 fn two_sharers_that_both_want_the_flock_alone_get_it_in_turn() {
     let cluster = cluster!(mounts: 2);
     let files = on_both(&cluster, "file").map(open);
