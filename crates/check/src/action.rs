@@ -11,6 +11,7 @@ use shoal_bench::pattern::CHUNK_BYTES;
 
 use crate::blocks::{self, BLOCK_BYTES, Run, Stamp};
 use crate::clock::{Clock, Nanos};
+use crate::syscall::Syscall;
 
 /// A writer dawdles, so that faults find it with unflushed writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(15);
@@ -25,6 +26,10 @@ const COUNTER_BYTES: u64 = size_of::<u64>() as u64;
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     Name(Op),
+    System {
+        path: String,
+        call: Syscall,
+    },
     /// Writes all of a file, in several calls.
     Save {
         path: String,
@@ -125,7 +130,8 @@ impl Action {
     pub fn path(&self) -> &str {
         match self {
             Self::Name(op) => op.path(),
-            Self::Save { path, .. }
+            Self::System { path, .. }
+            | Self::Save { path, .. }
             | Self::Append { path, .. }
             | Self::Dictate { path, .. }
             | Self::Inspect { path }
@@ -188,6 +194,7 @@ impl Action {
                 };
                 calls.with_file(path, Opening::Write, overwrite).await
             }
+            Self::System { .. } => unreachable!("only a mount has it"),
             Self::Append { path, stamp } => {
                 let append = async |file: &_| calls.append(file, &blocks::make(*stamp, 0..1)).await;
                 calls.with_file(path, Opening::Append, append).await

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use nix::errno::Errno;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,21 @@ impl Actor {
         self.journal.record(self.number, &action, || match &self.door {
             Door::Library(library) => self.runtime.block_on(action.perform(library, clock)),
             Door::Mount(mount) => self.runtime.block_on(action.perform(&**mount, clock)),
+        })
+    }
+
+    /// Records system calls that `attempt` makes under the mount's root.
+    pub fn act_on_mount(
+        &self,
+        action: Action,
+        attempt: impl FnOnce(&Path, &mut Outcome) -> Result<(), Errno>,
+    ) -> Outcome {
+        let Door::Mount(mount) = &self.door else { panic!("this part needs a mount") };
+        self.journal.record(self.number, &action, || {
+            let mut outcome = Outcome::default();
+            outcome.seen.error = attempt(&mount.0, &mut outcome).err();
+            outcome.result = outcome.seen.result();
+            outcome
         })
     }
 

@@ -12,6 +12,7 @@ mod clock;
 mod history;
 mod rig;
 pub mod scenario;
+mod syscall;
 mod topic;
 mod verdict;
 

@@ -11,6 +11,7 @@ mod rush;
 mod scarce_locks;
 mod stale_caches;
 mod stuck_holder;
+mod system_calls;
 mod vouch;
 
 pub use self::attrition::attrition;
@@ -23,4 +24,5 @@ pub use self::rush::{Rush, rush};
 pub use self::scarce_locks::scarce_locks;
 pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;
+pub use self::system_calls::system_calls;
 pub use self::vouch::vouch;

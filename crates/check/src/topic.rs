@@ -4,12 +4,15 @@
 mod crowd;
 pub mod diaries;
 mod documents;
+pub mod gates;
 mod knots;
 mod locks;
 mod logs;
 mod names;
 mod stumps;
-mod tallies;
+pub mod swaps;
+pub mod tallies;
+mod turns;
 
 use serde::{Deserialize, Serialize};
 use shoal_bench::op::Op;
@@ -37,6 +40,12 @@ pub enum Topic {
     Stumps,
     /// All clients raise counters under range locks.
     Tallies,
+    /// A user tries to get past modes and owners that change.
+    Gates,
+    /// All clients use names that are replaced and exchanged.
+    Swaps,
+    /// All clients wait for locks on counters.
+    Turns,
     /// Each file is read while its writer has it open.
     Diaries,
 }
@@ -47,6 +56,8 @@ pub enum Repertoire {
     Basic,
     /// Also stumps and tallies.
     Wide,
+    /// Also gates, swaps and turns, which need mounts that are never struck.
+    System,
     /// Also diaries, whose promise does not hold under every fault.
     Unflushed,
 }
@@ -55,6 +66,7 @@ impl Repertoire {
     pub(crate) fn topics(self) -> impl Iterator<Item = Topic> {
         Topic::ALL.into_iter().filter(move |topic| match topic {
             Topic::Stumps | Topic::Tallies => self == Self::Wide,
+            Topic::Gates | Topic::Swaps | Topic::Turns => self == Self::System,
             Topic::Diaries => self == Self::Unflushed,
             _ => true,
         })
@@ -76,7 +88,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 12] = [
         Self::Names,
         Self::Crowd,
         Self::Knots,
@@ -85,6 +97,9 @@ impl Topic {
         Self::Locks,
         Self::Stumps,
         Self::Tallies,
+        Self::Gates,
+        Self::Swaps,
+        Self::Turns,
         Self::Diaries,
     ];
 
@@ -98,6 +113,9 @@ impl Topic {
             Self::Locks => "/check-locks",
             Self::Stumps => "/check-stumps",
             Self::Tallies => "/check-tallies",
+            Self::Gates => "/check-gates",
+            Self::Swaps => "/check-swaps",
+            Self::Turns => "/check-turns",
             Self::Diaries => "/check-diaries",
         }
     }
@@ -116,6 +134,8 @@ impl Topic {
             Self::Crowd => crowd::furniture(),
             Self::Locks => locks::furniture(),
             Self::Tallies => tallies::furniture(),
+            Self::Swaps => swaps::furniture(),
+            Self::Turns => turns::furniture(),
             _ => Vec::new(),
         };
         let make = async |op: &Op| actor.door.perform(op).await;
@@ -142,6 +162,15 @@ impl Topic {
             Self::Locks => &[locks::play],
             Self::Stumps => &[stumps::change, stumps::read],
             Self::Tallies => &[tallies::play],
+            Self::Gates => &[gates::keep, gates::knock, gates::knock],
+            Self::Swaps => &[swaps::swap, swaps::frequent, swaps::frequent],
+            Self::Turns => &[
+                |player| turns::Lock::Process.play(player),
+                |player| turns::Lock::Flock.play(player),
+                |player| turns::Lock::Flock.play(player),
+                |player| turns::Lock::OpenFile.play(player),
+                |player| turns::Lock::OpenFile.play(player),
+            ],
             Self::Diaries => &[
                 |player| diaries::LOGS.write(player),
                 |player| diaries::LOGS.read(player),
@@ -166,6 +195,8 @@ impl Topic {
             Self::Locks => vec![Action::Hold { path }],
             Self::Stumps => stumps::audit(subject),
             Self::Tallies => tallies::audit(),
+            Self::Gates | Self::Swaps => vec![Action::Name(Op::Stat { path })],
+            Self::Turns => vec![Action::Tally { path, counter: 0 }],
             Self::Diaries => vec![Action::Inspect { path: format!("{path}/0") }],
         }
     }
@@ -179,6 +210,9 @@ impl Topic {
                 &["ENOENT"]
             }
             Self::Locks | Self::Tallies => &["EAGAIN"],
+            Self::Gates => &["ENOENT", "EACCES"],
+            Self::Swaps => &["ENOTEMPTY"],
+            Self::Turns => &[],
         }
     }
 
@@ -191,7 +225,9 @@ impl Topic {
             Self::Logs => logs::judge(subject, verdict),
             Self::Locks => locks::judge(subject, verdict),
             Self::Stumps => stumps::judge(subject, verdict),
-            Self::Tallies => tallies::judge(subject, verdict),
+            Self::Tallies | Self::Turns => tallies::judge(subject, verdict),
+            Self::Gates => gates::judge(subject, verdict),
+            Self::Swaps => swaps::judge(subject, verdict),
             Self::Diaries => diaries::judge(subject, verdict),
         }
     }

@@ -32,6 +32,8 @@ pub enum Promise {
     /// An evicted client's unflushed writes leave no trace.
     DroppedWhole,
     FileLocks,
+    /// A user is let in, or kept out, by the modes and owners that have been acknowledged.
+    Permissions,
     /// A fault elsewhere costs a client time, 60 s at most, and no error.
     Available,
     /// Servers stay up, and the cluster returns to health by itself.

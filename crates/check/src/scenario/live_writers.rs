@@ -43,24 +43,30 @@ pub fn live_writers(
     let rig = Rig::start(dir, SHAPE)?;
     let (preload, repertoire) = (preload.map(Preload::Instead), Repertoire::Unflushed);
     let company = Company::start(&rig, Cast { libraries: 3, preload, repertoire, seed })?;
-    sleep(UNDISTURBED);
-    let servers = Vec::from_iter(rig.cluster.of_role(Role::Meta));
-    for (blow, victim) in BLOWS.iter().cycle().zip(servers.iter().cycle()).take(count) {
-        rig.disturb(blow.label(), &victim.name, Excuse::Nothing, || blow.strike(&rig, victim))?;
-        rig.heal()?;
-        sleep(BETWEEN_BLOWS);
-    }
+    stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), count)?;
     rig.judge(company)?;
     rig.require_some(LOOKS);
     rig.finish()
 }
 
+/// After a time with no fault, deals `count` blows to these servers, one at a time.
+pub(super) fn stop_in_turn(rig: &Rig, servers: &[&Node], count: usize) -> Result<(), Error> {
+    sleep(UNDISTURBED);
+    for (blow, victim) in BLOWS.iter().cycle().zip(servers.iter().cycle()).take(count) {
+        let what = format!("{}: {}", victim.role.name(), blow.label());
+        rig.disturb(&what, &victim.name, Excuse::Nothing, || blow.strike(rig, victim))?;
+        rig.heal()?;
+        sleep(BETWEEN_BLOWS);
+    }
+    Ok(())
+}
+
 impl Blow {
     fn label(self) -> &'static str {
         match self {
-            Self::SilentDeath => "meta: silent death",
-            Self::Kill => "meta: kill",
-            Self::BriefPause | Self::Pause => "meta: pause",
+            Self::SilentDeath => "silent death",
+            Self::Kill => "kill",
+            Self::BriefPause | Self::Pause => "pause",
         }
     }
 

@@ -11,6 +11,7 @@ use crate::actor::Player;
 use crate::history::Record;
 use crate::verdict::{Promise, Verdict};
 
+pub const RAISES: &str = "counts raised under a range lock";
 const COUNTERS: [u64; 4] = [0, 1, 2, 3];
 
 fn file() -> String {
@@ -36,7 +37,7 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
         let is_of_it = |record: &&Record| matches!(record.action, Action::Tally { counter: which, .. } if which == counter);
         let tries = Vec::from_iter(file.records.iter().copied().filter(is_of_it));
         let mut raises = Vec::from_iter(tries.iter().copied().filter(|record| record.is_ok()));
-        verdict.count("counts raised under a range lock", raises.len() as u64);
+        verdict.count(RAISES, raises.len() as u64);
         raises.sort_by_key(|record| record.outcome.number);
         for (&lower, &higher) in raises.iter().zip(raises.iter().skip(1)) {
             if lower.outcome.number == higher.outcome.number || higher.end < lower.start {

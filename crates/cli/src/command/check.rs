@@ -136,6 +136,19 @@ enum Check {
         #[arg(long, default_value_t = 2000)]
         clients: u32,
     },
+    /// Permissions change, directories are replaced and locks are waited for, while metadata servers stop.
+    SystemCalls {
+        #[command(flatten)]
+        stage: Stage,
+        /// How many faults follow a time with none.
+        #[arg(long, default_value_t = 20)]
+        count: usize,
+        /// Add processes that have this library preloaded.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// One metadata server is lost for good and another restarts, until an operator vouches.
     Vouch {
         #[command(flatten)]
@@ -240,6 +253,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Check::StuckHolder { stage, clients } => {
             stage.play(|dir| scenario::stuck_holder(dir, clients))
+        }
+        Check::SystemCalls { stage, count, preload, seed } => {
+            stage.play(|dir| scenario::system_calls(dir, count, preload.as_deref(), seed))
         }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
         Check::Prepare(Run { config, history }) => {

@@ -83,6 +83,11 @@ fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
 }
 
 #[test]
+fn permissions_replaced_names_and_awaited_locks_hold_while_servers_stop() {
+    check("system-calls --count 2");
+}
+
+#[test]
 fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
     check("vouch");
 }

@@ -1,0 +1,120 @@
+//! System calls that only a mount has, as one recorded action each.
+
+use std::fs::{self, File, FileTimes, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use nix::errno::Errno;
+use nix::fcntl::{AT_FDCWD, OFlag, RenameFlags, openat, renameat2};
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::stat::Mode;
+use nix::unistd::{AccessFlags, Uid, UnlinkatFlags, access, chdir, setfsuid, unlinkat};
+use serde::{Deserialize, Serialize};
+
+use crate::action::{Action, Outcome};
+use crate::actor::Actor;
+
+/// Whom an actor can pass for.
+pub const USER: u64 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Syscall {
+    Set(Field, u64),
+    Get(Field),
+    /// Opens to write, as [`USER`].
+    Intrude {
+        creates: bool,
+    },
+    Split,
+    /// Makes a symlink to this.
+    Symlink(String),
+    /// Exchanges it with this path.
+    Exchange(String),
+    Access,
+    ListXattrs,
+    /// Makes it the thread's working directory.
+    Enter,
+    /// Opens a directory and works in it, whatever becomes of its name.
+    Visit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Field {
+    Mode,
+    Owner,
+    /// In seconds.
+    Modified,
+}
+
+impl Actor {
+    pub fn call(&self, path: &str, call: Syscall) -> Outcome {
+        let action = Action::System { path: path.into(), call: call.clone() };
+        let path = Path::new(path.trim_start_matches('/'));
+        self.act_on_mount(action, |root, got| call.attempt(root, path, got).map_err(errno))
+    }
+}
+
+pub fn errno(error: io::Error) -> Errno {
+    Errno::try_from(error).unwrap_or(Errno::EIO)
+}
+
+impl Syscall {
+    fn attempt(&self, root: &Path, relative: &Path, got: &mut Outcome) -> io::Result<()> {
+        let path = &root.join(relative);
+        match *self {
+            Self::Set(Field::Mode, mode) => {
+                fs::set_permissions(path, Permissions::from_mode(mode as u32))?;
+            }
+            Self::Set(Field::Owner, uid) => chown(path, Some(uid as u32), None)?,
+            Self::Set(Field::Modified, seconds) => {
+                let time = UNIX_EPOCH + Duration::from_secs(seconds);
+                File::open(path)?.set_times(FileTimes::new().set_modified(time))?;
+            }
+            Self::Get(field) => {
+                let found = fs::metadata(path)?;
+                got.number = Some(match field {
+                    Field::Mode => (found.mode() & 0o7777).into(),
+                    Field::Owner => found.uid().into(),
+                    Field::Modified => found.mtime() as u64,
+                });
+            }
+            Self::Intrude { creates } => {
+                // The user may have no way to the mount point.
+                enter(root)?;
+                let own = setfsuid(Uid::from_raw(USER as u32));
+                let opened = File::options().write(true).create_new(creates).open(relative);
+                setfsuid(own);
+                opened?;
+            }
+            Self::Split => xattr::set(path, "shoal.stripes", b"0")?,
+            Self::Symlink(ref target) => symlink(target, path)?,
+            Self::Exchange(ref other) => {
+                let other = root.join(other.trim_start_matches('/'));
+                renameat2(AT_FDCWD, path, AT_FDCWD, &other, RenameFlags::RENAME_EXCHANGE)?;
+            }
+            Self::Access => access(path, AccessFlags::R_OK)?,
+            Self::ListXattrs => drop(xattr::list_deref(path)?),
+            Self::Enter => enter(path).and_then(|()| enter(root))?,
+            Self::Visit => visit(&File::open(path)?)?,
+        }
+        Ok(())
+    }
+}
+
+fn enter(dir: &Path) -> io::Result<()> {
+    Ok(unshare(CloneFlags::CLONE_FS).and_then(|()| chdir(dir))?)
+}
+
+/// A directory refuses a new name only if it is gone, and cannot go while it has one.
+fn visit(dir: &File) -> io::Result<()> {
+    dir.set_permissions(Permissions::from_mode(0o755))?;
+    let name = &*format!("{:x}", rand::random::<u64>());
+    match openat(dir, name, OFlag::O_CREAT | OFlag::O_EXCL, Mode::S_IRWXU).map(drop) {
+        Err(Errno::ENOENT) if dir.metadata()?.nlink() == 0 => Ok(()),
+        made => Ok(made.and_then(|()| unlinkat(dir, name, UnlinkatFlags::NoRemoveDir))?),
+    }
+}
