@@ -47,8 +47,16 @@ impl Client {
         self.change_name(caller, dir, name, |name| Change::Unlink { dir, name }).await.map(drop)
     }
 
-    pub async fn remove_dir(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
-        self.change_name(caller, dir, name, |name| Change::RemoveDir { dir, name }).await.map(drop)
+    /// `ESTALE` if `name` stands for another directory than `only`.
+    pub async fn remove_dir(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        only: Option<FileId>,
+    ) -> Result<(), Errno> {
+        let remove = |name| Change::RemoveDir { dir, name, only };
+        self.change_name(caller, dir, name, remove).await.map(drop)
     }
 
     pub async fn rename(

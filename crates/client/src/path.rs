@@ -118,7 +118,7 @@ impl Paths<'_> {
 
     pub async fn rmdir(self, path: impl AsRef<[u8]>) -> Result<(), Errno> {
         let Place { dir, name, .. } = self.place(path.as_ref()).await?;
-        self.client.remove_dir(self.caller, dir, &name.ok_or(Errno::Invalid)?).await
+        self.client.remove_dir(self.caller, dir, &name.ok_or(Errno::Invalid)?, None).await
     }
 
     pub async fn rename(

@@ -247,8 +247,8 @@ impl Filesystem for Kernel {
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.remove_dir(&caller, (dir, name?)).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            volume.remove_dir(&walker, (dir, name?)).await
         });
     }
 
@@ -264,9 +264,9 @@ impl Filesystem for Kernel {
         reply: ReplyEmpty,
     ) {
         let (name, to_name) = (convert::name(name), convert::name(to_name));
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
             let mode = convert::rename_mode(flags)?;
-            volume.rename(&caller, (dir, name?), (to_dir, to_name?), mode).await
+            volume.rename(&walker, (dir, name?), (to_dir, to_name?), mode).await
         });
     }
 

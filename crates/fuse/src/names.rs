@@ -26,6 +26,7 @@ impl Volume {
         let inode = self.walk(caller, dir, &name).await;
         let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
         let is_twin = trail.extend(dir, &name, found);
+        trail.is_at_directory = inode.as_ref().is_ok_and(|it| it.attr.kind == FileType::Directory);
         self.walks.record(thread, trail);
         let mut inode = inode?;
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
@@ -107,24 +108,29 @@ impl Volume {
         self.client().unlink(caller, dir, name).await
     }
 
-    pub async fn remove_dir(&self, caller: &Caller, place: Place) -> Result<(), Errno> {
-        self.client().remove_dir(caller, self.file(place.0), &place.1).await?;
-        // The kernel takes the inode that it had there for dead. Another client may have moved that
-        // directory away just in time, and should it come back it needs a new number.
+    pub async fn remove_dir(&self, walker: &Walker, place: Place) -> Result<(), Errno> {
+        let dir = self.file(place.0);
+        let remove = |only| self.client().remove_dir(&walker.caller, dir, &place.1, only);
+        self.displace(walker, &place, remove).await?;
+        // Should the kernel have taken the wrong one for dead after all, it needs a new number.
         self.inodes.lock().vacate(&place);
         Ok(())
     }
 
     pub async fn rename(
         &self,
-        caller: &Caller,
+        walker: &Walker,
         from: Place,
         to: Place,
         mode: RenameMode,
     ) -> Result<(), Errno> {
-        self.client()
-            .rename(caller, self.file(from.0), &from.1, self.file(to.0), &to.1, mode)
-            .await?;
+        let (dir, to_dir) = (self.file(from.0), self.file(to.0));
+        let rename = |only: Option<FileId>| {
+            let only = only.filter(|_| mode == RenameMode::Replace);
+            let mode = only.map_or(mode, RenameMode::ReplaceOnly);
+            self.client().rename(&walker.caller, dir, &from.1, to_dir, &to.1, mode)
+        };
+        self.displace(walker, &to, rename).await?;
         self.inodes.lock().renamed(from, to, mode == RenameMode::Exchange);
         Ok(())
     }

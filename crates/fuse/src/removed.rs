@@ -7,6 +7,7 @@
 use fuser::INodeNo;
 use shoal_proto::{Caller, Errno, FileId, Kind};
 
+use crate::inodes::Place;
 use crate::volume::Volume;
 use crate::walks::{Step, Trail};
 
@@ -45,6 +46,23 @@ impl Volume {
             }
             file = successor.file;
         }
+    }
+
+    /// Makes a change after which the kernel takes the directory that it has just found in `place`
+    /// for removed, for good. Another client may have moved that one away since, so the change is
+    /// told which it must be. Not on the second try, whose `ESTALE` would reach the program.
+    pub async fn displace<F: Future<Output = Result<(), Errno>>>(
+        &self,
+        Walker { thread, trail, .. }: &Walker,
+        (dir, name): &Place,
+        change: impl FnOnce(Option<FileId>) -> F,
+    ) -> Result<(), Errno> {
+        let only = trail.directory_at(self.file(*dir), name).filter(|_| !trail.is_second_try);
+        let result = change(only).await;
+        if result == Err(Errno::Stale) {
+            self.walks.record(*thread, Trail::second_try());
+        }
+        result
     }
 
     /// A change that gets `None` succeeds, as in Linux, and shows nowhere. It must not go on to the

@@ -33,6 +33,7 @@ pub struct Step {
 #[derive(Default)]
 pub struct Trail {
     last: Option<(FileId, Name, Option<FileId>)>,
+    pub is_at_directory: bool,
     /// What the name before that stood for.
     earlier: Option<FileId>,
     /// When [`Walks::notice_queue`] last told of it.
@@ -87,6 +88,14 @@ impl Trail {
             self.earlier = last_found;
         }
         found.is_some() && found == self.earlier
+    }
+
+    /// The directory that the last lookup found, if it was of this name.
+    pub fn directory_at(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        self.last
+            .as_ref()
+            .filter(|last| self.is_at_directory && (last.0, &last.1) == (dir, name))?
+            .2
     }
 
     /// The last lookup, if it found `file`.

@@ -140,8 +140,8 @@ pub enum Change {
     Link { dir: FileId, name: Name, file: FileId },
     /// Answer: `Done`.
     Unlink { dir: FileId, name: Name },
-    /// Answer: `Done`.
-    RemoveDir { dir: FileId, name: Name },
+    /// Answer: `Done`, or `ESTALE` if the name stands for another directory than `only`.
+    RemoveDir { dir: FileId, name: Name, only: Option<FileId> },
     /// `to_stripes` is the client's hint for `to_dir`. Answer: `Done`.
     Rename {
         dir: FileId,
@@ -186,6 +186,8 @@ impl NewNode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RenameMode {
     Replace,
+    /// `ESTALE` unless this is what it replaces.
+    ReplaceOnly(FileId),
     NoReplace,
     Exchange,
 }
@@ -413,7 +415,7 @@ impl Change {
             Self::Create { dir, name, .. }
             | Self::Link { dir, name, .. }
             | Self::Unlink { dir, name }
-            | Self::RemoveDir { dir, name }
+            | Self::RemoveDir { dir, name, .. }
             | Self::Rename { dir, name, .. } => Some((*dir, name)),
             _ => None,
         }

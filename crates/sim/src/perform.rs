@@ -41,7 +41,7 @@ impl Performer<'_> {
                 client.link(root, file, dir, &name(letter)).await.map(done)
             }
             Op::Remove { at: (dir, letter), is_directory: true } => {
-                client.remove_dir(root, dir, &name(letter)).await.map(done)
+                client.remove_dir(root, dir, &name(letter), None).await.map(done)
             }
             Op::Remove { at: (dir, letter), .. } => {
                 client.unlink(root, dir, &name(letter)).await.map(done)

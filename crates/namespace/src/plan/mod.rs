@@ -62,8 +62,8 @@ impl Setting<'_> {
         self.plan(caller, |planner| match change {
             Change::Create { dir, name, node, .. } => planner.create(*dir, name, node),
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
-            Change::Unlink { dir, name } => planner.remove(*dir, name, false),
-            Change::RemoveDir { dir, name } => planner.remove(*dir, name, true),
+            Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
+            Change::RemoveDir { dir, name, only } => planner.remove(*dir, name, true, *only),
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode } => {
                 let from = planner.own_place(*dir, name)?;
                 let hint = if to_dir == dir { from.summary.stripes } else { *to_stripes };

@@ -70,9 +70,16 @@ impl Planner<'_> {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn remove(&mut self, dir: FileId, name: &Name, as_directory: bool) -> Planned {
+    pub(super) fn remove(
+        &mut self,
+        dir: FileId,
+        name: &Name,
+        as_directory: bool,
+        only: Option<FileId>,
+    ) -> Planned {
         let place = self.own_place(dir, name)?;
         let entry = place.entry.ok_or(Errno::NotFound)?;
+        require(only.is_none_or(|file| file == entry.file), Errno::Stale)?;
         self.may_alter(&place)?;
         self.discard(entry, as_directory)?;
         self.bind(&place, None);
@@ -83,6 +90,9 @@ impl Planner<'_> {
         let moving = from.entry.ok_or(Errno::NotFound)?;
         let returning = match mode {
             RenameMode::Replace => None,
+            RenameMode::ReplaceOnly(file) => {
+                require(to.entry.is_some_and(|it| it.file == file), Errno::Stale).map(|()| None)?
+            }
             RenameMode::NoReplace => require(to.entry.is_none(), Errno::Exists).map(|()| None)?,
             RenameMode::Exchange => Some(to.entry.ok_or(Errno::NotFound)?),
         };

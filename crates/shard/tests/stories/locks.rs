@@ -128,7 +128,7 @@ fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it
 
     world.session = others;
     let addition = world.begin(create(ROOT, "c", Kind::Directory));
-    let removal = world.begin(Change::RemoveDir { dir: ROOT, name: name("b") });
+    let removal = world.begin(Change::RemoveDir { dir: ROOT, name: name("b"), only: None });
     world.pass(LEASE / 2);
     assert!(world.poll(&addition).is_some() && world.poll(&removal).is_none());
     assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Subdirs(ROOT));

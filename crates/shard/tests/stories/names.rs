@@ -100,7 +100,8 @@ fn rmdir_of_a_split_directory_and_a_racing_create_never_both_succeed() {
     for delay in 0..24 {
         let mut world = World::new(4, delay);
         let dir = world.split_dir(ROOT, "doomed");
-        let removal = world.begin(Change::RemoveDir { dir: ROOT, name: name("doomed") });
+        let removal =
+            world.begin(Change::RemoveDir { dir: ROOT, name: name("doomed"), only: None });
         for _ in 0..delay {
             world.answer_recalls();
             world.tick();
@@ -148,7 +149,7 @@ fn contended_changes_under_failovers_and_a_bad_network_all_finish_and_leave_one_
                 2 => create(dir, from, Kind::File),
                 3 => Change::Link { dir, name: name(from), file: *random.choice(&files).unwrap() },
                 4 => Change::Unlink { dir, name: name(from) },
-                5 => Change::RemoveDir { dir, name: name(from) },
+                5 => Change::RemoveDir { dir, name: name(from), only: None },
                 6 => Change::Split { dir, stripes: 3 },
                 7 => Change::SetAttr { file: dir, set, capability: None },
                 _ => rename(dir, from, to_dir, to),

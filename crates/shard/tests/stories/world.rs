@@ -219,7 +219,7 @@ impl World {
             Change::Create { dir, name, .. }
             | Change::Link { dir, name, .. }
             | Change::Unlink { dir, name }
-            | Change::RemoveDir { dir, name }
+            | Change::RemoveDir { dir, name, .. }
             | Change::Rename { dir, name, .. } => self.locate(*dir, name),
             Change::Commit { capability, .. } => capability.file.shard(),
             Change::SetAttr { file, .. }

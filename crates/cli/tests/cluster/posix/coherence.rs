@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+use nix::sys::stat::{Mode, fstat, mkdirat};
 use shoal_testkit::{cluster, run};
 use xattr::FileExt as _;
 
@@ -144,28 +145,29 @@ fn a_stat_whose_directory_turns_into_a_file_on_both_tries_finds_it_absent() {
         fs::create_dir(&there).unwrap();
         let found = File::options().read(true).custom_flags(libc::O_PATH).open(&here).unwrap();
         fs::remove_dir(&there).and_then(|()| fs::write(&there, "")).unwrap();
-        assert_eq!(errno(nix::sys::stat::fstat(&found).map_err(Into::into)), expected);
+        assert_eq!(errno(fstat(&found).map_err(Into::into)), expected);
         fs::remove_file(&there).unwrap();
     }
 }
 
 #[test]
-fn a_directory_that_another_mount_snatches_from_an_rmdir_can_be_used_when_it_is_back() {
+fn a_directory_that_another_mount_snatches_from_an_rmdir_or_a_rename_lives_on() {
     let cluster = cluster!(mounts: 2);
     for round in 0..300 {
-        let [[here, there], [_, aside]] =
-            ["dir", "aside"].map(|name| on_both(&cluster, &format!("{name}{round}")));
-        fs::create_dir(&there).and_then(|()| fs::create_dir(&aside)).unwrap();
-        let _held = File::open(&here).unwrap();
+        let [[here, there], [_, aside], [heir, _]] =
+            ["dir", "aside", "heir"].map(|name| on_both(&cluster, &format!("{name}{round}")));
+        [&there, &aside, &heir].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        let held = File::open(&here).unwrap();
         let is_exchanged = thread::scope(|threads| {
             let exchange = threads.spawn(|| {
                 renameat2(AT_FDCWD, &there, AT_FDCWD, &aside, RenameFlags::RENAME_EXCHANGE)
             });
             thread::sleep(std::time::Duration::from_micros(10 * round));
-            fs::remove_dir(&here).unwrap();
+            if round % 2 == 0 { fs::remove_dir(&here) } else { fs::rename(&heir, &here) }.unwrap();
             exchange.join().unwrap().is_ok()
         });
-        if is_exchanged {
+        if is_exchanged && held.metadata().unwrap().nlink() > 0 {
+            mkdirat(&held, "sub", Mode::S_IRWXU).unwrap();
             fs::rename(&aside, &there).unwrap();
             File::create(here.join("file")).unwrap();
         }
