@@ -100,6 +100,11 @@ Both come of the rule that a session which owes an answer gets no grant.
 | A shard's thread is starved while its relay runs. A `stat` is ahead of the renewal in the queue, and every relay answers the roll. | 48 of 504 wrong after 1.1 s | A shard that has not served for 0.4 s excuses those who fell due meanwhile. |
 | A server that was forgotten runs on. It announces itself, is never called, and so is always missing. | a stuck writer cost 3.2 s, for good | Only servers on the map are awaited. |
 
+**A handover had too little time.** A new leader counted its unknown writers' detour from the end of the last one's office, which suits a
+death. After a planned handover that left 2.2 s in all, too little if another server, the writer's relay, fell silent just then. In the
+simulator 4 of 504 looks missed the writer, for each moment within 0.6 s. After a handover they now have the full 3.3 s. Two servers that
+*fail* within about two seconds of each other should still be able to cause it; that was not tried.
+
 ## Judged at last
 
 So unflushed bytes got a judge of their own, `shoal check live-writers`. Its first two runs found three more wrong answers, 4 in 209,000 looks, and

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_machine::{Context, Machine, MemoryStore};
+use shoal_machine::{Context, Machine, MemoryStore, Succession};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
     Answer, Body, Change, Found, FromShard, NewNode, Query, Reply, Request, ToShard,
@@ -141,7 +141,7 @@ impl<'a> World<'a> {
         self.turn(id, |shard, cx| {
             shard.follow(cx);
             shard.load(cx.store);
-            shard.lead(cx, term, cx.now);
+            shard.lead(cx, term, Succession::elected(cx.now));
         });
     }
 

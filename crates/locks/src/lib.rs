@@ -147,9 +147,12 @@ impl LockTable {
         }
     }
 
-    /// Leaves time for writers that hold the last leader's locks, which may have been their relay too.
-    pub fn expect_writers(&mut self, now: Time, vacant_since: Time) {
-        self.unknown_writers = Some(now + LEASE_WITH_DRIFT..vacant_since + DETOUR);
+    /// Leaves time for writers that hold the last leader's locks. If it was `lost` at some time, it
+    /// may have been their relay too, and their detours began then. After a handover nothing says
+    /// when a missing relay stopped, so they have as long as any writer whose lease ends.
+    pub fn expect_writers(&mut self, now: Time, lost: Option<Time>) {
+        let due = now + LEASE_WITH_DRIFT;
+        self.unknown_writers = Some(due..lost.unwrap_or(due) + DETOUR);
     }
 
     /// Whether every live writer has its lock in this table.

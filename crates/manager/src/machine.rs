@@ -1,8 +1,8 @@
 //! The managers' state machine.
 
-use shoal_machine::{Context, Machine, Read};
+use shoal_machine::{Context, Machine, Read, Succession};
 use shoal_proto::manager::{Answer, Profile, Refusal, Reply, Request};
-use shoal_proto::{NameKey, NodeId, Term, Time};
+use shoal_proto::{NameKey, NodeId, Term};
 use shoal_rpc::Identity;
 
 use crate::lead::Lead;
@@ -55,7 +55,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         }
     }
 
-    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Time) {
+    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Succession) {
         self.lead = Some(Lead::new(cx.now, term));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_machine::{Context, Machine, MemoryStore};
+use shoal_machine::{Context, Machine, MemoryStore, Succession};
 use shoal_proto::manager::*;
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{
@@ -108,7 +108,7 @@ impl World {
         self.turn(|manager, cx| {
             manager.follow(cx);
             manager.load(cx.store);
-            manager.lead(cx, term, cx.now);
+            manager.lead(cx, term, Succession::elected(cx.now));
             manager.flush(cx);
         });
     }

@@ -8,7 +8,7 @@ use std::vec::Drain;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use shoal_machine::{Context, Machine, Read};
+use shoal_machine::{Context, Machine, Read, Succession};
 use shoal_proto::{NodeId, Term};
 use shoal_replica::{GroupId, Message, Native, Owner, Placement, Priority, Replicas};
 
@@ -51,7 +51,7 @@ impl Machine for Creates {
         cx.proposals.push(entry);
     }
 
-    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term, _: shoal_proto::Time) {}
+    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term, _: Succession) {}
 
     fn follow(&mut self, _: &mut Context<'_, ()>) {}
 

@@ -140,9 +140,9 @@ impl<M: Machine> Replica<M> {
         }
         if let (None, Some(term)) = (self.office, office) {
             self.office = office;
-            let vacant_since = self.consensus.vacant_since();
+            let succession = self.consensus.succession();
             let (machine, mut cx) = self.enter(now, wall);
-            machine.lead(&mut cx, term, vacant_since);
+            machine.lead(&mut cx, term, succession);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shoal_locks::{LockTable, Scope};
-use shoal_machine::Context;
+use shoal_machine::{Context, Succession};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
@@ -92,14 +92,14 @@ impl Leader {
         config: &Config,
         namespace: &Namespace,
         term: Term,
-        vacant_since: Time,
+        Succession { vacant_since, is_handover }: Succession,
         now: Time,
     ) -> Self {
         let (mut locks, mut changes_from) = (LockTable::new(term, config.lock_room), vacant_since);
         // No leader grants anything before the shard is formatted.
         if namespace.is_formatted() {
             changes_from = vacant_since + LEASE_WITH_DRIFT;
-            locks.expect_writers(now, vacant_since);
+            locks.expect_writers(now, (!is_handover).then_some(vacant_since));
         }
         Self {
             last_stamp: Stamp { term, serial: 0 },

@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 pub use peer::PeerMessage;
 pub use shoal_locks::LOCK_ROOM;
-use shoal_machine::{Context, Machine, MemoryStore, Read};
+use shoal_machine::{Context, Machine, MemoryStore, Read, Succession};
 use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
@@ -118,8 +118,8 @@ impl Machine for Shard {
         }
     }
 
-    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since, cx.now));
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, succession: Succession) {
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession, cx.now));
         self.turn(cx).expect("just now").take_over();
         cx.outputs.push(Output::Leading(term));
     }

@@ -144,6 +144,21 @@ fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_a_detou
     assert_all_seen(&seen, 5000);
 }
 
+/// The writer has yet to tell the new leader of its lock, and now cannot.
+#[test]
+fn a_live_writer_is_not_missed_when_its_relay_dies_as_another_server_hands_a_shard_over() {
+    for delay in (0..1500).step_by(100) {
+        let seen = sightings(|cluster, server| {
+            let other = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| *it != server);
+            cluster.operate(other.unwrap(), Verb::Drain);
+            cluster.world.run_for(delay);
+            cluster.world.set_paused(server, true);
+            FOR_GOOD
+        });
+        assert_all_seen(&seen, delay + FOR_GOOD);
+    }
+}
+
 /// Tells `story` of a writer and a reader in each cluster.
 fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     for seed in SEEDS {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
+use shoal_machine::Succession;
 use shoal_proto::{NodeId, Time};
 
 use super::leader::Leadership;
@@ -52,12 +53,12 @@ impl Consensus {
     fn note_free_voter(&mut self, now: Time, free_for: Duration) {
         // The voter's clock may be 5% fast, and this one 5% slow.
         let freed = Time(now.0.saturating_sub(free_for / 10 * 9));
-        self.vacant_since = self.vacant_since.max(freed);
+        self.succession.vacant_since = self.succession.vacant_since.max(freed);
     }
 
-    /// For a leader: since when no earlier one has been confirmed.
-    pub fn vacant_since(&self) -> Time {
-        self.vacant_since
+    /// For a leader.
+    pub fn succession(&self) -> Succession {
+        self.succession
     }
 
     pub(super) fn tick_election(&mut self, now: Time) {
@@ -93,7 +94,8 @@ impl Consensus {
         }
         if is_leader && self.leadership.is_none() {
             // A promise that still runs was made to a leader that has handed over.
-            self.vacant_since = self.vacant_since.max(self.promised_until.min(now));
+            let vacant_since = self.succession.vacant_since.max(self.promised_until.min(now));
+            self.succession = Succession { vacant_since, is_handover: now < self.promised_until };
             tracing::info!(group = %self.group, term, "elected");
             metrics::counter!("shoal_elections_total").increment(1);
             self.leadership = Some(Leadership::new(now, self.last()));

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
-use shoal_machine::Store;
+use shoal_machine::{Store, Succession};
 use shoal_proto::{NodeId, Term, Time, codec};
 
 use self::leader::Leadership;
@@ -91,7 +91,7 @@ pub struct Consensus {
     /// Until then it elects nobody, itself included: a leader's lease rests on that.
     promised_until: Time,
     /// No other leader's lease has rested since then on any who voted for this replica.
-    vacant_since: Time,
+    succession: Succession,
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
@@ -145,7 +145,7 @@ impl Consensus {
             loans: BTreeMap::new(),
             is_retired: false,
             promised_until: now + timing::PROMISE,
-            vacant_since: now,
+            succession: Succession::elected(now),
             next_campaign: now,
             ballot: (0, 0),
             failed_elections: 0,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_machine::{Context, Machine, MemoryStore};
+use shoal_machine::{Context, Machine, MemoryStore, Succession};
 use shoal_namespace::View;
 use shoal_proto::lock::{Grant, Release};
 use shoal_proto::meta::*;
@@ -112,7 +112,7 @@ impl World {
             shard.follow(cx);
             committed.iter().for_each(|entry| shard.apply(cx, entry));
             shard.load(cx.store);
-            shard.lead(cx, term, cx.now);
+            shard.lead(cx, term, Succession::elected(cx.now));
         });
     }
 
