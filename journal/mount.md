@@ -60,6 +60,7 @@ wrong answer or a wrong error. The linearizability check found the first three.
 | `ESTALE` from `chmod`, `utimes`, `chdir`, `access` and `listxattr`, 131 times in 964 calls on a directory that others kept replacing | Only `stat` and listings had been taught about removed directories | A question by name is asked of the name's next directory, and a change succeeds and shows nowhere (`removed.rs`) |
 | `ESTALE` from `lstat`, once in 4,455 calls | The directory had become a file, on both of the kernel's tries | The second try finds it absent |
 | `ENOENT` for every create in a directory that existed | Another client had moved it during an `rmdir`, or a `rename` over it, and the kernel marked its inode dead. The first cure only gave it a new number; descriptors stayed dead, twice in 14,000 calls under faults | The change names the directory that is to go, and if that has moved the kernel walks again. Its second try names none, so two such races in one call still do it |
+| `ESTALE` from any call on a directory, 5 times in 82,000 calls under faults | A file had taken its name, and was renamed. The daemon moved the directory's number along, and the kernel did not | A lookup that finds a file clears the place |
 | `F_OFD_SETLK` failed after the holder's `close`, 19 times in 1,158 tries of three kinds of lock | As for `flock`; but the request looks just like `F_SETLK`, which must not wait | After a refusal, `/proc` tells which it is |
 
 Leaving permissions to the daemon had two more costs. `fs.protected_hardlinks` asks the file system whether the caller may read

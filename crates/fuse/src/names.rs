@@ -56,6 +56,9 @@ impl Volume {
     fn placed(&self, mut inode: Inode, place: Place) -> Inode {
         if inode.attr.kind == FileType::Directory {
             inode.attr.ino = self.inodes.lock().directory(FileId(inode.attr.ino.0), place);
+        } else {
+            // Or a rename of this file would be taken to move a directory that once had its name.
+            self.inodes.lock().vacate(&place);
         }
         inode
     }

@@ -175,6 +175,20 @@ fn a_directory_that_another_mount_snatches_from_an_rmdir_or_a_rename_lives_on() 
 }
 
 #[test]
+fn a_directory_that_follows_a_file_from_one_name_to_another_is_not_stale() {
+    let cluster = cluster!(mounts: 2);
+    let [first, second, aside] = ["a/first", "b/second", "aside"].map(|it| on_both(&cluster, it));
+    fs::create_dir_all(&first[0]).unwrap();
+    fs::create_dir(cluster.mount(0).join("b")).unwrap();
+    let _held = File::open(&first[0]).unwrap();
+
+    fs::rename(&first[1], &aside[1]).and_then(|()| fs::write(&first[1], "")).unwrap();
+    fs::rename(&first[0], &second[0]).unwrap();
+    fs::remove_file(&second[1]).and_then(|()| fs::rename(&aside[1], &second[1])).unwrap();
+    fs::rename(&second[0], &first[0]).unwrap();
+}
+
+#[test]
 fn a_working_directory_follows_its_rename() {
     let cluster = cluster!(mounts: 2);
     let script = r#"mkdir -p "$0/a/deep" && cd "$0/a/deep" && echo kept > notes
