@@ -13,7 +13,6 @@ use shoal_proto::map::Role;
 use shoal_replica::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -28,22 +27,19 @@ type Ticket = oneshot::Sender<Reply>;
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
     let space = || shoal_node::space(&config.data_dir);
-    shoal_node::run(NETWORK_THREADS, async |pulse| {
-        serve(endpoint, pulse, config, Arc::new(disk), space).await
-    })
+    shoal_node::run(NETWORK_THREADS, serve(endpoint, config, Arc::new(disk), space))
 }
 
 /// Runs a manager in any world. Dropping the future is a crash.
 pub async fn serve(
     endpoint: Endpoint,
-    pulse: Handle,
     config: &NodeConfig,
     platform: Arc<dyn Platform>,
     space: impl Fn() -> Space,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
-    let peers = Arc::new(Peers::new(&endpoint, pulse));
+    let peers = Arc::new(Peers::new(&endpoint));
     peers.set(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
     let host = Host { config: machine_config(&endpoint, config), peers: peers.clone() };
     let replicas = Arc::new(Replicas::start(config.id, platform, host));

@@ -22,7 +22,6 @@ use shoal_replica::{Platform, Replicas};
 use shoal_rpc::{Endpoint, Lane};
 use shoal_session::{Deputy, Gossip};
 use steward::Steward;
-use tokio::runtime::Handle;
 
 /// Each replica has a thread besides.
 const NETWORK_THREADS: usize = 4;
@@ -30,16 +29,14 @@ const NETWORK_THREADS: usize = 4;
 /// Runs a metadata server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let (endpoint, disk) = (Endpoint::for_node(config)?, shoal_node::open_disk(config)?);
-    shoal_node::run(NETWORK_THREADS, async |pulse| {
-        serve(endpoint, pulse, config, Arc::new(disk), Directory::new(config.data_dir.clone()))
-            .await
+    shoal_node::run(NETWORK_THREADS, async {
+        serve(endpoint, config, Arc::new(disk), Directory::new(config.data_dir.clone())).await
     })
 }
 
 /// Runs a metadata server in any world. Dropping the future is a crash.
 pub async fn serve(
     endpoint: Endpoint,
-    pulse: Handle,
     config: &NodeConfig,
     platform: Arc<dyn Platform>,
     home: impl Home,
@@ -47,7 +44,7 @@ pub async fn serve(
     let listener = endpoint.listen(config.listen)?;
     let intake = Arc::new(Intake::default());
     let relay = Relay::start(&endpoint, &listener, intake.clone());
-    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint, pulse), home.lock_room());
+    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), home.lock_room());
     let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));
     intake.connect(&replicas);
     tracing::info!(address = config.address(), "serving");

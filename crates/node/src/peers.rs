@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use shoal_machine::Machine;
 use shoal_proto::NodeId;
 use shoal_replica::{Message, Parcel, Replicas};
 use shoal_rpc::{Endpoint, Identity, Incoming, Lane, Link, Listener, Target};
-use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,8 +17,8 @@ const LINK_BYTES: usize = 64 << 20;
 /// A server's links to the others that host replicas of its groups.
 pub struct Peers {
     endpoint: Endpoint,
-    /// Has only the prompt links to see to, so that no heartbeat waits for clients.
-    pulse: Handle,
+    /// Written only when a peer comes or goes. A writer waits for every reader that has lost its
+    /// core, and heartbeats would wait behind it.
     peers: RwLock<BTreeMap<NodeId, Peer>>,
 }
 
@@ -31,15 +30,20 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(endpoint: &Endpoint, pulse: Handle) -> Self {
-        Self { endpoint: endpoint.clone(), pulse, peers: RwLock::default() }
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self { endpoint: endpoint.clone(), peers: RwLock::default() }
     }
 
     /// Keeps links to these servers, and to no others.
     pub fn set<'a>(&self, servers: impl Iterator<Item = (NodeId, &'a str)>) {
         let others = servers.filter(|&(id, _)| Identity::Server(id) != self.endpoint.identity());
         let wanted: BTreeMap<_, _> = others.collect();
-        let mut peers = self.peers.write();
+        let peers = self.peers.upgradable_read();
+        if peers.iter().map(|(id, peer)| (*id, peer.address.as_str())).eq(wanted.clone()) {
+            return;
+        }
+        let (mut peers, pulse) =
+            (RwLockUpgradableReadGuard::upgrade(peers), self.endpoint.env().pulse());
         peers.retain(|id, peer| wanted.get(id) == Some(&peer.address.as_str()));
         for (id, address) in wanted {
             let link =
@@ -47,7 +51,7 @@ impl Peers {
             peers.entry(id).or_insert_with(|| Peer {
                 address: address.to_owned(),
                 prompt: {
-                    let _runtime = self.pulse.enter();
+                    let _runtime = pulse.enter();
                     link(Lane::Consensus)
                 },
                 bulk: link(Lane::Snapshot),
@@ -72,8 +76,8 @@ impl Peers {
                 sleep(late.stand_in()).await;
             }
         };
-        let _tasks =
-            [self.pulse.spawn(prompt), self.pulse.spawn(stand_in)].map(AbortOnDropHandle::new);
+        let pulse = self.endpoint.env().pulse();
+        let _tasks = [pulse.spawn(prompt), pulse.spawn(stand_in)].map(AbortOnDropHandle::new);
         receive(listener.open(Lane::Snapshot), replicas).await;
     }
 }

@@ -1,6 +1,7 @@
 //! A node's replicas, each with its queues and a thread of control of its own.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -72,11 +73,15 @@ pub struct Replicas<M: Machine> {
     node: NodeId,
     platform: Arc<dyn Platform>,
     owner: Arc<dyn Owner<Machine = M>>,
-    directory: RwLock<Directory<M::Input>>,
+    /// Written only when a replica starts. A writer waits for every reader that has lost its core,
+    /// and heartbeats would wait behind it.
+    running: RwLock<BTreeMap<GroupId, Handle<M::Input>>>,
+    briefing: Mutex<Briefing>,
 }
 
-struct Directory<Input> {
-    running: BTreeMap<GroupId, Handle<Input>>,
+/// What a replica is told when it starts.
+#[derive(Default)]
+struct Briefing {
     placements: BTreeMap<GroupId, Placement>,
     hearsay: BTreeMap<GroupId, Membership>,
 }
@@ -108,9 +113,8 @@ impl<M: Machine> Replicas<M> {
         platform: Arc<dyn Platform>,
         owner: impl Owner<Machine = M>,
     ) -> Self {
-        let (running, placements, hearsay) = Default::default();
-        let directory = Directory { running, placements, hearsay };
-        let replicas = Self { node, platform, owner: Arc::new(owner), directory: directory.into() };
+        let (running, briefing) = Default::default();
+        let replicas = Self { node, platform, owner: Arc::new(owner), running, briefing };
         replicas.platform.disk().groups().into_iter().for_each(|group| replicas.run(group));
         replicas
     }
@@ -119,7 +123,7 @@ impl<M: Machine> Replicas<M> {
     /// wanted, and lets one that is not free its space once the group has removed it.
     pub fn place(&self, group: GroupId, placement: Placement) {
         let is_wanted = placement.members.contains(&self.node);
-        let earlier = self.directory.write().placements.insert(group, placement.clone());
+        let earlier = self.briefing.lock().placements.insert(group, placement.clone());
         if earlier.as_ref() != Some(&placement) {
             self.post(group, |mailbox| mailbox.placement = Some(placement));
             if is_wanted {
@@ -131,7 +135,7 @@ impl<M: Machine> Replicas<M> {
     /// Says that a group has had this membership, whether or not it is or was here. A node must be
     /// told what it knew of this before a restart, before it is delivered any message.
     pub fn hear_of(&self, group: GroupId, membership: &Membership) {
-        let earlier = self.directory.write().hearsay.insert(group, membership.clone());
+        let earlier = self.briefing.lock().hearsay.insert(group, membership.clone());
         if earlier.as_ref() != Some(membership) {
             self.post(group, |mailbox| mailbox.hearsay = Some(membership.clone()));
         }
@@ -141,9 +145,7 @@ impl<M: Machine> Replicas<M> {
     /// the disk was emptied, and the others cannot rejoin until it answers.
     pub fn deliver(&self, from: NodeId, message: Message) {
         let group = message.group;
-        if !self.directory.read().running.contains_key(&group) {
-            self.run(group);
-        }
+        self.run(group);
         self.post(group, |mailbox| {
             if mailbox.message_bytes < QUEUED_MESSAGE_BYTES {
                 mailbox.message_bytes += message.weight();
@@ -158,8 +160,8 @@ impl<M: Machine> Replicas<M> {
         priority: Priority,
         input: M::Input,
     ) -> Result<(), Rejected<M::Input>> {
-        let directory = self.directory.read();
-        let Some(handle) = directory.running.get(&group) else {
+        let running = self.running.read();
+        let Some(handle) = running.get(&group) else {
             return Err(Rejected::Absent(input));
         };
         let is_first = handle.waiting.lock().push(priority, input).map_err(Rejected::Full)?;
@@ -179,7 +181,7 @@ impl<M: Machine> Replicas<M> {
     /// from a thread that does little else.
     pub fn stand_in(&self) -> Duration {
         let (now, mut lines) = (self.platform.env().now(), Vec::new());
-        for handle in self.directory.read().running.values() {
+        for handle in self.running.read().values() {
             let mailbox = handle.mailbox.lock();
             lines.extend(mailbox.understudy.repeat(now, !mailbox.messages.is_empty()));
         }
@@ -192,27 +194,29 @@ impl<M: Machine> Replicas<M> {
     }
 
     pub fn statuses(&self) -> Vec<Status> {
-        let directory = self.directory.read();
-        directory.running.values().filter_map(|it| it.mailbox.lock().status.clone()).collect()
+        let running = self.running.read();
+        running.values().filter_map(|it| it.mailbox.lock().status.clone()).collect()
     }
 
     fn post(&self, group: GroupId, write: impl FnOnce(&mut Mailbox)) {
-        if let Some(handle) = self.directory.read().running.get(&group) {
+        if let Some(handle) = self.running.read().get(&group) {
             write(&mut handle.mailbox.lock());
             handle.waker.wake_by_ref();
         }
     }
 
     fn run(&self, group: GroupId) {
-        let mut directory = self.directory.write();
-        if directory.running.contains_key(&group) {
+        if self.running.read().contains_key(&group) {
             return;
         }
+        let mut running = self.running.write();
+        let Entry::Vacant(vacancy) = running.entry(group) else { return };
+        let briefing = self.briefing.lock();
         let mailbox = Arc::new(Mutex::new(Mailbox {
             messages: Vec::new(),
             message_bytes: 0,
-            placement: directory.placements.get(&group).cloned(),
-            hearsay: directory.hearsay.get(&group).cloned(),
+            placement: briefing.placements.get(&group).cloned(),
+            hearsay: briefing.hearsay.get(&group).cloned(),
             is_vouched: false,
             is_stopped: false,
             status: None,
@@ -232,13 +236,13 @@ impl<M: Machine> Replicas<M> {
             reported: Time::default(),
         };
         let waker = self.platform.spawn(group, Box::new(move |waker| worker.turn(waker)));
-        directory.running.insert(group, Handle { mailbox, waiting, waker });
+        vacancy.insert(Handle { mailbox, waiting, waker });
     }
 }
 
 impl<M: Machine> Drop for Replicas<M> {
     fn drop(&mut self) {
-        for handle in self.directory.get_mut().running.values() {
+        for handle in self.running.get_mut().values() {
             handle.mailbox.lock().is_stopped = true;
             handle.waker.wake_by_ref();
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use shoal_proto::{Time, Timestamp};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
 
 /// What a method of a trait object returns in place of being `async`.
 pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
@@ -56,23 +57,30 @@ pub struct Env(Arc<World>);
 struct World {
     clock: Arc<dyn Clock>,
     net: Arc<dyn Net>,
+    pulse: fn() -> Handle,
     seed: [u8; 32],
     draws: AtomicU64,
     connections: AtomicUsize,
 }
 
 impl Env {
-    /// A world whose chance follows from `seed`, for simulations.
+    /// A world whose chance follows from `seed`, for simulations. It has no threads of its own.
     pub fn new(clock: Arc<dyn Clock>, net: Arc<dyn Net>, seed: u64) -> Self {
-        Self::with_secret_seed(clock, net, blake3::hash(&seed.to_le_bytes()).into())
+        Self::with_secret_seed(
+            clock,
+            net,
+            Handle::current,
+            blake3::hash(&seed.to_le_bytes()).into(),
+        )
     }
 
     pub(crate) fn with_secret_seed(
         clock: Arc<dyn Clock>,
         net: Arc<dyn Net>,
+        pulse: fn() -> Handle,
         seed: [u8; 32],
     ) -> Self {
-        Self(Arc::new(World { clock, net, seed, draws: 0.into(), connections: 0.into() }))
+        Self(Arc::new(World { clock, net, pulse, seed, draws: 0.into(), connections: 0.into() }))
     }
 
     pub fn now(&self) -> Time {
@@ -103,6 +111,11 @@ impl Env {
 
     pub fn net(&self) -> &dyn Net {
         &*self.0.net
+    }
+
+    /// Runs heartbeats and nothing else, so that a busy process is not taken for a dead one.
+    pub fn pulse(&self) -> Handle {
+        (self.0.pulse)()
     }
 
     /// Bytes that nobody without the seed can foresee.

@@ -19,6 +19,7 @@ mod listener;
 mod liveness;
 mod memory;
 mod outbox;
+mod pulse;
 mod seats;
 mod system;
 #[cfg(test)]

@@ -11,7 +11,7 @@ use nix::time::ClockId;
 use shoal_proto::{Time, Timestamp};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{Accept, BoxFuture, Clock, Env, Net, Stream};
+use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, pulse};
 
 /// Files left for a store, a log and the like, out of what the process may open.
 const RESERVED_FILES: u64 = 700;
@@ -23,8 +23,8 @@ impl Env {
     pub fn system(source: Option<IpAddr>) -> Self {
         let files = allowed_files();
         let connection_limit = (files - RESERVED_FILES.min(files / 2)) as usize;
-        let net = Tcp { source, connection_limit };
-        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), shoal_config::random_bytes())
+        let (net, seed) = (Tcp { source, connection_limit }, shoal_config::random_bytes());
+        Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), pulse::handle, seed)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The task that keeps a session's time: heartbeats, and calls that are due again.
+//! The tasks that keep a session's time: heartbeats, and calls that are due again.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +7,9 @@ use std::time::Duration;
 use shoal_proto::manager::{Answer, Refusal, Request};
 use shoal_proto::time::HEARTBEAT_PERIOD;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::courier::Courier;
 use crate::driver::Shared;
 use crate::{ManagerError, Managers};
 
@@ -15,11 +17,22 @@ use crate::{ManagerError, Managers};
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 
 pub async fn run(shared: Arc<Shared>) {
+    // A heartbeat waits its turn on the relay's connection. If this runtime is too busy for that,
+    // no relay vouches, and the last resort must not wait for it too.
+    let pulse = shared.endpoint.env().pulse();
+    let _heartbeats = AbortOnDropHandle::new(pulse.spawn(show_life(shared.clone())));
     tokio::select! {
         biased;
         () = shared.ended.cancelled() => {}
         () = repeat_calls(&shared) => {}
-        () = show_life(&shared) => {}
+        () = tidy_links(&shared) => {}
+    }
+}
+
+async fn tidy_links(shared: &Shared) {
+    loop {
+        sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD)).await;
+        shared.with(Courier::tidy_links);
     }
 }
 
@@ -31,22 +44,19 @@ async fn repeat_calls(shared: &Shared) {
     }
 }
 
-async fn show_life(shared: &Shared) {
+async fn show_life(shared: Arc<Shared>) {
     // Sessions that were opened together must not beat together.
     sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD) - HEARTBEAT_PERIOD / 2).await;
     let (mut last_resort, mut is_in_danger) = (None, false);
-    loop {
+    while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
-        shared.with(|courier, now| {
-            courier.tidy_links(now);
-            courier.send_heartbeat(now);
-        });
+        shared.with(Courier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
             let managers =
                 last_resort.get_or_insert_with(|| shared.managers.patient(&shared.endpoint));
             // Boxed, because few sessions ever need room for it.
-            let _ = Box::pin(timeout(HEARTBEAT_PERIOD, tell_managers(shared, managers))).await;
+            let _ = Box::pin(timeout(HEARTBEAT_PERIOD, tell_managers(&shared, managers))).await;
         }
         period.await;
         is_in_danger = !shared.is_vouched_for.load(Relaxed);

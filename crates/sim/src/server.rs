@@ -143,16 +143,12 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
     }
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
-    let pulse = tokio::runtime::Handle::current();
     let end = match config.role {
         Role::Manager => {
-            format!(
-                "{:?}",
-                shoal_manager::serve(endpoint, pulse, &config, platform, || SPACE).await
-            )
+            format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)
         }
         Role::Meta => {
-            format!("{:?}", shoal_meta::serve(endpoint, pulse, &config, platform, drive).await)
+            format!("{:?}", shoal_meta::serve(endpoint, &config, platform, drive).await)
         }
         Role::Object => {
             format!("{:?}", shoal_object::serve(endpoint, &config, drive.fragments).await)
