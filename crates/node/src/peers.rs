@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use shoal_machine::Machine;
 use shoal_proto::NodeId;
-use shoal_replica::{Message, Parcel, Replicas};
+use shoal_replica::{Class, Message, Parcel, Replicas};
 use shoal_rpc::{Endpoint, Identity, Incoming, Lane, Link, Listener, Target};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,10 +22,11 @@ pub struct Peers {
     peers: RwLock<BTreeMap<NodeId, Peer>>,
 }
 
-/// Two links, so that no heartbeat waits behind entries or a snapshot.
+/// A link for each [`Class`]. The pulse thread has the prompt one, and so does no more under load.
 struct Peer {
     address: String,
     prompt: Link,
+    receipts: Link,
     bulk: Link,
 }
 
@@ -54,6 +55,7 @@ impl Peers {
                     let _runtime = pulse.enter();
                     link(Lane::Consensus)
                 },
+                receipts: link(Lane::Receipt),
                 bulk: link(Lane::Snapshot),
             });
         }
@@ -62,7 +64,11 @@ impl Peers {
     /// Drops the message if it cannot be queued.
     pub fn send(&self, to: NodeId, message: Message) {
         if let Some(peer) = self.peers.read().get(&to) {
-            let link = if message.is_bulk() { &peer.bulk } else { &peer.prompt };
+            let link = match message.class() {
+                Class::Prompt => &peer.prompt,
+                Class::Receipt => &peer.receipts,
+                Class::Bulk => &peer.bulk,
+            };
             let (parcel, payload) = Parcel::pack(message);
             let _ = link.outbox().send_parts(&parcel, &payload);
         }
@@ -78,7 +84,9 @@ impl Peers {
         };
         let pulse = self.endpoint.env().pulse();
         let _tasks = [pulse.spawn(prompt), pulse.spawn(stand_in)].map(AbortOnDropHandle::new);
-        receive(listener.open(Lane::Snapshot), replicas).await;
+        let [receipts, bulk] =
+            [Lane::Receipt, Lane::Snapshot].map(|lane| receive(listener.open(lane), replicas));
+        tokio::join!(biased; receipts, bulk);
     }
 }
 

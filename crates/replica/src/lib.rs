@@ -26,7 +26,7 @@ pub use consensus::Limits;
 pub use group::{GroupId, Placement};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
 pub use inputs::Priority;
-pub use message::{Message, Parcel};
+pub use message::{Class, Message, Parcel};
 pub use native::{Native, OpenError};
 pub use replica::{Replica, Setup};
 pub use status::{Status, Wait};

@@ -22,13 +22,25 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+/// Messages of one class should not wait behind those of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Few and small, and a delay may cost an election.
+    Prompt,
+    /// Answers to entries. They are as many as the load makes them.
+    Receipt,
+    Bulk,
+}
+
 impl Message {
-    /// Whether it belongs in the queue for large messages, which heartbeats should not wait in.
-    pub fn is_bulk(&self) -> bool {
-        matches!(
-            self.body,
-            Body::Raft(Raft { kind: Kind::Append, .. }) | Body::Piece(_) | Body::Loan(_)
-        )
+    pub fn class(&self) -> Class {
+        match self.body {
+            Body::Raft(Raft { kind: Kind::Append, .. }) | Body::Piece(_) | Body::Loan(_) => {
+                Class::Bulk
+            }
+            Body::Raft(Raft { kind: Kind::AppendReply, .. }) => Class::Receipt,
+            _ => Class::Prompt,
+        }
     }
 
     /// About how much memory it holds.

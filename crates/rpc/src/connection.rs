@@ -24,9 +24,6 @@ use crate::{
 
 /// The most pieces handed to one write.
 const WRITE_CHUNKS: usize = 128;
-/// A thread whose small write took this long lost its core, while the connection's task waited for
-/// the lock. For so long afterwards the task does all the writing.
-const PREEMPTION: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(10));
 
 /// Why a connection has ended.
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +59,6 @@ pub(crate) struct Wire {
     liveness: Liveness,
     tick: Pin<Box<Sleep>>,
     is_ticking: bool,
-    reserved_until: Option<Instant>,
     seat: Option<Seat>,
     _counted: Counted,
 }
@@ -107,15 +103,21 @@ impl Endpoint {
         let gathering = if lane == Lane::Session { Gathering::Next } else { Gathering::Never };
         let liveness = Liveness::dialer(patience);
         let wire = Wire { liveness, gathering, ..Wire::new(stream, outbox.clone(), counted) };
-        Ok(Connection::new(peer, wire))
+        let connection = Connection::new(peer, wire);
+        if lane.lets_senders_write() {
+            connection.let_senders_write();
+        }
+        Ok(connection)
     }
 }
 
 impl Connection {
     fn new(peer: Identity, wire: Wire) -> Self {
-        let (outbox, wire) = (wire.outbox.clone(), Arc::new(Mutex::new(wire)));
-        outbox.attach(Arc::downgrade(&wire));
-        Self { peer, outbox, wire }
+        Self { peer, outbox: wire.outbox.clone(), wire: Arc::new(Mutex::new(wire)) }
+    }
+
+    fn let_senders_write(&self) {
+        self.outbox.attach(Arc::downgrade(&self.wire));
     }
 
     pub(crate) fn accepted(
@@ -126,7 +128,10 @@ impl Connection {
         counted: Counted,
     ) -> Self {
         let outbox = seat.outbox().clone();
-        Self::new(peer, Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted) })
+        let wire = Wire { inbox, seat: Some(seat), ..Wire::new(stream, outbox, counted) };
+        let connection = Self::new(peer, wire);
+        connection.let_senders_write();
+        connection
     }
 
     pub fn peer(&self) -> Identity {
@@ -192,7 +197,6 @@ impl Wire {
             liveness: Liveness::acceptor(),
             tick: Box::pin(sleep(TICK)),
             is_ticking: false,
-            reserved_until: None,
             seat: None,
             _counted: counted,
         }
@@ -203,15 +207,11 @@ impl Wire {
     ///
     /// Only while a tick is due, since that is what has the task judge the silence that follows.
     pub(crate) fn write_at_once(&mut self) -> bool {
-        let began = Instant::now();
-        let is_free = self.writing.is_empty() && self.reserved_until < Some(began);
-        if !self.is_ticking || !is_free || self.gathering != Gathering::Never {
+        if !self.is_ticking || !self.writing.is_empty() {
             return false;
         }
         self.writing = self.outbox.take();
-        let written = self.poll_write(&mut Context::from_waker(Waker::noop()));
-        self.reserved_until = (began.elapsed() > PREEMPTION.0).then(|| began + PREEMPTION.1);
-        matches!(written, Poll::Ready(Ok(())))
+        matches!(self.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())))
     }
 
     fn poll_frames(&mut self, cx: &mut Context<'_>) -> Poll<Result<Frames, Closed>> {

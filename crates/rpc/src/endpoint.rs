@@ -25,7 +25,7 @@ pub enum Identity {
 pub enum Lane {
     /// Raft's votes and heartbeats, and whatever else must be prompt.
     Consensus,
-    /// Raft's bulk.
+    /// Raft's entries and snapshots.
     Snapshot,
     /// Between relays: recalls, releases, transactions, and who leads.
     Control,
@@ -42,6 +42,8 @@ pub enum Lane {
     Deputy,
     /// From a server that cannot reach the managers to one that may have a later map.
     Gossip,
+    /// Raft's answers to entries.
+    Receipt,
 }
 
 impl Lane {
@@ -50,10 +52,17 @@ impl Lane {
         matches!(self, Self::Manager | Self::Deputy) && !matches!(peer, Identity::Server(_))
     }
 
+    /// Whether a dialer's other threads may write to its socket, and spare its task a wake-up. Not if
+    /// that task gathers messages, nor if it must be prompt: a writer may lose its core in the act.
+    pub(crate) fn lets_senders_write(self) -> bool {
+        !matches!(self, Self::Session | Self::Consensus)
+    }
+
     pub(crate) fn admits(self, peer: Identity) -> bool {
         match self {
             Self::Consensus
             | Self::Snapshot
+            | Self::Receipt
             | Self::Control
             | Self::Forward
             | Self::Bulk
