@@ -4,7 +4,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
-use shoal_proto::time::LEASE;
+use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
 use shoal_proto::{Errno, manager};
 use shoal_testkit::{Role, cluster};
 use tokio::time::sleep;
@@ -164,4 +164,16 @@ async fn the_unlock_of_a_dropped_handle_does_not_end_its_owners_next_lock_in_a_f
             assert_eq!(taken, Err(Errno::WouldBlock), "{path}, after a pause of {server}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_client_whose_runtime_is_too_busy_for_heartbeats_is_not_evicted() {
+    let cluster = cluster!();
+    let [busy, reader] = clients(&cluster).await;
+    let file = create(&busy, "/unflushed").await;
+    file.write(0, b"kept").await.unwrap();
+    // This runtime has only the one thread.
+    std::thread::sleep(EVICTION_TIMEOUT + 2 * HEARTBEAT_PERIOD);
+    file.close().await.unwrap();
+    assert_eq!(read(&reader, "/unflushed").await, b"kept");
 }
