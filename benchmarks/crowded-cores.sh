@@ -1,8 +1,7 @@
 #!/bin/bash
 # A checkpoint of files too large to live with their inodes, on four "machines" that each carry every
 # role on the same few cores: a metadata server, object servers and a quarter of the clients. Fails if
-# there is an error, an election or an eviction. At its default size the load generator is now and then
-# starved into one of those last. Run it as root.
+# there is an error, an election or an eviction. Run it as root.
 #
 #   benchmarks/crowded-cores.sh SHOAL DIR [CORES_OF_EACH] [CLIENTS_OF_EACH] [OBJECT_SERVERS_OF_EACH]
 #

@@ -59,10 +59,10 @@ queue. Only when that was cured did locks show. So three things were added:
 
 1. It asks the scheduler for precedence, if it is allowed to. The packaged unit allows it.
 2. A group's thread writes small messages itself, under the connection's lock. If it loses its core meanwhile, it leaves
-   that connection's writing to the pulse thread for 10 s. This one showed no gain by itself.
+   that connection's writing to the pulse thread for 10 s. This one showed no gain by itself, and has since been replaced.
 3. Requests no longer wait under the same lock as heartbeats.
 
-It still waited for some lock, for up to 1.4 s, and we have not found which. So an election is rare here, and not impossible.
+It still waited for some lock, for up to 1.4 s. [Below](#the-locks) is which.
 
 In one pair of runs on a busy machine, a create took 38 and 32 µs of server CPU before, and 42 and 34 with the first two
 changes. What the pulse thread does to a lone change's latency is not measured.
@@ -77,4 +77,35 @@ With 960 clients a core both builds evicted: 729 before, and 951 after.
 
 **Moving the load generator's data to threads of its own**, as a mount does, did not cure it. Two runs of each went side by side, on a machine
 that was also running the long fault checks: 7 and 60 evictions as it is, and 85 and 164 so. With that further load on the same cores,
-**elections came back** too: 5, 2, 1 and 0. A client's heartbeat would need a thread with nothing else to do, and so would its reconnecting. That is not built.
+**elections came back** too: 5, 2, 1 and 0.
+
+**What cured it** was to give clients a pulse thread too. The ordinary heartbeat still waits its turn on the relay's connection. But the
+timer that notices that no relay has vouched, and the call to the managers that follows, now wait for nothing else. A test blocks a client's
+whole runtime for 40 s, and its unflushed write survives. The price: a client whose other threads hang keeps its file locks until
+an operator evicts it. A paused or dead one has no pulse, and goes as before.
+
+## The locks
+
+A throwaway build logged each time that a server's pulse thread waited over 0.1 s for a lock. This time builds, the whole test
+suite and other runs shared the cores: the load average was 140 to 370, and the host took up to 40%. Nearly all these jobs were cut off unfinished
+by the script's 200 s. The counts are for one run's four servers.
+
+| | elections in each run | evictions | waits for: list of groups or peers | a connection | a mailbox or queue |
+|---|---|---|---|---|---|
+| before (2025f58) | 0, 0, 4, 2, 11, 18 | 89, 138, 0, 111, 63, 276 | 15 to 104 | 12 to 32 | 4 to 16 |
+| clients have a pulse, and no writer of those lists | 6, 1, 2, 2, 0, 0 | none | 0 or 1 | 24 to 32 | 6 to 18 |
+| **and only the pulse thread writes heartbeats** | **0, 0, 0, 0** | **none** | 0 | 0 or 1 | 5 to 13 |
+
+The last row's runs came last, when the load average was down to 200 to 270.
+
+- **The lists** are under read-write locks, and each new map took them to write, though it changed nothing there. A writer waits for every
+  reader that has lost its core, and new readers wait for the writer. They are now written only when they change.
+- **A connection** was held by a group's thread that wrote its own small message, and lost its core in the system call. Backing off after each
+  such case was too late. Nearly all of those messages answer entries, so they now have a link of their own, on the network threads. The
+  pulse thread's work no longer grows with the load.
+- **What is left** is a thread that loses its core in the few instructions for which it holds a mailbox: up to 1.2 s, and longer than an election's
+  timeout is not impossible.
+
+We suspected `parking_lot`, which yields the core while it spins and at times hands a lock to a thread that is asleep. A build without
+either waited as often (2 and 1 times, against 2 and 0), and `benchmarks/slow-server.sh` could not tell the two apart in three turns: the
+noise was a factor of four. Those four runs had less company, finished their jobs, and passed.

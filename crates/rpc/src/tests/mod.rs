@@ -80,10 +80,10 @@ impl World {
         listener
     }
 
-    fn collect_numbers(&self) -> (Listener, mpsc::Receiver<u32>) {
+    fn collect_numbers(&self, lane: Lane) -> (Listener, mpsc::Receiver<u32>) {
         let listener = self.server(SERVER).listen(address(SERVER)).unwrap();
         let (arrived, arrivals) = mpsc::channel(1);
-        tokio::spawn(listener.open(Lane::Consensus).receive(move |_, number: u32, _| {
+        tokio::spawn(listener.open(lane).receive(move |_, number: u32, _| {
             let arrived = arrived.clone();
             async move { arrived.send(number).await.unwrap() }
         }));

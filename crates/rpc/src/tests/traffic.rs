@@ -80,7 +80,7 @@ async fn a_server_that_falls_silent_during_a_call_is_noticed_and_dialled_again()
 #[tokio::test(start_paused = true)]
 async fn a_link_knows_when_it_is_down_and_mends_itself() {
     let world = World::new();
-    let (_server, mut arrivals) = world.collect_numbers();
+    let (_server, mut arrivals) = world.collect_numbers(Lane::Consensus);
     let link = Link::new(&world.server(2), target(SERVER), Lane::Consensus, 1000);
     link.send(&1_u32, Bytes::new()).unwrap();
     assert_eq!(arrivals.recv().await, Some(1));
@@ -121,13 +121,13 @@ async fn another_server_at_the_same_address_is_not_mistaken_for_the_first() {
     assert_eq!(error.to_string(), "the address now belongs to server 1");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order() {
+/// How many packets a thread outside the runtime writes itself, of 5,000 messages that arrive in order.
+async fn written_by_an_outsider(lane: Lane) -> u64 {
     let world = World::new();
-    let (_server, mut arrivals) = world.collect_numbers();
+    let (_server, mut arrivals) = world.collect_numbers(lane);
     let outbox = Outbox::new(64 << 20);
     let (dialer, server) = (world.server(2), target(SERVER));
-    let mut near = dialer.dial(&server, Lane::Consensus, &outbox, PATIENCE).await.unwrap();
+    let mut near = dialer.dial(&server, lane, &outbox, PATIENCE).await.unwrap();
     outbox.set_expecting(true);
     tokio::spawn(async move { while near.receive().await.is_ok() {} });
     sleep(Duration::from_millis(1)).await;
@@ -136,11 +136,22 @@ async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order(
     let before = world.net.packets_from(ip(2));
     let send = move |number: u32| outbox.send(&number, &vec![0; 3000].into()).unwrap();
     std::thread::spawn(move || (0..5000).for_each(send)).join().unwrap();
-    assert!((1..5000).contains(&(world.net.packets_from(ip(2)) - before)));
+    let written = world.net.packets_from(ip(2)) - before;
 
     for number in 0..5000 {
         assert_eq!(arrivals.recv().await, Some(number));
     }
+    written
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thread_outside_the_runtime_writes_small_messages_itself_and_in_order() {
+    assert!((1..5000).contains(&written_by_an_outsider(Lane::Receipt).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_other_thread_takes_the_connection_that_carries_heartbeats() {
+    assert_eq!(written_by_an_outsider(Lane::Consensus).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
