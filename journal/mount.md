@@ -65,7 +65,8 @@ wrong answer or a wrong error. The linearizability check found the first three.
 
 Leaving permissions to the daemon had two more costs. `fs.protected_hardlinks` asks the file system whether the caller may read
 and write, and FUSE says yes, so any user could link root's files; the daemon now applies it. And a directory's made-up owner was
-root, so that its real one was refused `O_NOATIME`; it is now the caller. Also, all of a mount's writes to a file were committed as
+root, so that its real one was refused `O_NOATIME`; it is now the caller. Where the kernel checks too (`dev`, `kernel_cache`)
+it could go by the made-up mode, if a lookup overtook its own question: 1,047 rightful users were refused in 25 s. There the owner and mode are now real. Also, all of a mount's writes to a file were committed as
 whoever had opened it first, and if that was root, a user's write left the setuid bit.
 
 Other bugs that tests found: an unflushed `fallocate` or write did not move its own client's times

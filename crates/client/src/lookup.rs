@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
-use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId};
+use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId};
 
 use crate::Client;
 use crate::request::unpack;
@@ -86,6 +86,14 @@ impl Client {
     pub async fn read_link(&self, caller: &Caller, file: FileId) -> Result<Bytes, Errno> {
         let node = self.node(caller, file, Intent::Walk).await?;
         (node.attr.kind == Kind::Symlink).then_some(node.target).ok_or(Errno::Invalid)
+    }
+
+    /// A directory's owner and mode, which its creates leave in the cache.
+    pub async fn directory_access(&self, caller: &Caller, dir: FileId) -> Result<Access, Errno> {
+        match self.peek(|cache, now| cache.access(now, dir.shard(), dir)) {
+            Some(access) => Ok(access),
+            None => Ok(self.node(caller, dir, Intent::Walk).await?.attr.access),
+        }
     }
 
     /// As `access(2)`.

@@ -88,7 +88,8 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let (volume, names) = (Arc::new(Volume::new(options.kernel_cache)), runtimes.names.clone());
+        let (volume, names) =
+            (Arc::new(Volume::new(options.kernel_cache, is_kernel_guard)), runtimes.names.clone());
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         Ok(Self { mountpoint, volume, names, session })
     }

@@ -21,6 +21,8 @@ pub struct Volume {
     /// Set before the first request is taken from the kernel, which may be long after mounting.
     pub client: OnceLock<Client>,
     pub kernel_cache: Duration,
+    /// The kernel checks permissions too.
+    pub is_kernel_guard: bool,
     /// Set once the kernel has said what it can do.
     pub pages: OnceLock<Pages>,
     pub callers: Callers,
@@ -34,10 +36,11 @@ pub struct Volume {
 }
 
 impl Volume {
-    pub fn new(kernel_cache: Duration) -> Self {
+    pub fn new(kernel_cache: Duration, is_kernel_guard: bool) -> Self {
         Self {
             client: OnceLock::new(),
             kernel_cache,
+            is_kernel_guard,
             pages: OnceLock::new(),
             callers: Callers::default(),
             inodes: Mutex::default(),

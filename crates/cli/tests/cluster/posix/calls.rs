@@ -227,6 +227,19 @@ fn a_kernel_that_may_cache_answers_alone_but_lets_nobody_past_a_directory() {
     assert!(here.exists(), "this is the price of the option");
 }
 
+/// It may do so whenever one thread's lookup overtakes another's check.
+#[test]
+fn a_kernel_that_checks_permissions_may_go_by_what_a_lookup_told_it() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount(&cluster, "dev");
+    let [here, there] = on_both(&cluster, "private");
+    fs::create_dir(&there).unwrap();
+    chown(&there, Some(1000), Some(77)).unwrap();
+    chmod(&there, 0o730);
+    let mut stat = Command::new("stat");
+    assert_eq!(run(stat.args(["--cached=always", "-c%u %g %a"]).arg(here)), "1000 77 730\n");
+}
+
 #[test]
 fn statfs_tells_the_space_and_the_longest_name() {
     let cluster = cluster!(mounts: 1);
