@@ -92,16 +92,23 @@ impl Client {
         set: SetAttr,
         capability: Option<Capability>,
     ) -> Result<Attr, Errno> {
+        let (open, is_resized) = (self.current().files.get(file), set.size.is_some());
+        let _length = match &open {
+            Some(open) if is_resized => Some(open.length.write().await),
+            _ => None,
+        };
         // Committed later, our earlier writes would undo the new size, times or setuid bit.
-        if let Some(open) = self.current().files.get(file) {
+        if let Some(open) = &open {
             open.commit().await?;
         }
-        let is_resized = set.size.is_some();
         let change = Change::SetAttr { file, set, capability };
         let node = unpack!(self.change(file.shard(), caller, change).await?, Node(it) => it)?;
         if is_resized {
             let tenure = self.current();
             tenure.files.note(tenure.now(), &node.attr);
+            if let Some(open) = &open {
+                open.data.follow_truncation(&node.attr).await;
+            }
         }
         // The change is made, even if the directory is gone before its stripes can be asked.
         Ok(self.complete(caller, node.attr.clone()).await.unwrap_or(node.attr))

@@ -127,7 +127,7 @@ impl Client {
         } else if attr.kind == Kind::File {
             let tenure = self.current();
             if let Some(open) = tenure.files.get(attr.file) {
-                Box::pin(open.data.place_appends(&attr)).await;
+                Box::pin(open.data.place_writes(&attr)).await;
             }
             tenure.files.reconcile(&mut attr);
         }

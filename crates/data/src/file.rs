@@ -56,9 +56,10 @@ struct State {
 enum Unflushed {
     None,
     Open(Batch),
-    /// The commit is on its way, and will make the file at least this long.
+    /// The commit is on its way, and would make the file of this `version` at least this long.
     Sent {
         size: u64,
+        version: u64,
         mode: CommitMode,
     },
     Lost(Errno),
@@ -87,6 +88,12 @@ impl State {
             _ => self.visible().map_or(committed, |batch| batch.size(committed)),
         }
     }
+
+    fn is_size_in_doubt(&self) -> bool {
+        let Unflushed::Sent { size, version, mode } = self.unflushed else { return false };
+        version < self.committed.version
+            && (mode == CommitMode::Append || size > self.committed.size)
+    }
 }
 
 impl FileData {
@@ -105,15 +112,21 @@ impl FileData {
         self.state.lock().committed.learn(attr, span, head.into_iter().collect());
     }
 
-    /// Makes [`size`](Self::size) count both our appends and all that `attr` does. While ours are on
-    /// their way, only their commit's answer can tell whether they are among those.
-    pub async fn place_appends(&self, attr: &Attr) {
+    /// Makes [`size`](Self::size) count both our writes and all that `attr` does. If the file has
+    /// changed while ours are on their way, only their commit's answer can tell whether our appends
+    /// are among those, or our writes have been cut off again.
+    pub async fn place_writes(&self, attr: &Attr) {
         self.refresh(attr, None);
-        let is_sent =
-            matches!(self.state.lock().unflushed, Unflushed::Sent { mode: CommitMode::Append, .. });
-        if is_sent {
+        if self.state.lock().is_size_in_doubt() {
             drop(self.turn.read().await);
         }
+    }
+
+    /// After a truncation of our own, and before the next write. Waits for the reads that may have
+    /// found the old bytes, lest they lay that write over them.
+    pub async fn follow_truncation(&self, attr: &Attr) {
+        self.refresh(attr, None);
+        drop(self.turn.write().await);
     }
 
     /// The size, with this client's unflushed writes.

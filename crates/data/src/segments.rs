@@ -10,7 +10,7 @@ use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES, Segment};
 const MOST_KEPT: usize = 128;
 
 pub struct Segments {
-    version: u64,
+    pub version: u64,
     pub size: u64,
     pub layout: Layout,
     /// By index. Invariant: all are of `version`, so that no read mixes two commits.

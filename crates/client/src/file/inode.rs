@@ -65,6 +65,9 @@ pub struct OpenInode {
     pub file: FileId,
     pub data: FileData,
     pub locks: HeldLocks,
+    /// A truncation holds this alone, and each write shares it. Or a write could be seen before the
+    /// cut, and be committed after it.
+    pub length: RwLock<()>,
     /// A write shares this from its look at the `Write` lock until its bytes are in `data`, and a
     /// recall holds it alone. Or a write could slip in between the commit and the release, and
     /// stay hidden from the next reader.
@@ -113,6 +116,7 @@ impl OpenInode {
             file: attr.file,
             data: FileData::new(data, attr, None),
             locks: HeldLocks::default(),
+            length: RwLock::new(()),
             gate: RwLock::new(()),
             writing: Mutex::default(),
         }

@@ -180,6 +180,7 @@ impl File {
                 return Err(Errno::Io);
             }
             let (data, link) = (&binding.inode.data, &binding.permit);
+            let _length = binding.inode.length.read().await;
             let gate = match binding.inode.enter(link).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
@@ -192,6 +193,11 @@ impl File {
                 Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
                 Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
             }?;
+            // Another thread may have found nothing unflushed just before, and opened the file anew.
+            if binding.has_ended() {
+                self.state.lock().loss = Some(Loss::Writes);
+                return Err(Errno::Io);
+            }
             if gate.is_none() {
                 Box::pin(binding.inode.commit()).await?;
             }

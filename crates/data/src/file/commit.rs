@@ -18,7 +18,8 @@ impl FileData {
         let batch = {
             let mut state = self.state.lock();
             let Some(batch) = state.batch()? else { return Ok(None) };
-            state.unflushed = Unflushed::Sent { size: state.size(), mode: batch.mode() };
+            let (size, version) = (state.size(), state.committed.version);
+            state.unflushed = Unflushed::Sent { size, version, mode: batch.mode() };
             batch
         };
         let result = self.send(link, &batch).await;

@@ -2,10 +2,47 @@
 
 use std::time::Duration;
 
+use shoal_data::{Link, SegmentPage};
+use shoal_proto::Capability;
+use shoal_proto::meta::{Commit, Committed};
 use shoal_proto::object::Part;
 use tokio::time::{Instant, sleep};
 
 use crate::*;
+
+/// A way to the shard on which its segments are a second old when they come.
+struct Detour(Shard);
+
+impl Link for Detour {
+    fn capability(&self) -> Capability {
+        self.0.capability()
+    }
+
+    async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
+        let page = self.0.segments(first, count).await;
+        sleep(Duration::from_secs(1)).await;
+        page
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+        self.0.commit(commit).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_lays_no_write_over_bytes_that_were_cut_off_before_it() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let (handle, detour) = (Handle::open(&servers, &shard), Detour(shard.clone()));
+    handle.save(0, b"old").await;
+    let rewrite = async {
+        sleep(Duration::from_millis(500)).await;
+        shard.truncate(0);
+        handle.file.follow_truncation(&shard.attr()).await;
+        handle.write(0, b"b").await.unwrap();
+    };
+    let (read, ()) = tokio::join!(handle.file.read(&detour, 0, 100), rewrite);
+    assert_eq!(read.unwrap(), "old");
+}
 
 async fn file_of(len: usize, servers: u32) -> (Servers, Shard, Vec<u8>) {
     let (servers, shard, bytes) = (Servers::start(servers), Shard::new(1), noise(1, len));

@@ -209,3 +209,17 @@ async fn inline_bytes_for_which_a_shard_has_no_room_become_an_object() {
     assert_eq!(shard.objects().len(), 1);
     Handle::open(&servers, &shard).assert_holds(&bytes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_size_beside_a_commit_is_not_that_from_before_a_truncation() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    handle.save(0, &noise(1, 4 * KIB)).await;
+    shard.truncate(0);
+    handle.write(0, b"!").await.unwrap();
+    let stat = async {
+        handle.file.place_writes(&shard.attr()).await;
+        handle.file.size()
+    };
+    assert_eq!(tokio::join!(biased; handle.commit(), stat), (Ok(()), 1));
+}

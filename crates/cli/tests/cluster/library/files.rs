@@ -1,9 +1,12 @@
 //! Open files: whose writes are seen when, file locks, and what an eviction leaves.
 
 use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::meta::SetAttr;
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
 use shoal_proto::{Errno, manager};
 use shoal_testkit::{Role, cluster};
@@ -81,6 +84,43 @@ async fn a_cancelled_wait_leaves_no_lock_and_the_last_close_leaves_none() {
     assert_eq!(waited, Err(Errno::Interrupted));
     holder.close().await.unwrap();
     open(third, "/file").await.lock(lock(LockMode::Exclusive), pending()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_was_seen_before_a_truncation_does_not_outlive_it() {
+    let cluster = cluster!();
+    let [client] = clients(&cluster).await;
+    write_new(&client, "/file", b"old").await;
+    let file = open(&client, "/file").await;
+
+    let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+    let write = async {
+        file.write(0, b"b").await.unwrap();
+        file.read(0, 100).await.unwrap()
+    };
+    let (truncated, seen) = tokio::join!(biased; file.set_attr(empty), write);
+    truncated.unwrap();
+    let left = file.read(0, 100).await.unwrap();
+    assert!(matches!((&seen[..], &left[..]), (b"bld", b"") | (b"b", b"b")), "{seen:?}, {left:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_an_eviction_overtakes_is_not_lost_in_silence() {
+    let cluster = cluster!();
+    let [victim, other] = clients(&cluster).await;
+    let file = create(&victim, "/file").await;
+    file.write(0, b"old").await.unwrap();
+    // Its thread waits behind a commit, and does not run again until another has opened the file anew.
+    let (mut sync, mut write) = (pin!(file.sync()), pin!(file.write(0, b"new")));
+    assert!((&mut sync).now_or_never().is_none() && (&mut write).now_or_never().is_none());
+    sync.await.unwrap();
+    let session = victim.session();
+    session.managers().call(&manager::Request::EndSession(session.id())).await.unwrap();
+    session.ended().await;
+    assert_eq!(file.read(0, 100).await.unwrap(), "old");
+
+    let is_saved = write.await.and(file.sync().await).is_ok();
+    assert_eq!(read(&other, "/file").await, if is_saved { b"new" } else { b"old" });
 }
 
 #[tokio::test(flavor = "multi_thread")]
