@@ -11,7 +11,7 @@ use shoal_proto::{Errno, Timestamp};
 /// Read, it is the socket's path. Written, it vouches for a connection.
 pub const XATTR: &str = "shoal.bypass";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
 /// Room for the longest path, and the rest of its request.
@@ -50,6 +50,7 @@ pub enum Reply {
     /// With the inode number of the directory that it is in.
     Opened {
         dir: u64,
+        is_new: bool,
     },
     Stat(Stat),
     Failed(Errno),

@@ -38,12 +38,14 @@ fn open_on(
 ) -> Option<Outcome<RawFd>> {
     // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
     let mode = if flags & libc::O_CREAT != 0 { mode as u16 & 0o7777 & !umask()? } else { 0 };
-    let dir = match link.call(&Request::Open { path: place.rest, flags, mode })? {
-        Ok(Reply::Opened { dir }) => dir,
+    let (dir, is_new) = match link.call(&Request::Open { path: place.rest, flags, mode })? {
+        Ok(Reply::Opened { dir, is_new }) => (dir, is_new),
         other => return Some(other.and(Err(Errno::IO))),
     };
 
-    let flags = OFlags::from_bits_retain((flags & !(libc::O_CREAT | libc::O_EXCL)) as u32);
+    // To truncate a new file would cost a request, and its mode may not allow it.
+    let done = libc::O_CREAT | libc::O_EXCL | if is_new { libc::O_TRUNC } else { 0 };
+    let flags = OFlags::from_bits_retain((flags & !done) as u32);
     let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
     let last = Place::split_last(path).filter(|_| place.rest.contains(&b'/'));
     let fetched = match last.and_then(|(lead, name)| Some((link.run.extend(lead, dir)?, name))) {

@@ -1,12 +1,15 @@
 //! Open files.
 
-use fuser::{FileHandle, FopenFlags};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Create, File, OpenFlags};
-use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno, FileId, Name};
 
 use crate::convert;
 use crate::dispatch::{Inode, Opened};
+use crate::mappings::Mapping;
 use crate::volume::Volume;
 
 /// How the kernel's page cache is kept from giving old bytes to a `read`.
@@ -21,6 +24,9 @@ pub enum Pages {
 
 pub struct OpenFile {
     pub file: File,
+    mapping: Arc<Mapping>,
+    /// Whether only a mapping has the kernel fetch pages. If not, a write may fill one.
+    is_bypassed: bool,
 }
 
 impl Volume {
@@ -28,19 +34,15 @@ impl Volume {
         &self,
         caller: &Caller,
         thread: u32,
-        file: FileId,
+        inode: INodeNo,
         flags: i32,
     ) -> Result<Opened, Errno> {
-        let open = convert::open_flags(flags);
+        let (file, open) = (self.file(inode), convert::open_flags(flags));
         let file = match self.handoffs.take(thread, caller, file, open.rights) {
-            Some(file) if open.truncate && !file.is_new() => {
-                file.set_attr(SetAttr { size: Some(0), ..SetAttr::default() }).await?;
-                file
-            }
             Some(file) => file,
             None => self.client().open(caller, file, open).await?,
         };
-        Ok(self.keep(file, flags))
+        Ok(self.keep(inode, file, flags))
     }
 
     /// The kernel found the name absent, but another client may have made it since.
@@ -56,7 +58,11 @@ impl Volume {
         let open = OpenFlags { create, ..convert::open_flags(flags) };
         self.look_ahead(caller, dir);
         match self.client().open_at(caller, dir, name, open).await {
-            Ok(file) => Ok((self.inode(file.attr()), self.keep(file, flags))),
+            Ok(file) => {
+                let inode = self.inode(file.attr());
+                let opened = self.keep(inode.attr.ino, file, flags);
+                Ok((inode, opened))
+            }
             // It is a symlink or a special file by now. This has the kernel walk the path again.
             Err(Errno::Loop | Errno::Unsupported) => Err(Errno::Stale),
             Err(errno) => Err(errno),
@@ -74,25 +80,49 @@ impl Volume {
         self.files.remove(handle)?.file.flush().await
     }
 
-    fn keep(&self, file: File, flags: i32) -> Opened {
+    fn keep(&self, inode: INodeNo, file: File, flags: i32) -> Opened {
+        let (mapping, is_bypassed) =
+            (self.mappings.of(inode), self.pages.get() == Some(&Pages::Bypassed));
         // Only we know where an append lands, so the kernel must not put it in a page.
-        let is_direct = self.pages.get() == Some(&Pages::Bypassed) || flags & libc::O_APPEND != 0;
+        let is_direct = is_bypassed || flags & libc::O_APPEND != 0;
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let flags = if is_direct { direct } else { FopenFlags::empty() };
-        Opened { handle: self.files.insert(OpenFile { file }), flags }
+        Opened { handle: self.files.insert(OpenFile { file, mapping, is_bypassed }), flags }
     }
 }
 
 impl OpenFile {
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
     pub async fn write(&self, offset: u64, bytes: &[u8], flags: i32) -> Result<u32, Errno> {
+        let turn = self.mapping.turn.read().await;
         if flags & libc::O_APPEND != 0 {
             self.file.append(bytes).await?;
         } else {
             self.file.write(offset, bytes).await?;
         }
+        self.mapping.overtaken.lock().write(offset..offset + bytes.len() as u64);
+        drop(turn);
         if flags & libc::O_DSYNC != 0 {
             self.file.sync().await?;
+        }
+        Ok(bytes.len() as u32)
+    }
+
+    /// Reads into the page cache.
+    pub async fn fetch_pages(&self, offset: u64, len: u32) -> Result<Bytes, Errno> {
+        if self.is_bypassed {
+            self.mapping.overtaken.lock().fetch(offset..offset + u64::from(len));
+        }
+        self.file.read(offset, len as usize).await
+    }
+
+    /// A mapping's pages are written back through any handle, whose flags are not about them.
+    pub async fn write_back(&self, offset: u64, bytes: &[u8]) -> Result<u32, Errno> {
+        let _turn = self.mapping.turn.write().await;
+        let current = self.mapping.overtaken.lock().current(offset..offset + bytes.len() as u64);
+        for range in current {
+            let within = (range.start - offset) as usize..(range.end - offset) as usize;
+            self.file.write(range.start, &bytes[within]).await?;
         }
         Ok(bytes.len() as u32)
     }

@@ -26,11 +26,13 @@ use crate::volume::Volume;
 use crate::{Runtimes, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
+///
+/// `FUSE_ATOMIC_O_TRUNC` is not wanted. The kernel would zero its own size and drop its pages some time
+/// after our truncation, over what other threads have written since. Nor is `FUSE_ASYNC_DIO`: the pieces
+/// of one long append would come side by side, and land in any order.
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // A symlink never changes, and its id is never another's.
@@ -273,7 +275,7 @@ impl Filesystem for Kernel {
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let thread = request.pid();
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.open(&caller, thread, volume.file(inode), flags.0).await
+            volume.open(&caller, thread, inode, flags.0).await
         });
     }
 
@@ -303,11 +305,16 @@ impl Filesystem for Kernel {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
         self.bytes.serve(reply, |volume| async move {
-            volume.files.get(handle)?.file.read(offset, size as usize).await
+            let open = volume.files.get(handle)?;
+            match reader {
+                Some(_) => open.file.read(offset, size as usize).await,
+                // The page cache reads in nobody's name.
+                None => open.fetch_pages(offset, size).await,
+            }
         });
     }
 
@@ -323,11 +330,13 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        // A mapping's page is written back through any handle, whose flags are not about it.
-        let flags = if origin.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
         let bytes = Bytes::copy_from_slice(bytes);
         self.bytes.serve(reply, |volume| async move {
-            volume.files.get(handle)?.write(offset, &bytes, flags).await
+            let open = volume.files.get(handle)?;
+            match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                true => open.write_back(offset, &bytes).await,
+                false => open.write(offset, &bytes, flags.0).await,
+            }
         });
     }
 

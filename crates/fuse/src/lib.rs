@@ -5,8 +5,9 @@
 //! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks`, `xattrs` and `removed`. `dispatch` decides which thread runs it. `queue` works
-//! ahead for threads that wait in the kernel. `bypass` serves programs that have the preload library.
+//! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
+//! `queue` works ahead for threads that wait in the kernel. `bypass` serves programs that have the
+//! preload library.
 
 mod bypass;
 mod caller;
@@ -17,6 +18,7 @@ mod inodes;
 mod kernel;
 mod listing;
 mod locks;
+mod mappings;
 mod names;
 mod queue;
 mod removed;

@@ -15,6 +15,7 @@ use crate::files::{OpenFile, Pages};
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
+use crate::mappings::Mappings;
 use crate::walks::Walks;
 
 pub struct Volume {
@@ -29,6 +30,7 @@ pub struct Volume {
     pub inodes: Mutex<Inodes>,
     pub walks: Walks,
     pub files: Handles<OpenFile>,
+    pub mappings: Mappings,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
     pub door: Door,
@@ -46,6 +48,7 @@ impl Volume {
             inodes: Mutex::default(),
             walks: Walks::default(),
             files: Handles::default(),
+            mappings: Mappings::default(),
             directories: Handles::default(),
             waits: Waits::default(),
             door: Door::default(),

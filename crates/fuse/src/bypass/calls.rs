@@ -67,9 +67,9 @@ impl Volume {
             file => file?,
         };
         steps.push(Step { dir, name, found: file.id() });
-        let handoff = Handoff { steps, file, rights: open.rights };
-        self.handoffs.offer(guest, handoff);
-        Ok(Reply::Opened { dir: dir.0 })
+        let is_new = file.is_new();
+        self.handoffs.offer(guest, Handoff { steps, file, rights: open.rights });
+        Ok(Reply::Opened { dir: dir.0, is_new })
     }
 
     async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {

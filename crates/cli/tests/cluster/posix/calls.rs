@@ -1,6 +1,7 @@
 //! The calls that pjdfstest and fsx leave out, or try on only one client.
 
 use std::fs::{self, File, FileTimes, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::Command;
@@ -252,4 +253,30 @@ fn statfs_tells_the_space_and_the_longest_name() {
         / (disk.blocks() * disk.fragment_size()) as f64;
     assert_eq!(disks.round(), 3.0);
     assert_eq!(errno(File::create(cluster.mount(0).join("x".repeat(256)))), libc::ENAMETOOLONG);
+}
+
+#[test]
+fn a_long_asynchronous_append_keeps_its_order() {
+    let cluster = cluster!(mounts: 1);
+    let bytes = (0..8).flat_map(|piece| vec![piece; 1 << 20]).collect::<Vec<u8>>();
+    let mut context = 0u64;
+    // SAFETY: the kernel fills in `context`.
+    assert_eq!(unsafe { libc::syscall(libc::SYS_io_setup, 1, &raw mut context) }, 0);
+    for round in 0..10 {
+        let path = cluster.mount(0).join(round.to_string());
+        let file = File::options().append(true).create(true).open(&path).unwrap();
+        // SAFETY: all zeros are a valid request. It, and the bytes, last until its one event has come.
+        let counts = unsafe {
+            let (mut write, mut event) = (std::mem::zeroed::<libc::iocb>(), [0u64; 4]);
+            // `IOCB_CMD_PWRITE`.
+            (write.aio_lio_opcode, write.aio_fildes) = (1, file.as_raw_fd() as u32);
+            (write.aio_buf, write.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+            let (requests, one, for_ever) = ([&raw mut write], 1i64, std::ptr::null::<u8>());
+            let begun = libc::syscall(libc::SYS_io_submit, context, one, requests.as_ptr());
+            assert_eq!(begun, 1);
+            let event = event.as_mut_ptr();
+            libc::syscall(libc::SYS_io_getevents, context, one, one, event, for_ever)
+        };
+        assert!(counts == 1 && fs::read(&path).unwrap() == bytes);
+    }
 }

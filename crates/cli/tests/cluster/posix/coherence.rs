@@ -322,3 +322,28 @@ fn a_stat_counts_the_appends_of_both_mounts_while_its_own_are_being_committed() 
         }
     });
 }
+
+#[test]
+fn a_store_through_a_mapping_undoes_no_write_to_other_bytes_of_its_page() {
+    let cluster = cluster!(mounts: 1);
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).open(cluster.mount(0).join("page"));
+    let file = file.unwrap();
+    file.set_len(4096).unwrap();
+    // SAFETY: the file keeps its size, and its first byte is changed only through the mapping.
+    let mut page = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for count in 1..3000u64 {
+                let mut found = [0; 8];
+                file.write_all_at(&count.to_le_bytes(), 8).unwrap();
+                file.read_exact_at(&mut found, 8).unwrap();
+                assert_eq!(u64::from_le_bytes(found), count);
+            }
+        });
+        for count in (0..u8::MAX).cycle().take_while(|_| !writer.is_finished()) {
+            assert_eq!(std::mem::replace(&mut page[0], (count + 1) % u8::MAX), count);
+            thread::yield_now();
+        }
+    });
+}
