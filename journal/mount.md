@@ -74,6 +74,25 @@ Other bugs that tests found: an unflushed `fallocate` or write did not move its 
 for ever, where Linux drops the old lock first; and a listing failed with `ESTALE` at any change of
 leader (4 times in 200 faults), so all but a huge one is now read whole before any of it is shown.
 
+## Threads, mappings and the kernel
+
+Stresses with exact answers, and then `shoal check shared-files`, on Linux 7.3. None of these needed a fault.
+
+| What happened | Why | Now |
+|---|---|---|
+| A `write` was lost beside a store into other bytes of its page, in 3 of 19 rounds | The kernel drops the page before the write and after it. A store in between fetches it without the write, and it is then written back whole | Bytes written since a page was fetched are left out of its writing back (`mappings.rs`). That relies on the second drop, which an older kernel may lack |
+| 30 of 40 asynchronous appends of 6 MiB were scrambled | With `FUSE_ASYNC_DIO` their pieces come side by side, and only their order places them | We do without. One thread's `io_submit` no longer has several reads in flight; what that costs was not measured |
+| A write was seen before a truncation, and outlived it | It came between the truncation's commit and its request | Writes wait for their client's truncation |
+| A read showed old bytes under a write that came after their truncation | It fetched the extents before the cut, and laid the write over them after | A truncation waits for such reads |
+| `stat` told 0 of a file that had been written since `O_TRUNC` | With `FUSE_ATOMIC_O_TRUNC` the kernel zeroes its own size late, and at times tells that | The kernel truncates after the open, under the inode's lock. A create is as before |
+
+Two are left, as both lie in the kernel. While a truncation makes a file longer, `stat` tells the kernel's own last size: we
+traced answers of 200 that reached the program as 100. And a page that is stored into while a hole is punched in it can be
+written back with its old bytes. The kernel then zeroes that part in place, so we cannot tell later stores from stale bytes.
+
+Nothing was found, with servers killed and paused, in disjoint ranges and appends of three mounts, compaction, truncation by
+another mount, or files without a name; nor in 4,000 rewrites among evictions, or SQLite on one mount and on three.
+
 ## Why a mount created only 400 files a second in one directory
 
 The kernel holds the directory's lock over a lookup and a create, so eight mounts have eight

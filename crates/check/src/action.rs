@@ -10,6 +10,7 @@ use shoal_bench::op::{Op, Seen};
 use shoal_bench::pattern::CHUNK_BYTES;
 
 use crate::blocks::{self, BLOCK_BYTES, Run, Stamp};
+use crate::cells::{self, Call};
 use crate::clock::{Clock, Nanos};
 use crate::syscall::Syscall;
 
@@ -79,6 +80,12 @@ pub enum Action {
         path: String,
         counter: u64,
     },
+    /// One call on a [`Descriptor`](cells::Descriptor). A read that has none opens the file for itself.
+    Cells {
+        path: String,
+        cell_bytes: u64,
+        call: Call,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +109,8 @@ pub struct Outcome {
     pub seen: Seen,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub runs: Vec<Run>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cells: Vec<Stamp>,
     /// When an `fsync` returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub synced: Option<Nanos>,
@@ -140,6 +149,7 @@ impl Action {
             | Self::Hold { path }
             | Self::Label { path, .. }
             | Self::ReadLabel { path }
+            | Self::Cells { path, .. }
             | Self::Tally { path, .. } => path,
         }
     }
@@ -269,6 +279,15 @@ impl Action {
                     Ok(())
                 };
                 calls.with_file(path, Opening::Update, raise).await
+            }
+            &Self::Cells { ref path, cell_bytes, call } => {
+                let Call::Read { first, len, .. } = call else { return Err(Errno::EBADF) };
+                let read = async |file: &_| {
+                    let bytes = calls.read(file, first * cell_bytes, (len * cell_bytes) as u32);
+                    got.cells = cells::identify(&bytes.await?, cell_bytes);
+                    Ok(())
+                };
+                calls.with_file(path, Opening::Read, read).await
             }
         }
     }

@@ -8,6 +8,7 @@ mod action;
 mod actor;
 mod audit;
 mod blocks;
+mod cells;
 mod clock;
 mod history;
 mod rig;

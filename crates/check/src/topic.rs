@@ -9,11 +9,14 @@ mod knots;
 mod locks;
 mod logs;
 mod names;
+pub mod quilts;
+pub mod slates;
 mod stumps;
 pub mod swaps;
 pub mod tallies;
 mod turns;
 
+use porcupine_rs::{LinearizationInfo, Model, Operation};
 use serde::{Deserialize, Serialize};
 use shoal_bench::op::Op;
 
@@ -48,6 +51,10 @@ pub enum Topic {
     Turns,
     /// Each file is read while its writer has it open.
     Diaries,
+    /// Each file is worked on by several threads of one mount.
+    Slates,
+    /// Each file is written by all clients at once.
+    Quilts,
 }
 
 /// Which topics are played.
@@ -60,6 +67,8 @@ pub enum Repertoire {
     System,
     /// Also diaries, whose promise does not hold under every fault.
     Unflushed,
+    /// Also slates and quilts, which need mounts that are never struck.
+    Shared,
 }
 
 impl Repertoire {
@@ -68,6 +77,7 @@ impl Repertoire {
             Topic::Stumps | Topic::Tallies => self == Self::Wide,
             Topic::Gates | Topic::Swaps | Topic::Turns => self == Self::System,
             Topic::Diaries => self == Self::Unflushed,
+            Topic::Slates | Topic::Quilts => self == Self::Shared,
             _ => true,
         })
     }
@@ -88,7 +98,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 14] = [
         Self::Names,
         Self::Crowd,
         Self::Knots,
@@ -101,6 +111,8 @@ impl Topic {
         Self::Swaps,
         Self::Turns,
         Self::Diaries,
+        Self::Slates,
+        Self::Quilts,
     ];
 
     pub fn directory(self) -> &'static str {
@@ -117,6 +129,8 @@ impl Topic {
             Self::Swaps => "/check-swaps",
             Self::Turns => "/check-turns",
             Self::Diaries => "/check-diaries",
+            Self::Slates => "/check-slates",
+            Self::Quilts => "/check-quilts",
         }
     }
 
@@ -181,6 +195,13 @@ impl Topic {
                 |player| diaries::NEWS.write(player),
                 |player| diaries::NEWS.read(player),
             ],
+            Self::Slates => &[slates::play, slates::play, slates::play, slates::play, slates::pry],
+            Self::Quilts => &[
+                |player| quilts::SHREDS.sew(player),
+                |player| quilts::RECORDS.sew(player),
+                |player| quilts::PAGES.sew(player),
+                |player| quilts::ORPHAN.sew(player),
+            ],
         }
     }
 
@@ -198,6 +219,8 @@ impl Topic {
             Self::Gates | Self::Swaps => vec![Action::Name(Op::Stat { path })],
             Self::Turns => vec![Action::Tally { path, counter: 0 }],
             Self::Diaries => vec![Action::Inspect { path: format!("{path}/0") }],
+            Self::Slates => slates::audit(subject),
+            Self::Quilts => quilts::audit(subject),
         }
     }
 
@@ -209,6 +232,7 @@ impl Topic {
             Self::Crowd | Self::Documents | Self::Logs | Self::Stumps | Self::Diaries => {
                 &["ENOENT"]
             }
+            Self::Slates | Self::Quilts => &["ENOENT"],
             Self::Locks | Self::Tallies => &["EAGAIN"],
             Self::Gates => &["ENOENT", "EACCES"],
             Self::Swaps => &["ENOTEMPTY"],
@@ -229,6 +253,18 @@ impl Topic {
             Self::Gates => gates::judge(subject, verdict),
             Self::Swaps => swaps::judge(subject, verdict),
             Self::Diaries => diaries::judge(subject, verdict),
+            Self::Slates => slates::judge(subject, verdict),
+            Self::Quilts => quilts::judge(subject, verdict),
         }
     }
+}
+
+/// The first step to end of those that the longest order found by a search leaves out.
+fn first_unexplained<'a, M: Model>(
+    steps: &'a [Operation<M>],
+    search: &LinearizationInfo<M>,
+) -> Option<&'a M::Op> {
+    let longest = search.partial_linearizations.iter().flatten().max_by_key(|order| order.len())?;
+    let left_out = steps.iter().enumerate().filter(|(index, _)| !longest.contains(index));
+    left_out.min_by_key(|(_, step)| step.return_time).map(|(_, step)| &step.op)
 }

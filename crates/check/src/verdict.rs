@@ -28,6 +28,8 @@ pub enum Promise {
     CloseToOpen,
     /// So does whoever opens or stats it while its writer is live and has not closed it.
     LiveWriter,
+    /// To the threads of one mount, a file that no other client changes is as a local one.
+    OneMount,
     ExactlyOnce,
     /// An evicted client's unflushed writes leave no trace.
     DroppedWhole,

@@ -120,6 +120,19 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Threads of one mount, and several mounts, work on the same files while servers stop.
+    SharedFiles {
+        #[command(flatten)]
+        stage: Stage,
+        /// How many faults follow a time with none.
+        #[arg(long, default_value_t = 18)]
+        count: usize,
+        /// Have this library preloaded on two of the mounts.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Leaders are parted from their peers but not from their readers, and cached directories go.
     StaleCaches {
         #[command(flatten)]
@@ -248,6 +261,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))
         }
         Check::ScarceLocks { stage, seed } => stage.play(|dir| scenario::scarce_locks(dir, seed)),
+        Check::SharedFiles { stage, count, preload, seed } => {
+            stage.play(|dir| scenario::shared_files(dir, count, preload.as_deref(), seed))
+        }
         Check::StaleCaches { stage, rounds } => {
             stage.play(|dir| scenario::stale_caches(dir, rounds))
         }

@@ -58,6 +58,11 @@ fn readers_see_what_live_writers_have_not_flushed() {
 }
 
 #[test]
+fn threads_and_mounts_that_share_a_file_read_what_was_written() {
+    check("shared-files --count 2");
+}
+
+#[test]
 fn no_cache_outlives_a_deposed_leader_or_a_directory() {
     check("stale-caches --rounds 3");
 }

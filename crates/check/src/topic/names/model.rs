@@ -117,9 +117,7 @@ pub fn first_unexplained(
     steps: &[Operation<Tree>],
     search: &LinearizationInfo<Tree>,
 ) -> Option<usize> {
-    let longest = search.partial_linearizations.iter().flatten().max_by_key(|order| order.len())?;
-    let left_out = steps.iter().enumerate().filter(|(index, _)| !longest.contains(index));
-    left_out.min_by_key(|(_, step)| step.return_time).map(|(_, step)| step.op.call.index)
+    crate::topic::first_unexplained(steps, search).map(|step| step.call.index)
 }
 
 impl Model for Tree {

@@ -1,0 +1,184 @@
+//! All clients write one file at once, each its own cells, between those of the others. So a cell has
+//! one writer, and a read must find there no write older than the last that it was promised.
+//!
+//! Some quilts are written through mappings, and some lose their name as soon as all have them open.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use shoal_bench::op::Op;
+use shoal_proto::data::SEGMENT_BYTES;
+
+use super::{Subject, Topic};
+use crate::action::Action;
+use crate::actor::Player;
+use crate::cells::{self, Call, Descriptor, HOLE, TORN};
+use crate::clock::Nanos;
+use crate::history::{NEVER, Record};
+use crate::verdict::{Promise, Verdict};
+
+pub const CELLS_READ: &str = "cells read of files that all clients write";
+pub const NAMELESS_READS: &str = "reads of such files after their unlink";
+const TICK: Duration = Duration::from_millis(10);
+const UNLINK_AFTER: Duration = Duration::from_secs(1);
+const CELLS_A_READ: u64 = 24;
+
+/// How one kind of quilt is made.
+pub struct Pattern {
+    name: &'static str,
+    life: Duration,
+    cell_bytes: u64,
+    cells: u64,
+    writes_a_tick: usize,
+    is_mapped: bool,
+    loses_its_name: bool,
+}
+
+/// So scattered that its writers keep compacting it.
+pub const SHREDS: Pattern = Pattern {
+    name: "shreds",
+    life: Duration::from_secs(5),
+    cell_bytes: 101,
+    cells: 3000,
+    writes_a_tick: 6,
+    is_mapped: false,
+    loses_its_name: false,
+};
+/// In objects, which are overwritten bit by bit.
+pub const RECORDS: Pattern =
+    Pattern { name: "records", cell_bytes: 47_008, cells: 48, writes_a_tick: 1, ..SHREDS };
+/// In whole pages, as two clients must not store into one.
+pub const PAGES: Pattern = Pattern { name: "pages", cell_bytes: 8192, is_mapped: true, ..RECORDS };
+/// Outlives its name for longer than anything is kept that nobody has open.
+pub const ORPHAN: Pattern =
+    Pattern { name: "orphan", life: Duration::from_secs(75), loses_its_name: true, ..RECORDS };
+const PATTERNS: [Pattern; 4] = [SHREDS, RECORDS, PAGES, ORPHAN];
+
+impl Pattern {
+    /// The cells lie across the end of a segment.
+    fn first(&self) -> u64 {
+        SEGMENT_BYTES / self.cell_bytes - self.cells / 4
+    }
+
+    pub fn sew(&self, player: &mut Player) {
+        let actor = player.actor;
+        let (own, company) = (u64::from(actor.number), u64::from(actor.company));
+        while player.tick(TICK) {
+            let era = player.era(self.life);
+            let path = format!("{}/{}-{era}", Topic::Quilts.directory(), self.name);
+            let quilt = Descriptor::new(actor, path.clone(), self.cell_bytes);
+            let is_maker = era % company == own;
+            if !quilt.call(Call::Open { creates: is_maker, truncates: false }) {
+                continue;
+            }
+            if self.is_mapped {
+                quilt.call(Call::Map { len: self.first() + self.cells });
+            }
+            let mut unlink_at = (self.loses_its_name && is_maker)
+                .then(|| actor.now() + crate::clock::nanos(UNLINK_AFTER));
+            while player.tick(TICK) && player.era(self.life) == era {
+                if unlink_at.take_if(|at| *at < actor.now()).is_some() {
+                    actor.op(Op::Unlink { path: path.clone() });
+                }
+                for _ in 0..self.writes_a_tick {
+                    let row = player.random.random_range(0..self.cells / company);
+                    let cell = self.first() + row * company + own;
+                    quilt.call(Call::Write { cell, stamp: cells::stamp() });
+                }
+                let first = self.first() + player.random.random_range(0..self.cells);
+                match player.random.random_range(0..10) {
+                    0 => quilt.call(Call::Sync),
+                    1..4 => quilt.call(Call::Read { first, len: CELLS_A_READ, fresh: false }),
+                    4 => quilt.call(Call::Read { first, len: CELLS_A_READ, fresh: true }),
+                    _ => continue,
+                };
+            }
+            quilt.call(Call::Close);
+            if player.era(self.life) == era {
+                break;
+            }
+        }
+    }
+}
+
+pub fn audit(path: &str) -> Vec<Action> {
+    let read = |pattern: &Pattern| {
+        let call = Call::Read { first: pattern.first(), len: pattern.cells, fresh: true };
+        Action::Cells { path: path.into(), cell_bytes: pattern.cell_bytes, call }
+    };
+    let name = path.rsplit('/').next().unwrap_or_default();
+    PATTERNS.iter().filter(|pattern| name.starts_with(pattern.name)).map(read).collect()
+}
+
+/// A write, and when its writer had synced or closed the file after it.
+struct Patch<'a> {
+    write: &'a Record,
+    stamp: u64,
+    flushed: Nanos,
+}
+
+/// By cell, in order.
+fn patches<'a>(quilt: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
+    let (mut patches, mut flushes) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+    for &record in quilt.records.iter().rev() {
+        match record.action {
+            Action::Cells { call: Call::Sync | Call::Close, .. } if record.is_ok() => {
+                flushes.insert(record.client, record.end);
+            }
+            Action::Cells { call: Call::Write { cell, stamp }, .. } => {
+                let flushed = flushes.get(&record.client).filter(|_| record.is_ok());
+                let flushed = flushed.copied().unwrap_or(NEVER);
+                patches.entry(cell).or_default().push(Patch { write: record, stamp, flushed });
+            }
+            _ => {}
+        }
+    }
+    patches.values_mut().for_each(|patches| patches.reverse());
+    patches
+}
+
+pub fn judge(quilt: &Subject, verdict: &mut Verdict) {
+    let patches = patches(quilt);
+    let unlink = quilt.records.iter().find(|it| matches!(it.action, Action::Name(_)));
+    // When each client last began a call that brings others' writes.
+    let mut refreshed = HashMap::new();
+    for &read in &quilt.records {
+        let Action::Cells { call: Call::Read { first, len, fresh }, .. } = read.action else {
+            continue;
+        };
+        let is_nameless = unlink.is_some_and(|unlink| unlink.start < read.end);
+        if !read.is_ok() {
+            let was_made = quilt.records.iter().any(|it| it.is_ok() && it.end < read.start);
+            if read.outcome.result == "ENOENT" && was_made && !is_nameless {
+                verdict.contradicted(Promise::Durable, "the file is gone", [read]);
+            }
+            continue;
+        }
+        if fresh {
+            refreshed.insert(read.client, read.start);
+        }
+        verdict.count(CELLS_READ, len);
+        verdict.count(NAMELESS_READS, is_nameless.into());
+        let found = read.outcome.cells.iter().copied().chain(std::iter::repeat(HOLE));
+        for (cell, found) in (first..first + len).zip(found) {
+            let patches = patches.get(&cell).map_or(&[][..], Vec::as_slice);
+            let is_promised = |patch: &Patch| match patch.write.client == read.client {
+                true => patch.write.acknowledged() < read.start,
+                false => refreshed.get(&read.client).is_some_and(|at| patch.flushed < *at),
+            };
+            let begun = &patches[..patches.partition_point(|it| it.write.start < read.end)];
+            let due = begun.iter().rposition(is_promised);
+            let newer = &begun[due.map_or(0, |due| due + 1)..];
+            let is_right = found == due.map_or(HOLE, |due| begun[due].stamp)
+                // A write that is not promised yet may show in part: a store does, page by page.
+                || newer.iter().any(|patch| found == patch.stamp || found == TORN);
+            if !is_right {
+                let (why, due) =
+                    (format!("cell {cell} has {found}"), due.map(|it| begun[it].write));
+                verdict.contradicted(Promise::CloseToOpen, &why, due.into_iter().chain([read]));
+                break;
+            }
+        }
+    }
+}
