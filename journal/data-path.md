@@ -107,3 +107,8 @@ back by syncing every 4 MiB; with 32 MiB they made 426 to 437, no better, so tha
   are under a quarter in use. Truncation does not, so it can leave one such object for each writer.
 - We expected random first groups to fill 300 servers evenly, and a test with tiny stripes agreed.
   Real processes gave 1.52 times the mean. See `repair.md`.
+- **The test of full disks took for granted that no server is ever slow.** It wanted 12 files of 8 MiB on three disks of 64, and
+  at a load average of 350 got 8. A client that goes around one of three servers writes two copies on the others, which
+  then fill alone: with the third paused for six files, 7 fitted. The count now holds up to the first write that took 0.6 s. In any
+  case two disks must be within a file of full, and hold no more than the files' codes take. That caught three planted bugs:
+  copies for no reason, each object written twice, and refusing at 52 MiB, which left room for 12 and so fitted the old count.

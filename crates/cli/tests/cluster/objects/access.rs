@@ -10,7 +10,7 @@ use shoal_testkit::cluster;
 
 use super::*;
 
-async fn open(session: &Session, file: FileId, rights: Rights) -> Option<Capability> {
+pub async fn open(session: &Session, file: FileId, rights: Rights) -> Option<Capability> {
     let query = Query::Inode { file, intent: Intent::Open(rights) };
     match session.query(file.shard(), Caller::root(), Vec::new(), query).await.result {
         Ok(Answer::Node(node)) => Some(node.opened.unwrap().capability),
