@@ -81,8 +81,8 @@ that was also running the long fault checks: 7 and 60 evictions as it is, and 85
 
 **What cured it** was to give clients a pulse thread too. The ordinary heartbeat still waits its turn on the relay's connection. But the
 timer that notices that no relay has vouched, and the call to the managers that follows, now wait for nothing else. A test blocks a client's
-whole runtime for 40 s, and its unflushed write survives. The price: a client whose other threads hang keeps its file locks until
-an operator evicts it. A paused or dead one has no pulse, and goes as before.
+whole runtime for 40 s, and its unflushed write survives. The price: a client whose other threads hang keeps its file locks for
+five minutes, after which its pulse gives up too (seen once, by hand: evicted between 300 and 310 s). A paused or dead one has no pulse, and goes as before.
 
 ## The locks
 
