@@ -18,6 +18,10 @@ from the managers, but not from its clients. Waiting for *every* relay before an
 settle it, but then one dead server would stop all evictions, just when writers have died with it.
 So the relay tells its clients that it is out of touch, and they [go elsewhere](deputies.md).
 
+The timers also wait while the leader's *own* heartbeat is 1.5 s late, since that comes the same way as everyone's. We learned this from
+`shoal check rush` on a machine whose host took half its time: the swamped leader marked itself down. After 30 s of that it judges as before, or
+a leader that could not reach its own address would never notice a death.
+
 **A shard is published only once it has had a leader.** Three empty replicas cannot tell a new shard
 from one that has lost all its disks, and starting afresh would answer ENOENT for names that exist.
 So the managers say which it is. They log the *birth* before any client hears of the shard, and only

@@ -12,7 +12,7 @@ use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{Fences, Role};
-use shoal_proto::{SessionId, Term, Time, codec};
+use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
 use crate::cluster::Cluster;
@@ -59,12 +59,12 @@ enum Wish {
 }
 
 impl<Ticket> Lead<Ticket> {
-    pub fn new(now: Time, term: Term) -> Self {
+    pub fn new(now: Time, term: Term, me: NodeId) -> Self {
         // From zero, or Prometheus would not see the first eviction as an increase.
         metrics::counter!("shoal_evictions_total").increment(0);
         Self {
             term,
-            watch: Watch::new(now),
+            watch: Watch::new(now, me),
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
             planned_epoch: 0,

@@ -8,9 +8,10 @@ use shoal_rpc::Identity;
 use crate::lead::Lead;
 use crate::state::State;
 
-/// What all three managers must be given alike, but for the seed.
+/// What all three managers must be given alike, but for `me` and the seed.
 #[derive(Clone)]
 pub struct Config {
+    pub me: NodeId,
     pub name_key: NameKey,
     /// The servers of a new cluster. Once it has formed, the log knows better.
     pub founders: Vec<(NodeId, Profile)>,
@@ -56,7 +57,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     }
 
     fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Succession) {
-        self.lead = Some(Lead::new(cx.now, term));
+        self.lead = Some(Lead::new(cx.now, term, self.config.me));
     }
 
     fn follow(&mut self, cx: &mut Cx<'_, Ticket>) {

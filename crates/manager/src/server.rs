@@ -92,6 +92,7 @@ fn machine_config(endpoint: &Endpoint, config: &NodeConfig) -> Config {
     let founder =
         |Member { id, name, role, address, domain }| (id, Profile { name, role, address, domain });
     Config {
+        me: config.id,
         name_key: config.cluster.name_key(),
         founders: config.founders.iter().cloned().map(founder).collect(),
         shards_per_server: config.shards_per_server,

@@ -14,6 +14,8 @@ use shoal_rpc::Identity;
 use crate::{Call, Config, Manager};
 
 const STEP: Duration = Duration::from_millis(50);
+/// The server whose heartbeats the manager takes for its own, in a world of so many.
+const OWN_VOICE: u32 = 7;
 const DEPUTY: Identity = Identity::Server(NodeId(1));
 const OPERATOR: Identity = Identity::Server(NodeId(0));
 
@@ -59,7 +61,13 @@ fn enrolled<const N: usize>(sessions: [u64; N]) -> Reply {
 impl World {
     fn new(servers: u32) -> Self {
         let founders = (0..servers).map(|id| (NodeId(id), profile(id))).collect();
-        let config = Config { name_key: NameKey(1), founders, shards_per_server: 2, seed: 9 };
+        let config = Config {
+            me: NodeId(OWN_VOICE),
+            name_key: NameKey(1),
+            founders,
+            shards_per_server: 2,
+            seed: 9,
+        };
         let mut world = Self {
             manager: Manager::new(config),
             store: MemoryStore::default(),
@@ -323,6 +331,18 @@ fn nobody_is_evicted_or_replaced_for_a_silence_that_was_the_managers_own() {
         world.run(2);
         assert!(world.fences().has_ended(session));
     }
+}
+
+#[test]
+fn a_leader_that_is_behind_with_its_own_heartbeats_marks_nobody_down_for_a_while() {
+    let mut world = World::formed(OWN_VOICE + 1);
+    let mut down_after = |seconds| {
+        world.silent = [1, OWN_VOICE].into();
+        world.run(seconds);
+        let Ok(Answer::Map(map)) = world.ask(OPERATOR, Request::Map { known: 0 }) else { panic!() };
+        map.nodes.values().filter(|node| !node.up).count()
+    };
+    assert_eq!([down_after(29), down_after(5)], [0, 2]);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! only while the leader has reason to think that it would have heard them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
@@ -15,10 +16,14 @@ use shoal_proto::{HashMap, NodeId, SessionId, Time};
 pub const GONE_AFTER: Duration = Duration::from_secs(60);
 /// A gap this long between two looks means that the leader itself was away.
 const ABSENCE: Duration = Duration::from_secs(1);
+/// While its own last heartbeat is of this age, the leader is behind with everyone's: they come the
+/// same way. Beyond it, that way must be barred to the leader alone.
+const DEAFNESS: Range<Duration> = Duration::from_millis(1500)..EVICTION_TIMEOUT;
 
 pub struct Watch {
+    me: NodeId,
     last_look: Time,
-    /// Since when the leader has been running, and sure of its lead, without a break.
+    /// Since when the leader has been running, hearing itself and sure of its lead, without a break.
     awake_since: Time,
     /// Since when it has also heard, without a break, at least half of the servers of a role.
     /// When it hears fewer, the fault is more likely its own than theirs.
@@ -38,8 +43,9 @@ pub enum Presence {
 }
 
 impl Watch {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, me: NodeId) -> Self {
         Self {
+            me,
             last_look: now,
             awake_since: now,
             hears_meta_since: now,
@@ -51,7 +57,9 @@ impl Watch {
 
     /// Called many times a second while the leader is confirmed, and before it judges anyone.
     pub fn look(&mut self, now: Time, map: &ClusterMap) {
-        if now - self.last_look > ABSENCE {
+        let is_deaf =
+            self.servers.get(&self.me).is_some_and(|(at, _)| DEAFNESS.contains(&(now - *at)));
+        if is_deaf || now - self.last_look > ABSENCE {
             self.awake_since = now;
         }
         self.last_look = now;
