@@ -1,14 +1,14 @@
 #!/bin/bash
-# A checkpoint of files too large to live with their inodes, on four "machines" that each carry every
-# role on the same few cores: a metadata server, object servers and a quarter of the clients. Fails if
-# there is an error, an election or an eviction. Run it as root.
+# A checkpoint of files too large to live with their inodes, on four "machines" of a few cores. Each has
+# a quarter of the clients, and the first has all metadata and object servers too, unless they are to be
+# spread over more. Fails if there is an error, an election or an eviction, or after 200 s. Run it as root.
 #
-#   benchmarks/crowded-cores.sh SHOAL DIR [CORES_OF_EACH] [CLIENTS_OF_EACH] [OBJECT_SERVERS_OF_EACH]
+#   benchmarks/crowded-cores.sh SHOAL DIR [CORES_OF_EACH] [CLIENTS_OF_EACH] [OBJECT_SERVERS_FOR_EACH] [SPREAD]
 #
-# DIR must not exist. It needs room for twice the checkpoint: 6 GiB by default. The machines take
-# the first cores that this script may run on.
+# DIR must not exist. It needs room for twice the checkpoint: 6 GiB by default. The journal's runs had it
+# on tmpfs. The machines take the first cores that this script may run on.
 . "$(dirname "$0")/common.sh"
-cores=${3:-1} clients=${4:-480} objects=${5:-12} machines=4
+cores=${3:-1} clients=${4:-480} objects=${5:-12} spread=${6:-1} machines=4
 isolate "$@"
 
 "$shoal" local up --dir "$dir" --meta $machines --object $((machines * objects)) --mounts 0 >/dev/null
@@ -18,7 +18,8 @@ first=$(taskset -pc $$ | grep -oP ': \K[0-9]+')
 cores_of() { echo $((first + $1 % machines * cores))-$((first + ($1 % machines + 1) * cores - 1)); }
 number=0
 for pid in $("$shoal" local status --dir "$dir" --json | jq '.nodes[] | select(.role != "manager").pid'); do
-    taskset -apc "$(cores_of $((number++)))" "$pid" >/dev/null
+    taskset -apc "$(cores_of $((number % spread)))" "$pid" >/dev/null
+    number=$((number + 1))
 done
 
 logged() { cat "$dir"/log/$1*.log | grep -c "$2" || true; }

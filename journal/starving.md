@@ -4,9 +4,10 @@
 leader's four cores also carried 12 object servers and 960 clients. Heartbeats already had a connection of their own, and
 a turn already took no more requests after 2 ms, so we did not know what could hold one up for a second.
 
-`benchmarks/crowded-cores.sh` makes it far worse, and so certain. Four "machines" of *one* core each carry a metadata
-server, 12 object servers and 480 clients, which write 68 KiB a rank. All figures here are from a shared machine at a load
-average of 30 to 190, with the disks on tmpfs.
+`benchmarks/crowded-cores.sh` makes it far worse, and so certain. Four cores each carry 480 clients, which write 68 KiB a rank, and
+*one* of them also all 4 metadata and 48 object servers. We meant to spread those, and long believed that we had: the script counted in a
+subshell. We kept it so, as it is the harder case. All figures here are from a shared machine at a load
+average of 30 to 190 unless said, with the disks on tmpfs.
 
 ## Where a heartbeat waited
 
