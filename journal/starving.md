@@ -107,6 +107,9 @@ The last row's runs came last, when the load average was down to 200 to 270.
 - **What is left** is a thread that loses its core in the few instructions for which it holds a mailbox: up to 1.2 s, and longer than an election's
   timeout is not impossible.
 
+On an idle machine, in turns with 87da1ac and with other fixes too, a create took 46 µs of server CPU against 42 (medians of nine; 40 to 50
+against 37 to 47). A lone client made 1,040 to 1,234 creates a second against 1,013 to 1,166.
+
 We suspected `parking_lot`, which yields the core while it spins and at times hands a lock to a thread that is asleep. A build without
 either waited as often (2 and 1 times, against 2 and 0), and `benchmarks/slow-server.sh` could not tell the two apart in three turns: the
 noise was a factor of four. Those four runs had less company, finished their jobs, and passed.
