@@ -89,7 +89,7 @@ Stresses with exact answers, and then `shoal check shared-files`, on Linux 7.3. 
 Two are left, as both lie in the kernel. While a truncation makes a file longer, `stat` tells the kernel's own last size: we
 traced answers of 200 that reached the program as 100. And a page that is stored into while a hole is punched in it can be
 written back with its old bytes. The kernel then zeroes that part in place, so we cannot tell later stores from stale bytes.
-The first failed the new check's first draft, in 4 of 436 files. Its judge now leaves out a size if a truncation to more was under way.
+The first failed the new check's first draft, in 4 of 436 files. Its judge now lets a size date from the start of such a truncation.
 
 Nothing was found, with servers killed and paused, in disjoint ranges and appends of three mounts, compaction, truncation by
 another mount, or files without a name; nor in 4,000 rewrites among evictions, or SQLite on one mount and on three.

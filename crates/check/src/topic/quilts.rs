@@ -4,6 +4,7 @@
 //! Some quilts are written through mappings, and some lose their name as soon as all have them open.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -23,6 +24,8 @@ pub const NAMELESS_READS: &str = "reads of such files after their unlink";
 const TICK: Duration = Duration::from_millis(10);
 const UNLINK_AFTER: Duration = Duration::from_secs(1);
 const CELLS_A_READ: u64 = 24;
+/// Where the kernel cuts a longer read in two, depending on how its buffer is aligned.
+const CUT: Range<u64> = (1 << 20) - 4096..1 << 20;
 
 /// How one kind of quilt is made.
 pub struct Pattern {
@@ -144,7 +147,8 @@ pub fn judge(quilt: &Subject, verdict: &mut Verdict) {
     // When each client last began a call that brings others' writes.
     let mut refreshed = HashMap::new();
     for &read in &quilt.records {
-        let Action::Cells { call: Call::Read { first, len, fresh }, .. } = read.action else {
+        let Action::Cells { call: Call::Read { first, len, fresh }, cell_bytes, .. } = read.action
+        else {
             continue;
         };
         let is_nameless = unlink.is_some_and(|unlink| unlink.start < read.end);
@@ -170,9 +174,12 @@ pub fn judge(quilt: &Subject, verdict: &mut Verdict) {
             let begun = &patches[..patches.partition_point(|it| it.write.start < read.end)];
             let due = begun.iter().rposition(is_promised);
             let newer = &begun[due.map_or(0, |due| due + 1)..];
+            // A commit shows whole. But a store shows page by page, and a read may be two requests.
+            let at = (cell - first) * cell_bytes;
+            let may_tear =
+                cell_bytes == PAGES.cell_bytes || (at < CUT.end && CUT.start < at + cell_bytes);
             let is_right = found == due.map_or(HOLE, |due| begun[due].stamp)
-                // A write that is not promised yet may show in part: a store does, page by page.
-                || newer.iter().any(|patch| found == patch.stamp || found == TORN);
+                || newer.iter().any(|patch| found == patch.stamp || (found == TORN && may_tear));
             if !is_right {
                 let (why, due) =
                     (format!("cell {cell} has {found}"), due.map(|it| begun[it].write));

@@ -16,6 +16,7 @@ use crate::action::Action;
 use crate::actor::Player;
 use crate::blocks::Stamp;
 use crate::cells::{self, Call, Descriptor, HOLE};
+use crate::clock::Nanos;
 use crate::history::{NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
@@ -127,20 +128,20 @@ impl Model for Slate {
     }
 }
 
-/// While a truncation makes a file longer, Linux tells the size that it had, whatever it is told.
-fn is_the_kernels(slate: &Subject, size: &Record) -> bool {
-    let earlier = slate.records.iter().take_while(|it| it.start < size.end);
-    earlier.filter(|it| it.end > size.start).any(|it| match it.action {
-        Action::Cells { call: Call::Truncate { len }, cell_bytes, .. } => {
-            size.outcome.seen.got_size < Some(len * cell_bytes)
-        }
+/// The earliest moment that a call may tell of. While a truncation makes a file longer, Linux tells
+/// the size that it had before, whatever it is told.
+fn since(slate: &Subject, call: &Record) -> Nanos {
+    let Some(size) = call.outcome.seen.got_size else { return call.start };
+    let is_longer = |it: &&&Record| match it.action {
+        Action::Cells { call: Call::Truncate { len }, cell_bytes, .. } => size < len * cell_bytes,
         _ => false,
-    })
+    };
+    let earlier = slate.records.iter().take_while(|it| it.start < call.start);
+    earlier.filter(|it| it.end > call.start).find(is_longer).map_or(call.start, |it| it.start)
 }
 
 pub fn judge(slate: &Subject, verdict: &mut Verdict) {
     let bears_on_it = |record: &&&Record| match record.action {
-        Action::Cells { call: Call::Size, .. } if is_the_kernels(slate, record) => false,
         Action::Cells { call: Call::Size | Call::Read { .. }, .. } => record.is_ok(),
         Action::Cells { call: Call::Open { truncates, .. }, .. } => truncates,
         Action::Cells { call, .. } => !matches!(call, Call::Close | Call::Sync),
@@ -148,7 +149,7 @@ pub fn judge(slate: &Subject, verdict: &mut Verdict) {
     };
     let step = |&record: &&Record| Operation::<Slate> {
         client_id: None,
-        call_time: record.start,
+        call_time: since(slate, record),
         return_time: if record.is_ok() { record.end } else { NEVER },
         op: record.clone(),
         metadata: None,
