@@ -154,11 +154,11 @@ impl Action {
         }
     }
 
-    /// How long it sleeps on purpose, where that is long enough to be taken for a stall.
+    /// How long it sleeps on purpose at a time, where that is long enough to be taken for a stall.
     pub fn idles(&self) -> Duration {
         match self {
             Self::Save { manner: Manner::ReplaceLate, .. } => LATE,
-            Self::Dictate { .. } => DICTATION,
+            Self::Dictate { lines, .. } => DICTATION / *lines as u32,
             _ => Duration::ZERO,
         }
     }
@@ -227,7 +227,7 @@ impl Action {
                         }
                         got.written.push(clock.now());
                     }
-                    sleep(DICTATION / *lines as u32);
+                    sleep(self.idles());
                 }
                 got.held = Some((opened, clock.now()));
                 for (file, ..) in open {

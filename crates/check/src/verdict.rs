@@ -137,10 +137,16 @@ impl Verdict {
     /// Whether a call was answered, and in time.
     fn judge_service(&mut self, topic: Topic, record: &Record, history: &History) {
         let (own, end) = (Excuse::Client(record.client), history.given_up(record));
-        let faults = history.excusing(own).chain(history.excusing(Excuse::Outage));
-        let excused: Nanos =
-            faults.map(|it| (it.end.min(end) - it.start.max(record.start)).max(0)).sum();
-        let stall = end - record.start - excused - nanos(record.action.idles());
+        let stall = |(from, to): (Nanos, Nanos)| {
+            let faults = history.excusing(own).chain(history.excusing(Excuse::Outage));
+            let excused: Nanos =
+                faults.map(|it| (it.end.min(to) - it.start.max(from)).max(0)).sum();
+            to - from - excused
+        };
+        // A dictation is a thousand calls, and none of them spans the return of one of its writes.
+        let marks = record.outcome.written.iter().copied();
+        let spans = [record.start].into_iter().chain(marks.clone()).zip(marks.chain([end]));
+        let stall = spans.map(stall).max().unwrap_or(0) - nanos(record.action.idles());
         if stall > SECOND {
             self.count("calls that stalled over 1 s", 1);
         }

@@ -222,3 +222,16 @@ fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
         assert_eq!(story.broken(), broken);
     }
 }
+
+#[test]
+fn a_dictation_stalls_if_its_opens_or_a_write_or_its_closes_do() {
+    for (seconds, is_stalled) in
+        [([59, 59, 59], false), ([65, 0, 0], true), ([0, 65, 0], true), ([0, 0, 65], true)]
+    {
+        let (mut story, path) = (Story::default(), "/check-diaries/x".into());
+        let writer = story.call(Action::Dictate { path, stamp: 1, files: 2, lines: 1 }, "ok");
+        let [opens, write, closes] = seconds.map(|it| it * SECOND);
+        (writer.outcome.written, writer.end) = (vec![opens, opens + write], opens + write + closes);
+        assert_eq!(story.broken(), Vec::from_iter(is_stalled.then_some(Promise::Available)));
+    }
+}
