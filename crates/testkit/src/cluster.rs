@@ -26,7 +26,7 @@ pub struct TestCluster {
     cluster: Cluster,
     /// Takes the cluster down once its standard input closes, so even if the test is killed.
     undertaker: Child,
-    _watchdog: mpsc::SyncSender<()>,
+    watchdog: mpsc::SyncSender<Duration>,
     _dir: TempDir,
     _room: Room,
 }
@@ -47,18 +47,27 @@ impl TestCluster {
             .stderr(Stdio::null())
             .spawn()
             .unwrap();
-        let (watchdog, ended) = mpsc::sync_channel(0);
+        let (watchdog, reprieves) = mpsc::sync_channel(0);
         let watched = cluster.clone();
         thread::spawn(move || {
-            if ended.recv_timeout(LIFETIME) == Err(RecvTimeoutError::Timeout) {
+            let mut lifetime = Ok(LIFETIME);
+            while let Ok(span) = lifetime {
+                lifetime = reprieves.recv_timeout(span);
+            }
+            if lifetime == Err(RecvTimeoutError::Timeout) {
                 eprintln!("the test has hung; taking {} down", watched.dir().display());
                 expect(watched.down());
             }
         });
 
-        let this = Self { cluster, undertaker, _watchdog: watchdog, _dir: dir, _room: room };
+        let this = Self { cluster, undertaker, watchdog, _dir: dir, _room: room };
         this.up();
         this
+    }
+
+    /// Lets it run for `span` from now, for a test that is long without having hung.
+    pub fn allow(&self, span: Duration) {
+        self.watchdog.send(span).unwrap();
     }
 
     /// The controls underneath, for what this type has no shorthand for.

@@ -1,6 +1,7 @@
 //! Other people's test suites.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use shoal_testkit::{TestCluster, cluster, run};
 
@@ -37,6 +38,8 @@ pub fn pjdfstest(launcher: &Launcher) {
 
 pub fn fsx(launcher: &Launcher) {
     let cluster = cluster!(mounts: 1);
+    // One operation waits for the last, and on a busy host they have taken 10 ms each.
+    cluster.allow(Duration::from_secs(45 * 60));
     exercise(launcher, &cluster, 100_000);
 }
 
