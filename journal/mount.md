@@ -80,7 +80,7 @@ Stresses with exact answers, and then `shoal check shared-files`, on Linux 7.3. 
 
 | What happened | Why | Now |
 |---|---|---|
-| A `write` was lost beside a store into other bytes of its page, in 3 of 19 rounds | The kernel drops the page before the write and after it. A store in between fetches it without the write, and it is then written back whole | Bytes written since a page was fetched are left out of its writing back (`mappings.rs`). That relies on the second drop, which an older kernel may lack |
+| A `write` was lost beside a store into other bytes of its page, in 3 of 19 rounds | The kernel drops the page before the write and after it. A store in between fetches it without the write, and it is then written back whole | Bytes written since a page was fetched are left out of its writing back (`mappings.rs`). That relies on the second drop, which [older kernels](#older-kernels) lack |
 | 30 of 40 asynchronous appends of 6 MiB were scrambled | With `FUSE_ASYNC_DIO` their pieces come side by side, and only their order places them | We do without. One thread's `io_submit` no longer has several reads in flight; what that costs was not measured |
 | A write was seen before a truncation, and outlived it | It came between the truncation's commit and its request | Writes wait for their client's truncation |
 | A read showed old bytes under a write that came after their truncation | It fetched the extents before the cut, and laid the write over them after | A truncation waits for such reads |
@@ -93,6 +93,34 @@ The first failed the new check's first draft, in 4 of 436 files. Its judge now l
 
 Nothing was found, with servers killed and paused, in disjoint ranges and appends of three mounts, compaction, truncation by
 another mount, or files without a name; nor in 4,000 rewrites among evictions, or SQLite on one mount and on three.
+
+### Why a hole can still be undone
+
+One thread wrote, punched and read back 8 bytes, 2,999 times. Another kept storing into the page's first byte, and reading the
+file, which has the page written back. In three runs 51, 90 and 56 holes were undone; without that reading, none.
+
+The cure for `write` does not carry over. After a punch the kernel keeps a page that is only partly in the hole, so no fetch
+tells us that it is right again, and to go on leaving the hole out would lose later stores. Comparing bytes would lose a store
+of the same bytes as before.
+
+So we built the call back: leave the hole out, and have the kernel drop the page before the punch is answered. No hole was
+undone in five runs. But that call waits, past any signal, for the page to be written back, which is the daemon's own work. If
+the daemon is killed then, the waiting thread keeps `/dev/fuse` open, and the kernel never learns that nobody serves it. Of 40
+daemons killed under this load one hung so, with its program, until `umount -f` 35 s later. Without the call none of 40 did. We took
+it out again: a kill would have left the whole mount hanging, for the sake of one page.
+
+### Older kernels
+
+The second drop came with commit b359af8275a9 in Linux 6.19, and was taken into 6.6.120, 6.12.64 and 6.18.3. Before it,
+`fuse_direct_io` drops pages only ahead of the write. A page that is fetched in between then stays, and we go on leaving the
+written bytes out of it. We had no such kernel to try.
+
+Dropping the page ourselves is the call back above. The other way is to send those kernels through the page cache, where a
+`write` and a mapping share one page. We forced that on 7.3. The POSIX tests passed (fsx was left out), but one run of
+`shoal check shared-files --count 2` did not, where the same commit passed unforced. 38 reads showed a part of a newer write, and
+141 of 144 files of one mount's threads had no order. In 108 files a read or a size was torn. In two that we traced, a
+write under way showed in one read and not in a later one. That is far commoner than what it would cure, so it stays the way
+of kernels before 6.6 alone, which we had believed to keep the same promises.
 
 ## Why a mount created only 400 files a second in one directory
 

@@ -84,6 +84,18 @@ checkpoint. So the trigger is there to keep small directories whole, and the wid
 **Cost.** A directory never joins again, and never widens: one that split before servers were added
 does not use their shards.
 
+## Why a split directory's size is not exact
+
+A `stat` asks the stripes at slightly different moments. In a directory of 8 stripes and 8 names, one mount kept renaming, and
+another saw 7 or 9 in 668 of 3,723 calls. When the first made a name and removed another in turns, the second saw 7 or 10 in
+13 of 4,934. The machine was busy, which widens the window.
+
+We weighed three cures, and built none. Taking a listing's snapshot would make a `stat` about five times as slow (the table
+above), and holds up creates. Asking until two rounds agree adds a round to every `stat`, and need never end. Or each leader
+could tell how long ago its stripe last lost a name, so that only a `stat` beside a rename or removal takes the snapshot. That
+spares the quiet directory. But a checkpoint that renames its files into place would then be held up by everyone who looks
+at its directory, for two numbers that are out of date when they arrive.
+
 ## Did 32 servers get slower?
 
 On virtual machines, saturated creates in one directory fell from 1,012,000 a second at 9ef4463 to 532,000 at
