@@ -13,8 +13,10 @@ use shoal_proto::time::{DETOUR, LEASE_WITH_DRIFT};
 use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
 
 use crate::roll::Roll;
+use crate::silence::Silence;
 
 mod roll;
+mod silence;
 #[cfg(test)]
 mod tests;
 
@@ -22,9 +24,10 @@ mod tests;
 pub const LOCK_ROOM: usize = 1 << 20;
 /// How long a recall goes unanswered before it is sent again.
 const RECALL_PATIENCE: Duration = Duration::from_millis(250);
-/// How long a writer whose lease has lapsed is not yet asked. Nearly all have closed the file, and
-/// a roll call is over by then.
-const ROLL_FIRST: Duration = Duration::from_millis(50);
+/// How long a writer that keeps speaking may take to commit. It may be cut off from the object servers.
+const SLOWEST_COMMIT: Duration = Duration::from_secs(15);
+/// How often a silent writer's excuse is looked at.
+const EXCUSE_PERIOD: Duration = Duration::from_millis(50);
 /// How long after its lease has lapsed a client can still revalidate its locks.
 const IDLE_LEASE: Duration = Duration::from_secs(60);
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
@@ -68,33 +71,36 @@ pub struct Effects {
     pub cleared: Vec<Scope>,
     /// Ask whether every relay is at work, and tell [`LockTable::all_relays_answered`].
     pub calls_roll: bool,
+    /// Writers that were asked in vain. Other tables should hear of it: [`LockTable::note_silent`].
+    pub silent: Vec<SessionId>,
 }
 
 struct Lease {
     /// The session's locks from before this stamp are void, on both sides.
     epoch: Stamp,
-    /// But its `Write` locks count from this serial. They outlive an epoch if the [`Roll`] excuses it.
+    /// But its `Write` locks count from this serial: they last until it is found silent.
     first_serial: u64,
     /// The client stops trusting its locks no later than this. It does not move while a recall
     /// is unanswered.
     ends: Time,
-    /// As a writer it is silent from then on. An answer to a recall moves this too, unless it passes
-    /// over an older one: who is asked for file after file always owes one, and is never renewed.
-    silent_from: Time,
-    /// Unanswered recalls, with the stamp of the grant that each is to end.
-    recalls: BTreeMap<LockKey, (Stamp, Round)>,
+    silence: Silence,
+    recalls: BTreeMap<LockKey, Recall>,
     recall_at: Time,
 }
 
-impl Lease {
-    /// When a writer would be heard again, had its relay died.
-    fn detour(&self) -> Range<Time> {
-        self.silent_from..self.silent_from + DETOUR
-    }
+/// One that is unanswered.
+#[derive(Clone, Copy)]
+struct Recall {
+    /// Of the grant that it is to end.
+    stamp: Stamp,
+    round: Round,
+    began: Time,
+}
 
-    fn owes_writes_from_before(&self, round: Round) -> bool {
-        let writes = LockKey::Write(FileId(0))..=LockKey::Write(FileId(u64::MAX));
-        self.recalls.range(writes).any(|(_, (_, asked))| *asked < round)
+impl Recall {
+    /// Whether it has been waited out, given that the lease is over.
+    fn has_run_out(&self, now: Time, key: LockKey) -> bool {
+        !matches!(key, LockKey::Write(_)) || self.began + SLOWEST_COMMIT <= now
     }
 }
 
@@ -199,13 +205,12 @@ impl LockTable {
             epoch: stamp,
             first_serial: stamp.serial,
             ends: now,
-            silent_from: now,
+            silence: Silence::Unasked,
             recalls: BTreeMap::new(),
             recall_at: now,
         });
         if !is_in_arrears {
             lease.ends = now + LEASE_WITH_DRIFT;
-            lease.silent_from = lease.ends;
         }
         // Those who keep asking for more are then to give their oldest back. Otherwise the table
         // would fill with locks on files that were read once, and leave none for anybody's paths.
@@ -257,24 +262,26 @@ impl LockTable {
     }
 
     /// Asks for every lock in `scope` back, but those of `spared`. A holder whose lease has
-    /// lapsed is not asked: it loses all its locks instead, unless it is a writer with an excuse.
+    /// lapsed is asked only for a `Write` lock. If another is wanted, it loses all the others instead.
     pub fn recall(&mut self, now: Time, scope: Scope, spared: Option<SessionId>) -> Round {
         self.last_round.0 += 1;
         let holders: Vec<_> = self.holders(scope).filter(|held| Some(held.1) != spared).collect();
         for (key, session, serial) in holders {
             self.held.remove(&(key, session));
-            if self.is_valid(key, session, serial) && self.leases[&session].ends <= now {
-                self.void(now, session);
-            }
             if !self.is_valid(key, session, serial) {
                 continue;
             }
             let lease = self.leases.get_mut(&session).expect("a valid lock has a lease");
-            lease.recalls.insert(key, (Stamp { serial, ..self.last_stamp }, self.last_round));
-            let is_silent = lease.silent_from <= now;
-            if self.owing.insert(session) || !is_silent {
-                lease.recall_at = if is_silent { now + ROLL_FIRST } else { now };
+            let stamp = Stamp { serial, ..self.last_stamp };
+            let recall = Recall { stamp, round: self.last_round, began: now };
+            if lease.ends <= now && recall.has_run_out(now, key) {
+                self.end_epoch(now, session);
+                continue;
             }
+            lease.recalls.insert(key, recall);
+            lease.recall_at = now;
+            lease.silence.ask(now);
+            self.owing.insert(session);
             self.recalled.insert((key, self.last_round, session));
             self.poll_at = Some(now);
         }
@@ -306,49 +313,53 @@ impl LockTable {
         }
     }
 
-    pub fn release(&mut self, now: Time, session: SessionId, Release { key, stamp }: Release) {
+    /// To be called for every message of a session, with the locks that it gives back.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        released: impl IntoIterator<Item = Release>,
+    ) {
+        released.into_iter().for_each(|lock| self.release(session, lock));
+        if let Some(lease) = self.leases.get_mut(&session) {
+            lease.silence = Silence::after_word(now, !lease.recalls.is_empty());
+        }
+    }
+
+    /// Spares readers the wait for a writer that has ended, or that another shard has asked in vain.
+    /// Its next word undoes this.
+    pub fn note_silent(&mut self, now: Time, session: SessionId) {
+        if let Some(lease) = self.leases.get_mut(&session) {
+            lease.silence = Silence::Known;
+            self.poll_at = Some(now);
+        }
+    }
+
+    pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
         // A release that is older than the grant is of an earlier lock on the same thing.
         let term = self.last_stamp.term;
         if self.held.get(&(key, session)).is_some_and(|&serial| Stamp { term, serial } <= stamp) {
             self.held.remove(&(key, session));
         } else if let Some(lease) = self.leases.get_mut(&session)
-            && let Some(&(granted, round)) = lease.recalls.get(&key)
-            && granted <= stamp
+            && let Some(&recall) = lease.recalls.get(&key)
+            && recall.stamp <= stamp
         {
             lease.recalls.remove(&key);
-            if !lease.owes_writes_from_before(round) {
-                lease.silent_from = now + LEASE_WITH_DRIFT;
-            }
             if lease.recalls.is_empty() {
+                lease.silence = Silence::Unasked;
                 self.owing.remove(&session);
             }
-            self.end_recall(key, round, session);
+            self.end_recall(key, recall.round, session);
         }
     }
 
     /// Lets time pass.
     pub fn poll(&mut self, now: Time) -> Effects {
-        let mut recalls = Vec::new();
+        let mut effects = Effects::default();
         if self.poll_at.take_if(|due| *due <= now).is_some() {
-            for session in self.owing.clone() {
-                if self.leases[&session].ends <= now {
-                    self.void(now, session);
-                }
-                let lease = self.leases.get_mut(&session);
-                let Some(lease) = lease.filter(|lease| !lease.recalls.is_empty()) else { continue };
-                if lease.recall_at <= now {
-                    lease.recall_at = now + RECALL_PATIENCE;
-                    let owed =
-                        lease.recalls.iter().map(|(&key, &(stamp, _))| Release { key, stamp });
-                    recalls.push((session, owed.collect()));
-                }
-                if lease.silent_from <= now {
-                    self.roll.want();
-                }
-                let next_end = [lease.ends, lease.silent_from].into_iter().find(|end| now < *end);
-                let due = lease.recall_at.min(next_end.unwrap_or(now + ROLL_FIRST));
-                self.poll_at = Some(self.poll_at.map_or(due, |other| other.min(due)));
-            }
+            let owing = self.owing.clone().into_iter();
+            self.poll_at =
+                owing.filter_map(|session| self.pursue(now, session, &mut effects)).min();
         }
         self.unknown_writers.take_if(|span| !self.roll.excuses(now, span));
         if self.unknown_writers.as_ref().is_some_and(|span| span.start <= now) {
@@ -360,11 +371,34 @@ impl LockTable {
             let ended = self.inherited.extract_if(.., |_, ends| *ends <= now);
             self.cleared.extend(ended.flat_map(|((key, _), _)| Scope::around(key)));
         }
-        Effects {
-            recalls,
-            cleared: std::mem::take(&mut self.cleared),
-            calls_roll: self.roll.poll(now),
+        let cleared = std::mem::take(&mut self.cleared);
+        Effects { cleared, calls_roll: self.roll.poll(now), ..effects }
+    }
+
+    /// Asks a session again for what it owes, or stops waiting for it. Returns when to look next.
+    fn pursue(&mut self, now: Time, session: SessionId, effects: &mut Effects) -> Option<Time> {
+        let lease = &self.leases[&session];
+        let has_run_out = |(key, recall): (&LockKey, &Recall)| recall.has_run_out(now, *key);
+        if lease.ends <= now && lease.recalls.iter().any(has_run_out) {
+            self.end_epoch(now, session);
         }
+        let lease = self.leases.get_mut(&session).filter(|lease| !lease.recalls.is_empty())?;
+        let silent_from = lease.silence.begins(lease.ends).expect("who owes has been asked");
+        if !self.roll.excuses(now, &(silent_from..silent_from + DETOUR)) {
+            effects.silent.extend((lease.silence != Silence::Known).then_some(session));
+            self.give_up(session);
+            return None;
+        }
+        if lease.recall_at <= now {
+            lease.recall_at = now + RECALL_PATIENCE;
+            let owed = lease.recalls.iter().map(|(&key, it)| Release { key, stamp: it.stamp });
+            effects.recalls.push((session, owed.collect()));
+        }
+        if silent_from <= now {
+            self.roll.want();
+        }
+        let next_end = [lease.ends, silent_from].into_iter().find(|end| now < *end);
+        Some(lease.recall_at.min(next_end.unwrap_or(now + EXCUSE_PERIOD)))
     }
 
     /// How many locks are recorded, void ones included.
@@ -397,23 +431,24 @@ impl LockTable {
         })
     }
 
-    /// Ends the locks of a lapsed lease, but for those of a writer with an excuse. The session's next
-    /// grant has a later epoch.
-    fn void(&mut self, now: Time, session: SessionId) {
+    /// Ends the locks of a lapsed lease, but for `Write` locks that are still worth waiting for.
+    fn end_epoch(&mut self, now: Time, session: SessionId) {
         let lease = self.leases.get_mut(&session).expect("only a lease can lapse");
-        let is_excused = self.roll.excuses(now, &lease.detour());
-        let is_over = |key: &LockKey, _: &mut _| !(is_excused && matches!(key, LockKey::Write(_)));
-        let ended: Vec<_> = lease.recalls.extract_if(.., is_over).collect();
+        self.last_stamp.serial += 1;
+        lease.epoch = self.last_stamp;
+        let ended: Vec<_> =
+            lease.recalls.extract_if(.., |key, it| it.has_run_out(now, *key)).collect();
         if lease.recalls.is_empty() {
             self.owing.remove(&session);
         }
-        if is_excused {
-            self.last_stamp.serial += 1;
-            lease.epoch = self.last_stamp;
-        } else {
-            self.leases.remove(&session);
-        }
-        ended.into_iter().for_each(|(key, (_, round))| self.end_recall(key, round, session));
+        ended.into_iter().for_each(|(key, recall)| self.end_recall(key, recall.round, session));
+    }
+
+    /// Ends all the locks of a silent writer. Its next grant has a later epoch.
+    fn give_up(&mut self, session: SessionId) {
+        let lease = self.leases.remove(&session).expect("who owes has a lease");
+        self.owing.remove(&session);
+        lease.recalls.into_iter().for_each(|(key, it)| self.end_recall(key, it.round, session));
     }
 
     fn end_recall(&mut self, key: LockKey, round: Round, session: SessionId) {
@@ -443,8 +478,7 @@ impl LockTable {
         if self.sweep_from.is_none() {
             let is_crowded = self.held.len() > self.room / 2;
             let patience = if is_crowded { DETOUR } else { IDLE_LEASE };
-            self.leases
-                .retain(|_, lease| now < lease.silent_from + patience || !lease.recalls.is_empty());
+            self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
         }
     }
 }

@@ -24,7 +24,7 @@ fn a_lock_that_is_given_back_clears_the_way_and_spares_the_lease() {
     assert_eq!(table.poll(at(10)).recalls, [(HOLDER, vec![release])]);
     assert!(!table.is_clear(SCOPE, round));
 
-    table.release(at(0), HOLDER, release);
+    table.release(HOLDER, release);
     assert!(table.is_clear(SCOPE, round));
     assert!(table.poll(at(20)).cleared.contains(&SCOPE));
     assert_eq!(table.grant(at(20), HOLDER, []).unwrap().epoch, grant.epoch);
@@ -37,7 +37,7 @@ fn nobody_caches_an_inode_while_its_writer_has_yet_to_answer_a_recall() {
     let stamp = table.grant(at(0), HOLDER, [write]).unwrap().stamp;
     table.recall(at(10), Scope::One(write), None);
     assert_eq!(table.grant(at(20), OTHER, [inode]).unwrap().locks[..], []);
-    table.release(at(30), HOLDER, Release { key: write, stamp });
+    table.release(HOLDER, Release { key: write, stamp });
     assert_eq!(table.grant(at(40), OTHER, [inode]).unwrap().locks[..], [inode]);
 }
 
@@ -67,9 +67,9 @@ fn a_lapsed_holder_costs_nothing_but_loses_every_lock() {
 fn a_late_release_does_not_end_a_newer_grant() {
     let (mut table, old) = table_with_holder();
     table.grant(at(5), HOLDER, [KEY]).unwrap();
-    table.release(at(0), HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
     let round = table.recall(at(10), SCOPE, None);
-    table.release(at(0), HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
     assert!(!table.is_clear(SCOPE, round));
 }
 
@@ -115,61 +115,93 @@ fn a_table_says_that_locks_are_scarce_before_it_refuses_any() {
 
 const WRITE: LockKey = LockKey::Write(FileId(9));
 
-/// The writer's lease is over, and a reader has waited for that.
-fn table_with_silent_writer() -> (LockTable, Round) {
+const WRITES: Scope = Scope::One(WRITE);
+
+/// A reader has asked for its bytes at 5 s, when its lease was long over.
+fn table_with_asked_writer() -> (LockTable, Round) {
     let mut table = LockTable::new(Term(1), LOCK_ROOM);
     table.grant(at(0), HOLDER, [WRITE]).unwrap();
-    let round = table.recall(at(500), Scope::One(WRITE), None);
-    assert!(!table.poll(at(1099)).calls_roll);
-    assert!(table.poll(at(1100)).calls_roll);
+    let round = table.recall(at(5000), WRITES, None);
+    assert_eq!(table.poll(at(5000)).recalls[0].0, HOLDER);
     (table, round)
 }
 
+/// With every relay at work.
+fn pass_time(table: &mut LockTable, millis: u64) -> Effects {
+    table.all_relays_answered(at(millis));
+    table.poll(at(millis))
+}
+
 #[test]
-fn a_silent_writer_is_given_up_once_every_relay_has_answered_since_its_lease_ended() {
-    let (mut table, round) = table_with_silent_writer();
-    table.all_relays_answered(at(1099));
-    table.poll(at(1101));
-    assert!(!table.is_clear(Scope::One(WRITE), round));
-    table.all_relays_answered(at(1100));
-    table.poll(at(1102));
-    assert!(table.is_clear(Scope::One(WRITE), round));
+fn a_silent_writer_is_given_up_once_every_relay_has_answered_since_it_was_due() {
+    let (mut table, round) = table_with_asked_writer();
+    assert!(!pass_time(&mut table, 6499).calls_roll);
+    assert!(table.poll(at(6500)).calls_roll);
+    assert!(!table.is_clear(WRITES, round));
+    assert_eq!(pass_time(&mut table, 6500).silent, [HOLDER]);
+    assert!(table.is_clear(WRITES, round));
 }
 
 #[test]
 fn while_a_relay_is_missing_a_silent_writer_is_called_until_it_could_have_found_another() {
-    let (mut table, round) = table_with_silent_writer();
-    assert_eq!(table.poll(at(3000)).recalls[0].0, HOLDER);
-    assert!(!table.is_clear(Scope::One(WRITE), round));
-    table.poll(at(3300));
-    assert!(table.is_clear(Scope::One(WRITE), round));
+    let (mut table, round) = table_with_asked_writer();
+    assert_eq!(table.poll(at(8400)).recalls[0].0, HOLDER);
+    assert!(!table.is_clear(WRITES, round));
+    table.poll(at(8700));
+    assert!(table.is_clear(WRITES, round));
 }
 
 #[test]
-fn a_writer_with_an_excuse_loses_its_other_locks_on_time_and_holds_up_no_change() {
+fn a_writer_that_keeps_speaking_is_waited_for_long_but_not_for_ever() {
+    let (mut table, round) = table_with_asked_writer();
+    for millis in (6000..=20_000).step_by(1000) {
+        assert!(!table.is_clear(WRITES, round));
+        assert_eq!(pass_time(&mut table, millis).silent, []);
+        table.hear(at(millis), HOLDER, []);
+    }
+    assert!(table.is_clear(WRITES, round));
+}
+
+#[test]
+fn a_writer_that_others_found_silent_is_not_waited_for_unless_it_has_spoken_since() {
+    for has_spoken in [false, true] {
+        let (mut table, round) = table_with_asked_writer();
+        table.note_silent(at(5001), HOLDER);
+        if has_spoken {
+            table.hear(at(5002), HOLDER, []);
+        }
+        assert_eq!(pass_time(&mut table, 5003).silent, []);
+        assert_eq!(table.is_clear(WRITES, round), !has_spoken);
+    }
+}
+
+#[test]
+fn word_of_a_writers_silence_does_not_shorten_its_lease() {
     let (mut table, _) = table_with_holder();
-    let grant = table.grant(at(0), HOLDER, [WRITE]).unwrap();
-    let round = table.recall(at(1100), SCOPE, None);
-    assert!(table.is_clear(SCOPE, round));
-    assert!(!table.poll(at(1100)).calls_roll);
-
-    let round = table.recall(at(1200), Scope::One(WRITE), None);
-    assert!(!table.is_clear(Scope::One(WRITE), round));
-    table.release(at(1200), HOLDER, Release { key: WRITE, stamp: grant.stamp });
-    assert!(table.grant(at(2000), HOLDER, []).unwrap().epoch > grant.stamp);
+    let round = table.recall(at(10), SCOPE, None);
+    table.note_silent(at(20), HOLDER);
+    pass_time(&mut table, 1099);
+    assert!(!table.is_clear(SCOPE, round));
 }
 
 #[test]
-fn a_writer_in_arrears_gets_new_locks_but_holds_up_a_reader_no_longer_by_answering_for_those() {
-    let (mut table, other) = (LockTable::new(Term(1), LOCK_ROOM), LockKey::Write(FileId(10)));
+fn a_writer_loses_its_other_locks_on_time_and_its_silence_counts_from_their_recall() {
+    let (mut table, _) = table_with_holder();
     table.grant(at(0), HOLDER, [WRITE]).unwrap();
-    let round = table.recall(at(500), Scope::One(WRITE), None);
-    let grant = table.grant(at(900), HOLDER, [KEY, WRITE, other]).unwrap();
-    assert!(grant.is_in_arrears && *grant.locks == [other]);
+    let round = table.recall(at(0), SCOPE, None);
+    assert!(!table.poll(at(1100)).calls_roll);
+    assert!(table.is_clear(SCOPE, round));
 
-    table.recall(at(1000), Scope::One(other), None);
-    table.release(at(1000), HOLDER, Release { key: other, stamp: grant.stamp });
-    table.all_relays_answered(at(1100));
-    table.poll(at(1100));
-    assert!(table.is_clear(Scope::One(WRITE), round));
+    let round = table.recall(at(1200), WRITES, None);
+    pass_time(&mut table, 1499);
+    assert!(!table.is_clear(WRITES, round));
+    pass_time(&mut table, 1500);
+    assert!(table.is_clear(WRITES, round));
+}
+
+#[test]
+fn a_writer_in_arrears_gets_only_the_write_locks_that_it_does_not_owe() {
+    let ((mut table, _), other) = (table_with_asked_writer(), LockKey::Write(FileId(10)));
+    let grant = table.grant(at(5100), HOLDER, [KEY, WRITE, other]).unwrap();
+    assert!(grant.is_in_arrears && *grant.locks == [other]);
 }

@@ -155,8 +155,9 @@ pub enum Change {
     SetAttr { file: FileId, set: SetAttr, capability: Option<Capability> },
     /// `None` removes the attribute. Answer: `Done`.
     SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
-    /// Answer: `Committed`, or `EBUSY` if a segment has to be compacted first.
-    Commit { capability: Capability, commit: Commit },
+    /// Answer: `Committed`, or `EBUSY` if a segment has to be compacted first. With `parting` its
+    /// success also gives back the file's `Write` lock, so that no reader has to ask for that.
+    Commit { capability: Capability, commit: Commit, parting: Option<Release> },
     /// Answer: `Done`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
     /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.

@@ -133,6 +133,7 @@ impl Driver {
             }
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
             Sender::Relays(called) => Ok(Inbound::AllPresent(called)),
+            Sender::Witness(session) => Ok(Inbound::Silent(session)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)
     }

@@ -42,6 +42,8 @@ pub enum Hop {
     /// With the time on the sender's clock. Answered with `Present`, which repeats it.
     RollCall(Duration),
     Present(Duration),
+    /// One of the sender's shards has asked this writer in vain.
+    Silent(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

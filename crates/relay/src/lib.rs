@@ -51,6 +51,8 @@ pub enum Inbound {
     Peer(ShardId, Bytes),
     /// Every relay that may have sessions has answered the [`Outbound::RollCall`] of this time.
     AllPresent(Time),
+    /// Some shard's [`Outbound::Silent`].
+    Silent(SessionId),
 }
 
 /// What a shard on this server has for its relay.
@@ -65,6 +67,8 @@ pub enum Outbound {
     Following,
     /// Asks whether all relays are at work.
     RollCall,
+    /// Tells every shard that this writer was asked in vain.
+    Silent(SessionId),
 }
 
 /// Runs until the last clone is dropped. Its methods may be called from any thread.

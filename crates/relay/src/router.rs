@@ -68,6 +68,8 @@ pub enum Sender {
     Shard(ShardId),
     /// All relays, in answer to the roll call of this time. There is no payload.
     Relays(Time),
+    /// A shard that has found this session silent. There is no payload.
+    Witness(SessionId),
 }
 
 /// An [`Outbound`], encoded.
@@ -78,6 +80,7 @@ pub enum Emitted {
     Leading(Term),
     Following,
     RollCall,
+    Silent(SessionId),
 }
 
 impl Emitted {
@@ -102,6 +105,7 @@ impl From<Outbound> for Emitted {
             Outbound::Leading(term) => Self::Leading(term),
             Outbound::Following => Self::Following,
             Outbound::RollCall => Self::RollCall,
+            Outbound::Silent(session) => Self::Silent(session),
         }
     }
 }
@@ -269,11 +273,10 @@ impl<W: Wires> Router<W> {
             Hop::RollCall(_) => {}
             Hop::Present(called) => {
                 if let Some(called) = self.attendance.note_answer(now, server, Time(called)) {
-                    for shard in self.leading.keys() {
-                        self.wires.deliver(*shard, Sender::Relays(called), Bytes::new());
-                    }
+                    self.tell_shards(Sender::Relays(called));
                 }
             }
+            Hop::Silent(session) => self.tell_shards(Sender::Witness(session)),
         }
     }
 
@@ -307,6 +310,7 @@ impl<W: Wires> Router<W> {
                 }
             }
             Emitted::RollCall => self.tell_all(now, Hop::RollCall(now.0)),
+            Emitted::Silent(session) => self.tell_all(now, Hop::Silent(session)),
         }
     }
 
@@ -381,6 +385,10 @@ impl<W: Wires> Router<W> {
     fn tell_all(&mut self, now: Time, hop: Hop) {
         self.wires.tell_servers(&hop);
         self.handle_server(now, self.me, Lane::Control, hop, Bytes::new());
+    }
+
+    fn tell_shards(&mut self, sender: Sender) {
+        self.leading.keys().for_each(|shard| self.wires.deliver(*shard, sender, Bytes::new()));
     }
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {

@@ -24,7 +24,7 @@ use crate::{Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
 /// Of all that is sent on any lane. It rises whenever an encoded type changes.
-const VERSION: u16 = 7;
+const VERSION: u16 = 8;
 
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]

@@ -222,7 +222,7 @@ impl Session {
         self.0.shared.with_transfers(Transfers::note_crowd);
     }
 
-    /// Lets file data go at once, storm or not, because a shard waits for it for only a lease.
+    /// Lets file data go at once, storm or not, because a reader waits for it.
     pub fn hurry(&self) {
         self.0.shared.with(|courier, now| courier.hurry_bulk(now));
     }

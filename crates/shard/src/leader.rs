@@ -167,17 +167,10 @@ impl Turn<'_, '_> {
     pub fn on_client(&mut self, session: SessionId, message: ToShard) {
         let mut request = match message {
             ToShard::Request(request) => request,
-            ToShard::Release(locks) => {
-                return locks
-                    .into_iter()
-                    .for_each(|lock| self.leader.locks.release(self.cx.now, session, lock));
-            }
+            ToShard::Release(locks) => return self.leader.locks.hear(self.cx.now, session, locks),
         };
         self.leader.tally.count(&request);
-        request
-            .released
-            .drain(..)
-            .for_each(|lock| self.leader.locks.release(self.cx.now, session, lock));
+        self.leader.locks.hear(self.cx.now, session, request.released.drain(..));
         let Request { seq, mut caller, body, .. } = request;
         let asker = Asker { session, seq };
         if !self.leader.unanswered.insert(asker) {
@@ -280,12 +273,16 @@ impl Turn<'_, '_> {
     fn poll_locks(&mut self) {
         let effects = self.leader.locks.poll(self.cx.now);
         for (session, locks) in effects.recalls {
+            if self.namespace.fences().has_ended(session) {
+                self.leader.locks.note_silent(self.cx.now, session);
+            }
             self.leader.tally.recalls += 1;
             self.cx.outputs.push(Output::Client(session, FromShard::Recall(locks)));
         }
         for scope in effects.cleared {
             self.leader.waits.signal(Event::Cleared(scope));
         }
+        self.cx.outputs.extend(effects.silent.into_iter().map(Output::Silent));
         if effects.calls_roll {
             self.cx.outputs.push(Output::RollCall);
         }

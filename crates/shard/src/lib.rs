@@ -68,6 +68,8 @@ pub enum Input {
     Shards(u16),
     /// Every relay has answered the [`Output::RollCall`] of this time.
     AllPresent(Time),
+    /// Some shard's [`Output::Silent`].
+    Silent(SessionId),
 }
 
 /// What a shard wants sent, or known.
@@ -81,6 +83,8 @@ pub enum Output {
     Fenced(u64),
     /// Are all relays at work? A writer is silent, and it may not be to blame.
     RollCall,
+    /// For all shards, so that a stuck writer is waited for once and not by each. It may be lost.
+    Silent(SessionId),
 }
 
 /// One replica of a shard.
@@ -138,6 +142,9 @@ impl Machine for Shard {
             (Input::Fences(fences), Some(mut turn)) => turn.on_fences(fences),
             (Input::AllPresent(called), Some(turn)) => {
                 turn.leader.locks.all_relays_answered(called)
+            }
+            (Input::Silent(session), Some(turn)) => {
+                turn.leader.locks.note_silent(turn.cx.now, session)
             }
             (Input::Client(session, ToShard::Request(request)), None) => {
                 cx.outputs.push(not_leader(session, request.seq));

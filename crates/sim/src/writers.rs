@@ -256,3 +256,96 @@ fn a_stuck_writer_costs_under_two_seconds_though_a_forgotten_server_runs_on() {
         writer.run(cluster, async |_| drop(files));
     });
 }
+
+fn pause(cluster: &mut Cluster, hosts: &[Host], span: Millis) {
+    hosts.iter().for_each(|host| cluster.world.set_paused(*host, true));
+    cluster.world.run_for(span);
+    hosts.iter().for_each(|host| cluster.world.set_paused(*host, false));
+}
+
+/// The writer has been stopped for `before` when the reader asks, and stays so for `after`.
+#[test]
+fn a_writer_that_wakes_soon_after_it_is_asked_is_seen_however_long_it_was_stopped() {
+    for (before, after) in [(0, 1300), (1000, 1300), (2000, 0), (10_000, 1300)] {
+        tell(|cluster, writer, reader| {
+            let (files, ids) = open_files(cluster, writer, 1);
+            pause(cluster, &[writer.host], before);
+            let mut size = reader.begin(async move |client| size_of(client, ids[0]).await);
+            pause(cluster, &[writer.host], after);
+            cluster.world.run_for(FOR_GOOD);
+            assert_eq!(size.try_recv(), Ok(BYTES.len() as u64), "{before} and {after} ms");
+            writer.run(cluster, async |_| drop(files));
+        });
+    }
+}
+
+#[test]
+fn a_reader_waits_for_a_writer_whose_objects_are_slow_also_in_mid_close() {
+    const SIZE: u64 = 1 << 20;
+    for is_closing in [false, true] {
+        tell(|cluster, writer, reader| {
+            let (mut files, ids) = open_files(cluster, writer, 1);
+            let objects = cluster.hosts_of(Some(Role::Object));
+            cluster.part(&[writer.host], &objects);
+            let file = files.remove(0);
+            let _kept_open = writer.begin(async move |_| {
+                file.write(0, &[1; SIZE as usize]).await.unwrap();
+                if is_closing {
+                    file.flush().await.unwrap();
+                }
+                file
+            });
+            cluster.world.run_for(2000);
+            let mut size = reader.begin(async move |client| size_of(client, ids[0]).await);
+            cluster.world.run_for(4000);
+            cluster.reunite(&[writer.host], &objects);
+            cluster.world.run_for(15_000);
+            assert_eq!(size.try_recv(), Ok(SIZE));
+        });
+    }
+}
+
+/// How long a reader takes over these files, one after another, while their writer is stopped.
+fn cost_of_stop(cluster: &mut Cluster, writer: &User, reader: &User, ids: Vec<FileId>) -> Duration {
+    cluster.world.set_paused(writer.host, true);
+    let cost = reader.run(cluster, async move |client| {
+        let began = Instant::now();
+        for file in ids {
+            size_of(client, file).await;
+        }
+        began.elapsed()
+    });
+    cluster.world.set_paused(writer.host, false);
+    cost
+}
+
+#[test]
+fn a_stuck_writer_is_waited_for_once_and_not_by_each_shard() {
+    tell(|cluster, writer, reader| {
+        let files = writer.run(cluster, write);
+        let ids = files.iter().step_by(DELAYS.len()).map(|(file, _)| file.id()).collect();
+        let cost = cost_of_stop(cluster, writer, reader, ids);
+        assert!(cost < Duration::from_secs(2), "{cost:?}");
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+/// If there is nothing left for the close to commit, the shard hears of it a lease later.
+#[test]
+fn nobody_waits_for_the_writer_of_a_closed_file() {
+    for (is_synced, since_close) in [(false, 0), (true, 1500)] {
+        tell(|cluster, writer, reader| {
+            let (mut files, ids) = open_files(cluster, writer, 1);
+            let file = files.remove(0);
+            writer.run(cluster, async move |_| {
+                if is_synced {
+                    file.sync().await.unwrap();
+                }
+                file.close().await.unwrap();
+            });
+            cluster.world.run_for(since_close);
+            let cost = cost_of_stop(cluster, writer, reader, ids);
+            assert!(cost < Duration::from_millis(500), "{cost:?}");
+        });
+    }
+}

@@ -92,7 +92,8 @@ impl Lease {
     }
 
     pub fn release(&mut self, release: Release) {
-        if self.covers(release.stamp) {
+        // On the shard a `Write` lock may have outlived its epoch.
+        if self.covers(release.stamp) || matches!(release.key, LockKey::Write(_)) {
             self.ignore_grants_through(release.stamp);
             self.untold.push(release);
         }

@@ -220,9 +220,21 @@ impl Cache {
         let lease = self.leases.entry(shard).or_default();
         lease.release(Release { key, stamp });
         if lease.untold() == PAGE_ITEMS {
-            self.urgent.push(shard);
+            self.hurry_releases(shard);
         }
         true
+    }
+
+    /// Drops a `Write` lock, and leaves it to the caller to tell the shard.
+    pub fn drop_write_lock(&mut self, file: FileId) -> Option<Release> {
+        let stamp = self.write_locks.remove(&file)?;
+        self.leases.entry(file.shard()).or_default().ignore_grants_through(stamp);
+        Some(Release { key: LockKey::Write(file), stamp })
+    }
+
+    /// Lets the releases for `shard` wait for a request no longer.
+    pub fn hurry_releases(&mut self, shard: ShardId) {
+        self.urgent.push(shard);
     }
 
     /// Releases to send along with a request to `shard`.

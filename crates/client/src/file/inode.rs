@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_data::{Data, FileData, Link, SegmentPage};
 use shoal_proto::lock::Release;
-use shoal_proto::meta::{Answer, Change, Commit, Committed, Query};
+use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
 
@@ -21,6 +21,8 @@ pub struct Permit {
     pub tenure: Arc<Tenure>,
     pub caller: Caller,
     pub capability: Capability,
+    /// The `Write` lock, in the copy with which a close commits.
+    pub parting: Option<Release>,
 }
 
 impl Permit {
@@ -50,7 +52,9 @@ impl Link for Permit {
     }
 
     async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
-        let change = Change::Commit { capability: self.capability, commit };
+        // A compaction may come before the writes, to make room for them.
+        let parting = self.parting.filter(|_| !matches!(commit.mode, CommitMode::Compact { .. }));
+        let change = Change::Commit { capability: self.capability, commit, parting };
         // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
         let open = self.caller.is_root().then(|| self.tenure.files.get(self.capability.file));
         let writer = open.flatten().and_then(|open| open.writing.lock().permit.clone());
@@ -88,6 +92,7 @@ struct Writing {
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
     is_recalled: bool,
+    has_parted: bool,
 }
 
 impl Writing {
@@ -174,12 +179,26 @@ impl OpenInode {
     /// Makes the session's writes durable and visible. A failure repeats itself to every writer
     /// until all have closed, so a caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
+        self.commit_with(None).await
+    }
+
+    /// The commit of a `close`, which takes the `Write` lock back with it. But a program that has
+    /// written on after one close has more descriptors, and would ask for the lock again each time.
+    pub(super) async fn commit_and_part(&self, tenure: &Tenure) -> Result<(), Errno> {
+        let is_first =
+            self.data.is_dirty() && !std::mem::replace(&mut self.writing.lock().has_parted, true);
+        let gate = if is_first { Some(self.gate.write().await) } else { None };
+        let drop_lock = |_| tenure.with_cache(|cache, _| cache.drop_write_lock(self.file));
+        self.commit_with(gate.as_ref().and_then(drop_lock)).await
+    }
+
+    async fn commit_with(&self, parting: Option<Release>) -> Result<(), Errno> {
         let permit = {
             let mut writing = self.writing.lock();
             let permit = writing.permit.as_ref().filter(|_| self.is_unsettled_by(&writing));
             let Some(permit) = permit.cloned() else { return Ok(()) };
             writing.commits += 1;
-            permit
+            Permit { parting, ..permit }
         };
         let _committing = Committing(&self.writing);
         self.data.commit(&permit).await.map(drop)
@@ -209,6 +228,11 @@ impl OpenInode {
             self.writing.lock().is_recalled = false;
             session.release(self.file.shard(), vec![recall]);
         });
+    }
+
+    /// Whether a reader is waiting for our commit.
+    pub(super) fn is_recalled(&self) -> bool {
+        self.writing.lock().is_recalled
     }
 
     /// The time of the latest write, if the shard does not know of it yet.

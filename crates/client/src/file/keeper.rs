@@ -29,7 +29,7 @@ enum Chore {
     Report(ShardId, Vec<FileId>),
 }
 
-/// Runs until the last file is closed. Chores run side by side, so that a shard without a leader
+/// Runs until the last file is closed, and its shard knows. Chores run side by side, so that a shard without a leader
 /// costs no lease with the others.
 pub async fn keep(tenure: Arc<Tenure>) {
     let mut next_report = tenure.now() + OPEN_REPORT_PERIOD;
@@ -48,6 +48,14 @@ pub async fn keep(tenure: Arc<Tenure>) {
         if tenure.session.is_ended() {
             return;
         }
+        for shard in tenure.files.take_untold(tenure.now()) {
+            tenure.with_cache(|cache, _| cache.hurry_releases(shard));
+        }
+        // A sign of life for readers who wait. Unlike a request, a release passes every queue.
+        let waiting = open.iter().filter(|inode| inode.is_recalled()).map(|it| it.file.shard());
+        for shard in BTreeSet::from_iter(waiting) {
+            tenure.session.release(shard, Vec::new());
+        }
         let mut chores: Vec<_> = open.iter().filter_map(|inode| due(&tenure, inode)).collect();
         if tenure.now() >= next_report {
             next_report = tenure.now() + OPEN_REPORT_PERIOD;
@@ -60,6 +68,10 @@ pub async fn keep(tenure: Arc<Tenure>) {
 
 fn due(tenure: &Tenure, inode: &OpenInode) -> Option<Chore> {
     let (file, shard) = (inode.file, inode.file.shard());
+    // Only a request finds out that the relay has died.
+    if inode.is_recalled() {
+        return Some(Chore::Renew(shard));
+    }
     if inode.dirty_for(tenure.now())? >= COMMIT_PERIOD {
         return Some(Chore::Commit(file));
     }

@@ -147,17 +147,16 @@ impl File {
 
     /// As `fsync`: makes all of this client's writes to the file durable and visible, together.
     pub async fn sync(&self) -> Result<(), Errno> {
-        let binding = self.bound();
-        match self.state.lock().loss {
-            Some(Loss::Writes) => return Err(Errno::Io),
-            Some(Loss::Locks) | None => {}
-        }
-        binding.inode.commit().await
+        self.intact()?.inode.commit().await
     }
 
-    /// What closing one descriptor does: [`Self::sync`], unless the file is open only to read.
+    /// What closing one descriptor does: as [`Self::sync`], unless the file is open only to read.
     pub async fn flush(&self) -> Result<(), Errno> {
-        if self.is_writable() { self.sync().await } else { Ok(()) }
+        if !self.is_writable() {
+            return Ok(());
+        }
+        let binding = self.intact()?;
+        binding.inode.commit_and_part(&binding.permit.tenure).await
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.
@@ -216,6 +215,15 @@ impl File {
             state.loss = state.loss.max(loss);
         }
         binding
+    }
+
+    /// The latest binding, unless writes were lost with an earlier one.
+    fn intact(&self) -> Result<Arc<Binding>, Errno> {
+        let binding = self.bound();
+        match self.state.lock().loss {
+            Some(Loss::Writes) => Err(Errno::Io),
+            Some(Loss::Locks) | None => Ok(binding),
+        }
     }
 
     /// A binding to a session that is not known to have ended.

@@ -76,7 +76,9 @@ impl Setting<'_> {
             Change::SetXattr { file, name, value, mode } => {
                 planner.set_xattr(*file, name, value.as_ref(), *mode)
             }
-            Change::Commit { capability, commit } => planner.commit(session, capability, commit),
+            Change::Commit { capability, commit, .. } => {
+                planner.commit(session, capability, commit)
+            }
             Change::Lock { file, lock } => planner.lock(session, *file, *lock),
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),

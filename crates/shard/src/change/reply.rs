@@ -32,6 +32,11 @@ impl Turn<'_, '_> {
             Task::Request { change: Change::Create { ref node, .. }, .. } => {
                 self.leader.tally.creates += u64::from(is_done && node.kind != Kind::Directory);
             }
+            Task::Request { asker, change: Change::Commit { parting: Some(lock), .. }, .. }
+                if is_done =>
+            {
+                self.leader.locks.release(asker.session, lock);
+            }
             Task::Request { .. } => {}
         }
         let (answer, locks) = self.answer(&op.task, outcome);

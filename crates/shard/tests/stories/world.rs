@@ -182,7 +182,7 @@ impl World {
                     self.recalls.push((id, session, locks))
                 }
                 Output::RollCall => self.in_flight.push_back((id, Input::AllPresent(self.now))),
-                Output::Leading(_) | Output::Fenced(_) => {}
+                Output::Leading(_) | Output::Fenced(_) | Output::Silent(_) => {}
             }
         }
     }
