@@ -14,6 +14,7 @@ use shoal_proto::time::LEASE;
 use shoal_proto::{Caller, Name};
 use shoal_session::Session;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
+use tokio::task::spawn_blocking;
 
 use crate::library::{Counts, ROOT, reports};
 use crate::posix::{Launcher, programs, suites};
@@ -103,7 +104,9 @@ async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
 
 /// The most creates that the shards hold at once, when 20 ranks of one mount each begin one. What
 /// keeps them there to be counted is a deaf client, which has locks on their names.
-async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) -> u64 {
+///
+/// `None` if a create was sent twice or a leader changed, as the shards' counts then say nothing.
+async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) -> Option<u64> {
     let (observer, program) = (cluster.client().await, compile(cluster, "cc", "rank.c"));
     let dir = observer.paths(&ROOT).mkdir(name, 0o755).await.unwrap().file;
     observer.split(&ROOT, dir, 0).await.unwrap();
@@ -112,9 +115,12 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
     for (number, rank) in ranks.iter_mut().enumerate() {
         assert_eq!(rank.create(&path(format!("first{number}"))), 0);
     }
-    let before = Counts::take(&observer).await;
-    let applied = async || reports(&observer).await.iter().map(|it| it.creates).sum::<u64>();
-    let applied_before = applied().await;
+    // The second is counted later, so the difference is never too large.
+    let count = async || {
+        let received = Counts::take(&observer).await.0.remove("create").unwrap_or(0);
+        (received, reports(&observer).await.iter().map(|it| it.creates).sum::<u64>())
+    };
+    let before = count().await;
 
     let config = ClientConfig::load(&cluster.config()).unwrap();
     let (deaf, _unread_recalls) = Session::connect(&config).await.unwrap();
@@ -128,25 +134,32 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
     });
     assert_eq!(join_all(lookups).await, [true; 20]);
     ranks.iter_mut().enumerate().for_each(|(number, rank)| rank.begin(&path(number.to_string())));
+    let all_succeed = spawn_blocking(move || ranks.iter_mut().all(|rank| rank.errno() == 0));
     let mut most = 0;
-    loop {
-        let received = Counts::take(&observer).await.since(&before).0.remove("create").unwrap_or(0);
-        // Counted later, so the difference is never too large.
-        let applied = applied().await - applied_before;
-        most = most.max(received.saturating_sub(applied));
-        if applied == 20 {
-            break;
-        }
+    while !all_succeed.is_finished() {
+        let (received, applied) = count().await;
+        most = most.max((received + before.1).saturating_sub(applied + before.0));
     }
-    assert!(ranks.iter_mut().all(|rank| rank.errno() == 0));
-    most
+    assert!(all_succeed.await.unwrap());
+    (count().await == (before.0 + 20, before.1 + 20)).then_some(most)
 }
 
+/// The deaf client holds them for only a lease, in which a slow machine may not get them all there,
+/// or not look. So too few prove nothing, unless it is so every time.
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
     let cluster = cluster!(mounts: 1);
-    assert_eq!(most_in_flight(&cluster, &Launcher::default(), "plain").await, 1);
-    assert_eq!(most_in_flight(&cluster, &preloaded(), "preloaded").await, 20);
+    for (launcher, expected) in [(Launcher::default(), 1), (preloaded(), 20)] {
+        let mut most = None;
+        for trial in 0..10 {
+            most =
+                most_in_flight(&cluster, &launcher, &format!("{expected}.{trial}")).await.max(most);
+            if most >= Some(expected) {
+                break;
+            }
+        }
+        assert_eq!(most, Some(expected));
+    }
 }
 
 #[test]
