@@ -205,7 +205,7 @@ impl LockTable {
             epoch: stamp,
             first_serial: stamp.serial,
             ends: now,
-            silence: Silence::Unasked,
+            silence: Silence::after_word(now, false),
             recalls: BTreeMap::new(),
             recall_at: now,
         });
@@ -320,7 +320,7 @@ impl LockTable {
         session: SessionId,
         released: impl IntoIterator<Item = Release>,
     ) {
-        released.into_iter().for_each(|lock| self.release(session, lock));
+        released.into_iter().for_each(|lock| self.release(now, session, lock));
         if let Some(lease) = self.leases.get_mut(&session) {
             lease.silence = Silence::after_word(now, !lease.recalls.is_empty());
         }
@@ -330,12 +330,12 @@ impl LockTable {
     /// Its next word undoes this.
     pub fn note_silent(&mut self, now: Time, session: SessionId) {
         if let Some(lease) = self.leases.get_mut(&session) {
-            lease.silence = Silence::Known;
+            lease.silence.confirm();
             self.poll_at = Some(now);
         }
     }
 
-    pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
+    pub fn release(&mut self, now: Time, session: SessionId, Release { key, stamp }: Release) {
         // A release that is older than the grant is of an earlier lock on the same thing.
         let term = self.last_stamp.term;
         if self.held.get(&(key, session)).is_some_and(|&serial| Stamp { term, serial } <= stamp) {
@@ -346,7 +346,7 @@ impl LockTable {
         {
             lease.recalls.remove(&key);
             if lease.recalls.is_empty() {
-                lease.silence = Silence::Unasked;
+                lease.silence = Silence::after_word(now, false);
                 self.owing.remove(&session);
             }
             self.end_recall(key, recall.round, session);
@@ -385,7 +385,7 @@ impl LockTable {
         let lease = self.leases.get_mut(&session).filter(|lease| !lease.recalls.is_empty())?;
         let silent_from = lease.silence.begins(lease.ends).expect("who owes has been asked");
         if !self.roll.excuses(now, &(silent_from..silent_from + DETOUR)) {
-            effects.silent.extend((lease.silence != Silence::Known).then_some(session));
+            effects.silent.extend((!lease.silence.is_known()).then_some(session));
             self.give_up(session);
             return None;
         }
@@ -477,8 +477,10 @@ impl LockTable {
         }
         if self.sweep_from.is_none() {
             let is_crowded = self.held.len() > self.room / 2;
-            let patience = if is_crowded { DETOUR } else { IDLE_LEASE };
-            self.leases.retain(|_, lease| now < lease.ends + patience || !lease.recalls.is_empty());
+            let patience = if is_crowded { Duration::ZERO } else { IDLE_LEASE };
+            let is_idle =
+                |lease: &Lease| lease.ends + patience <= now && lease.silence.is_long(now);
+            self.leases.retain(|_, lease| !is_idle(lease) || !lease.recalls.is_empty());
         }
     }
 }

@@ -2,42 +2,61 @@
 //!
 //! Not when its lease lapses. That says only that it has not spoken, and a client that is closing a
 //! file, or has just woken, has had no reason to. It is silent once it has been *asked*, and has then
-//! said nothing at all for [`PATIENCE`].
+//! said nothing at all for [`PATIENCE`]. Only after [`WRITER_SILENCE`] is there no need to ask. Without
+//! that, the dead nodes of a job would be waited for one after another.
 
 use std::time::Duration;
 
 use shoal_proto::Time;
+use shoal_proto::time::WRITER_SILENCE;
 
 /// What a stuck writer costs its first reader, and so the longest stop that hides no live one.
-pub const PATIENCE: Duration = Duration::from_millis(1500);
+const PATIENCE: Duration = Duration::from_millis(1500);
 
-/// What has happened since a session's last word.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Silence {
-    #[default]
+/// A session's last word, and what has happened since.
+#[derive(Clone, Copy)]
+pub struct Silence {
+    since: Time,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
     Unasked,
     Asked(Time),
-    /// Others have found it silent, so only its lease is waited out.
+    /// Only its lease is waited out.
     Known,
 }
 
 impl Silence {
     pub fn after_word(now: Time, is_owing: bool) -> Self {
-        if is_owing { Self::Asked(now) } else { Self::Unasked }
+        Self { since: now, stage: if is_owing { Stage::Asked(now) } else { Stage::Unasked } }
     }
 
     pub fn ask(&mut self, now: Time) {
-        if *self == Self::Unasked {
-            *self = Self::Asked(now);
+        if self.stage == Stage::Unasked {
+            self.stage = if self.is_long(now) { Stage::Known } else { Stage::Asked(now) };
         }
     }
 
-    /// From when it is silent. That is never before its lease has ended.
+    pub fn confirm(&mut self) {
+        self.stage = Stage::Known;
+    }
+
+    pub fn is_known(self) -> bool {
+        self.stage == Stage::Known
+    }
+
+    pub fn is_long(self, now: Time) -> bool {
+        self.since + WRITER_SILENCE <= now
+    }
+
+    /// From when it counts. That is never before the lease has ended.
     pub fn begins(self, lease_end: Time) -> Option<Time> {
-        match self {
-            Self::Unasked => None,
-            Self::Asked(at) => Some(lease_end.max(at + PATIENCE)),
-            Self::Known => Some(lease_end),
+        match self.stage {
+            Stage::Unasked => None,
+            Stage::Asked(at) => Some(lease_end.max(at + PATIENCE)),
+            Stage::Known => Some(lease_end),
         }
     }
 }

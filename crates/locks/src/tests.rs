@@ -24,7 +24,7 @@ fn a_lock_that_is_given_back_clears_the_way_and_spares_the_lease() {
     assert_eq!(table.poll(at(10)).recalls, [(HOLDER, vec![release])]);
     assert!(!table.is_clear(SCOPE, round));
 
-    table.release(HOLDER, release);
+    table.hear(at(15), HOLDER, [release]);
     assert!(table.is_clear(SCOPE, round));
     assert!(table.poll(at(20)).cleared.contains(&SCOPE));
     assert_eq!(table.grant(at(20), HOLDER, []).unwrap().epoch, grant.epoch);
@@ -37,7 +37,7 @@ fn nobody_caches_an_inode_while_its_writer_has_yet_to_answer_a_recall() {
     let stamp = table.grant(at(0), HOLDER, [write]).unwrap().stamp;
     table.recall(at(10), Scope::One(write), None);
     assert_eq!(table.grant(at(20), OTHER, [inode]).unwrap().locks[..], []);
-    table.release(HOLDER, Release { key: write, stamp });
+    table.release(at(30), HOLDER, Release { key: write, stamp });
     assert_eq!(table.grant(at(40), OTHER, [inode]).unwrap().locks[..], [inode]);
 }
 
@@ -67,9 +67,9 @@ fn a_lapsed_holder_costs_nothing_but_loses_every_lock() {
 fn a_late_release_does_not_end_a_newer_grant() {
     let (mut table, old) = table_with_holder();
     table.grant(at(5), HOLDER, [KEY]).unwrap();
-    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(at(10), HOLDER, Release { key: KEY, stamp: old.stamp });
     let round = table.recall(at(10), SCOPE, None);
-    table.release(HOLDER, Release { key: KEY, stamp: old.stamp });
+    table.release(at(10), HOLDER, Release { key: KEY, stamp: old.stamp });
     assert!(!table.is_clear(SCOPE, round));
 }
 
@@ -120,7 +120,7 @@ const WRITES: Scope = Scope::One(WRITE);
 /// A reader has asked for its bytes at 5 s, when its lease was long over.
 fn table_with_asked_writer() -> (LockTable, Round) {
     let mut table = LockTable::new(Term(1), LOCK_ROOM);
-    table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    table.grant(at(1000), HOLDER, [WRITE]).unwrap();
     let round = table.recall(at(5000), WRITES, None);
     assert_eq!(table.poll(at(5000)).recalls[0].0, HOLDER);
     (table, round)
@@ -204,4 +204,25 @@ fn a_writer_in_arrears_gets_only_the_write_locks_that_it_does_not_owe() {
     let ((mut table, _), other) = (table_with_asked_writer(), LockKey::Write(FileId(10)));
     let grant = table.grant(at(5100), HOLDER, [KEY, WRITE, other]).unwrap();
     assert!(grant.is_in_arrears && *grant.locks == [other]);
+}
+
+#[test]
+fn a_writer_that_is_long_unheard_is_not_waited_for() {
+    let mut table = LockTable::new(Term(1), LOCK_ROOM);
+    table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    let round = table.recall(at(5000), WRITES, None);
+    assert_eq!(pass_time(&mut table, 5000).recalls, []);
+    assert!(table.is_clear(WRITES, round));
+}
+
+#[test]
+fn a_crowded_table_keeps_the_write_locks_of_a_writer_that_speaks_without_renewing() {
+    let mut table = LockTable::new(Term(1), 1);
+    table.grant(at(0), HOLDER, [WRITE]).unwrap();
+    for millis in (2500..=20_000).step_by(2500) {
+        pass_time(&mut table, millis);
+        table.hear(at(millis), HOLDER, []);
+    }
+    let round = table.recall(at(20_000), WRITES, None);
+    assert!(!table.is_clear(WRITES, round));
 }

@@ -30,6 +30,8 @@ pub enum Purpose {
     #[default]
     Other,
     Create,
+    /// Other requests may be waiting for it.
+    Commit,
     /// Renews a lease that has not yet lapsed. Nobody waits for it.
     Upkeep,
 }

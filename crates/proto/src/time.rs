@@ -15,6 +15,8 @@ pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(1100);
 pub const DETOUR: Duration = Duration::from_millis(2200);
 /// How long sessions need to be heard again, once what had stopped runs or has hung up on them.
 pub const RECOVERY: Duration = Duration::from_millis(500);
+/// A client with writes that its shard has yet to get is never silent to it for so long.
+pub const WRITER_SILENCE: Duration = Duration::from_secs(5);
 /// How often a client shows that its session lives.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.

@@ -44,7 +44,11 @@ impl Back {
         origins.retain(|earlier| earlier.relay != origin.relay);
         origins.push(origin);
         *since = now;
-        self.latest.insert(session, (origin.relay, now));
+        self.hear(now, session, origin.relay);
+    }
+
+    pub fn hear(&mut self, now: Time, session: SessionId, relay: NodeId) {
+        self.latest.insert(session, (relay, now));
     }
 
     pub fn take(&mut self, session: SessionId, seq: RequestSeq) -> Origins {

@@ -16,6 +16,8 @@ use crate::storm::{self, Storm};
 
 /// The most that is held, for one session and for all. Anything more is refused as an overload.
 const SESSION_REQUESTS: usize = 4096;
+/// Beyond those. Or two sessions could fill their room with requests that await each other's commits.
+const COMMITS: usize = 1024;
 const SESSION_BYTES: usize = 64 << 20;
 const ALL_REQUESTS: usize = 1 << 18;
 const ALL_BYTES: usize = 512 << 20;
@@ -48,7 +50,7 @@ impl Arrival {
         match self.purpose {
             _ if self.request.len() > SMALL_BYTES => Class::Large,
             Purpose::Upkeep => Class::Upkeep,
-            Purpose::Create | Purpose::Other => Class::Small,
+            Purpose::Create | Purpose::Commit | Purpose::Other => Class::Small,
         }
     }
 }
@@ -228,7 +230,8 @@ impl Front {
             return false;
         }
         let tally = self.clients.entry(session).or_default();
-        if tally.requests >= SESSION_REQUESTS || tally.bytes >= SESSION_BYTES {
+        let most = SESSION_REQUESTS + if arrival.purpose == Purpose::Commit { COMMITS } else { 0 };
+        if tally.requests >= most || tally.bytes >= SESSION_BYTES {
             return false;
         }
         tally.requests += 1;

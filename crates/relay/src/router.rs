@@ -250,6 +250,7 @@ impl<W: Wires> Router<W> {
                 self.settle(now, server, (session, seq), fate, &payload)
             }
             Hop::Release { session, shard } => {
+                self.back.hear(now, session, server);
                 self.wires.deliver(shard, Sender::Releaser(session), payload);
             }
             Hop::Recall { session, shard } => {

@@ -14,6 +14,9 @@ use crate::Outcome;
 
 /// Twice what a failover may take.
 const GIVE_UP: Duration = Duration::from_secs(120);
+/// The slots from here on are for commits alone. Or two sessions could fill theirs with changes
+/// that await each other's commits.
+const COMMITS_ONLY: Slot = Slot(Slot::COUNT - 32);
 
 pub type Waiter = oneshot::Sender<Outcome>;
 
@@ -75,19 +78,26 @@ struct Slots {
     taken: [u64; Slot::COUNT as usize / 64],
     /// Changes that found none free, and have not been sent.
     parked: VecDeque<(Errand, Waiter)>,
+    parked_commits: VecDeque<(Errand, Waiter)>,
 }
 
 impl Slots {
     /// The lowest, since a shard stores a result for every slot that was ever used.
-    fn take(&mut self) -> Option<Slot> {
+    fn take(&mut self, purpose: Purpose) -> Option<Slot> {
         let word = self.taken.iter().position(|word| *word != u64::MAX)?;
         let bit = self.taken[word].trailing_ones();
-        self.taken[word] |= 1 << bit;
-        Some(Slot(word as u16 * 64 + bit as u16))
+        let slot = Slot(word as u16 * 64 + bit as u16);
+        (slot < COMMITS_ONLY || purpose == Purpose::Commit).then(|| {
+            self.taken[word] |= 1 << bit;
+            slot
+        })
     }
 
-    fn free(&mut self, Slot(slot): Slot) {
-        self.taken[usize::from(slot / 64)] &= !(1 << (slot % 64));
+    /// Returns the change that is to have it next.
+    fn free(&mut self, slot: Slot) -> Option<(Errand, Waiter)> {
+        self.taken[usize::from(slot.0 / 64)] &= !(1 << (slot.0 % 64));
+        let other = if slot < COMMITS_ONLY { self.parked.pop_front() } else { None };
+        other.or_else(|| self.parked_commits.pop_front())
     }
 }
 
@@ -96,6 +106,7 @@ impl Calls {
     pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
         let purpose = match errand.ask {
             Ask::Change(Change::Create { .. }) => Purpose::Create,
+            Ask::Change(Change::Commit { .. }) => Purpose::Commit,
             Ask::Upkeep => Purpose::Upkeep,
             _ => Purpose::Other,
         };
@@ -105,8 +116,11 @@ impl Calls {
             Ask::Upkeep => (None, Body::Query(Query::Renew { open: Vec::new() })),
             Ask::Change(change) => {
                 let slots = self.slots.entry(errand.shard).or_default();
-                let Some(slot) = slots.take() else {
-                    slots.parked.push_back((Errand { ask: Ask::Change(change), ..errand }, waiter));
+                let Some(slot) = slots.take(purpose) else {
+                    let is_commit = purpose == Purpose::Commit;
+                    let line =
+                        if is_commit { &mut slots.parked_commits } else { &mut slots.parked };
+                    line.push_back((Errand { ask: Ask::Change(change), ..errand }, waiter));
                     return None;
                 };
                 (Some(slot), Body::Change(slot, change))
@@ -138,8 +152,7 @@ impl Calls {
         self.upkeep -= usize::from(call.purpose == Purpose::Upkeep);
         let Some(slot) = call.slot else { return Some((call, None)) };
         let slots = self.slots.get_mut(&call.shard).expect("a change holds a slot");
-        slots.free(slot);
-        let parked = slots.parked.pop_front();
+        let parked = slots.free(slot);
         if parked.is_none() && slots.taken.iter().all(|word| *word == 0) {
             self.slots.remove(&call.shard);
         }

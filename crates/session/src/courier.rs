@@ -26,6 +26,8 @@ use crate::transfers::Transfers;
 const SILENCE: Duration = Duration::from_secs(10);
 /// The pause after a first refusal, and how often it doubles.
 const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
+/// How long the closes of a checkpoint may go on after its creates, on servers that are too few.
+const CROWD_LASTS: Duration = Duration::from_secs(20);
 /// Leaves room in a frame for any envelope on the way.
 const MAX_REQUEST_BYTES: usize = MAX_FRAME_BYTES - 64;
 
@@ -54,6 +56,7 @@ pub struct Courier<W> {
     calls: Calls,
     bulk: Bulk,
     transfers: Transfers,
+    crowded_until: Time,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -77,9 +80,21 @@ impl<W: Wires> Courier<W> {
         let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
-        let (bulk, transfers, skew) = (Bulk::FREE, Transfers::default(), 0.5 + chance.f64());
-        let mut courier =
-            Self { wires, session, map, calls, bulk, transfers, links, routes, chance, skew };
+        let (bulk, skew) = (Bulk::FREE, 0.5 + chance.f64());
+        let (transfers, crowded_until) = Default::default();
+        let mut courier = Self {
+            wires,
+            session,
+            map,
+            calls,
+            bulk,
+            transfers,
+            crowded_until,
+            links,
+            routes,
+            chance,
+            skew,
+        };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)
@@ -132,7 +147,12 @@ impl<W: Wires> Courier<W> {
         }
         if weather != Weather::Calm {
             self.transfers.note_crowd(now);
+            self.crowded_until = now + CROWD_LASTS;
         }
+    }
+
+    pub fn is_in_crowd(&self, now: Time) -> bool {
+        now < self.crowded_until
     }
 
     /// `None` if the data may be sent now.

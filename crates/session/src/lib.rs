@@ -222,6 +222,11 @@ impl Session {
         self.0.shared.with_transfers(Transfers::note_crowd);
     }
 
+    /// Whether it has lately made files along with many other sessions.
+    pub fn is_in_crowd(&self) -> bool {
+        self.0.shared.with(|courier, now| courier.is_in_crowd(now)).unwrap_or(false)
+    }
+
     /// Lets file data go at once, storm or not, because a reader waits for it.
     pub fn hurry(&self) {
         self.0.shared.with(|courier, now| courier.hurry_bulk(now));

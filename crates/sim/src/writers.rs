@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
+use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 
@@ -265,8 +266,8 @@ fn pause(cluster: &mut Cluster, hosts: &[Host], span: Millis) {
 
 /// The writer has been stopped for `before` when the reader asks, and stays so for `after`.
 #[test]
-fn a_writer_that_wakes_soon_after_it_is_asked_is_seen_however_long_it_was_stopped() {
-    for (before, after) in [(0, 1300), (1000, 1300), (2000, 0), (10_000, 1300)] {
+fn a_writer_that_wakes_soon_after_it_is_asked_is_seen_though_its_lease_had_lapsed() {
+    for (before, after) in [(0, 1300), (1000, 1300), (2000, 0), (4000, 1300)] {
         tell(|cluster, writer, reader| {
             let (files, ids) = open_files(cluster, writer, 1);
             pause(cluster, &[writer.host], before);
@@ -275,32 +276,6 @@ fn a_writer_that_wakes_soon_after_it_is_asked_is_seen_however_long_it_was_stoppe
             cluster.world.run_for(FOR_GOOD);
             assert_eq!(size.try_recv(), Ok(BYTES.len() as u64), "{before} and {after} ms");
             writer.run(cluster, async |_| drop(files));
-        });
-    }
-}
-
-#[test]
-fn a_reader_waits_for_a_writer_whose_objects_are_slow_also_in_mid_close() {
-    const SIZE: u64 = 1 << 20;
-    for is_closing in [false, true] {
-        tell(|cluster, writer, reader| {
-            let (mut files, ids) = open_files(cluster, writer, 1);
-            let objects = cluster.hosts_of(Some(Role::Object));
-            cluster.part(&[writer.host], &objects);
-            let file = files.remove(0);
-            let _kept_open = writer.begin(async move |_| {
-                file.write(0, &[1; SIZE as usize]).await.unwrap();
-                if is_closing {
-                    file.flush().await.unwrap();
-                }
-                file
-            });
-            cluster.world.run_for(2000);
-            let mut size = reader.begin(async move |client| size_of(client, ids[0]).await);
-            cluster.world.run_for(4000);
-            cluster.reunite(&[writer.host], &objects);
-            cluster.world.run_for(15_000);
-            assert_eq!(size.try_recv(), Ok(SIZE));
         });
     }
 }
@@ -346,6 +321,139 @@ fn nobody_waits_for_the_writer_of_a_closed_file() {
             cluster.world.run_for(since_close);
             let cost = cost_of_stop(cluster, writer, reader, ids);
             assert!(cost < Duration::from_millis(500), "{cost:?}");
+        });
+    }
+}
+
+#[test]
+fn a_close_that_meets_another_commit_still_gives_the_lock_back() {
+    tell(|cluster, writer, reader| {
+        let (mut files, ids) = open_files(cluster, writer, 1);
+        let file = files.remove(0);
+        writer.run(cluster, async move |_| {
+            let (synced, flushed) = tokio::join!(file.sync(), file.flush());
+            synced.and(flushed).and(file.close().await).unwrap();
+        });
+        cluster.world.run_for(1500);
+        let cost = cost_of_stop(cluster, writer, reader, ids);
+        assert!(cost < Duration::from_millis(500), "{cost:?}");
+    });
+}
+
+#[test]
+fn the_dead_nodes_of_a_job_are_not_waited_for_one_after_another() {
+    tell(|cluster, writer, reader| {
+        let mut ids = Vec::new();
+        for number in 0..12 {
+            let host = cluster.world.add_host(format!("rank{number}"));
+            ids.push(User::start(cluster, host).run(cluster, async move |client| {
+                let file = create_with_bytes(client, format!("/{number}")).await;
+                file.sync().await.unwrap();
+                file.id()
+            }));
+            cluster.kill(host);
+        }
+        cluster.world.run_for(5000);
+        let cost = cost_of_stop(cluster, writer, reader, ids);
+        assert!(cost < Duration::from_secs(2), "{cost:?}");
+    });
+}
+
+/// Each has more calls under way than its slots, or than its relay holds for it.
+#[test]
+fn writers_that_ask_for_all_of_each_others_files_leave_room_for_their_commits() {
+    for (count, mode, within) in [(1200, Some(0o600), 3000), (4200, None, 10_000)] {
+        tell(|cluster, one, other| {
+            let users = [(one, "one"), (other, "other")];
+            let files = users.map(|(user, name)| {
+                user.run(cluster, async move |client| {
+                    join_all((0..count).map(|it| create_with_bytes(client, format!("/{name}{it}"))))
+                        .await
+                })
+            });
+            let mut sizes = [(one, &files[1]), (other, &files[0])].map(|(user, files)| {
+                let ids = Vec::from_iter(files.iter().map(File::id));
+                user.begin(async move |client| {
+                    let ask = async |file| {
+                        if mode.is_some() {
+                            let set = SetAttr { mode, ..SetAttr::default() };
+                            client.set_attr(&Caller::root(), file, set).await.unwrap();
+                        }
+                        size_of(client, file).await
+                    };
+                    join_all(ids.into_iter().map(ask)).await
+                })
+            });
+            cluster.world.run_for(within);
+            for sizes in &mut sizes {
+                assert!(sizes.try_recv().unwrap() == vec![BYTES.len() as u64; count]);
+            }
+            for ((user, _), files) in users.into_iter().zip(files) {
+                user.run(cluster, async |_| drop(files));
+            }
+        });
+    }
+}
+
+/// While `writer` is parted from the object servers, it writes to `file` and may begin to close it.
+/// A reader asks after `meanwhile`, and they are reunited 5 s later.
+fn assert_seen_though_slow(
+    cluster: &mut Cluster,
+    [writer, reader]: [&User; 2],
+    (file, is_closing): (File, bool),
+    meanwhile: impl FnOnce(&mut Cluster),
+) {
+    const SIZE: u64 = 1 << 20;
+    let (id, objects) = (file.id(), cluster.hosts_of(Some(Role::Object)));
+    cluster.part(&[writer.host], &objects);
+    let _kept_open = writer.begin(async move |_| {
+        file.write(0, &[1; SIZE as usize]).await.unwrap();
+        if is_closing {
+            file.flush().await.unwrap();
+        }
+        file
+    });
+    cluster.world.run_for(100);
+    meanwhile(cluster);
+    let mut size = reader.begin(async move |client| size_of(client, id).await);
+    cluster.world.run_for(5000);
+    cluster.reunite(&[writer.host], &objects);
+    cluster.world.run_for(15_000);
+    assert_eq!(size.try_recv(), Ok(SIZE));
+}
+
+#[test]
+fn a_reader_waits_for_a_writer_whose_objects_are_slow_also_in_mid_close() {
+    for (is_closing, delay) in [(false, 2000), (true, 2000), (true, 27_000)] {
+        tell(|cluster, writer, reader| {
+            let file = (open_files(cluster, writer, 1).0.remove(0), is_closing);
+            assert_seen_though_slow(cluster, [writer, reader], file, |it| it.world.run_for(delay));
+        });
+    }
+}
+
+#[test]
+fn a_writer_in_mid_close_is_seen_though_another_shard_had_found_it_silent() {
+    tell(|cluster, writer, reader| {
+        let mut files = writer.run(cluster, write);
+        let (first, (last, _)) = (files[0].0.id(), files.pop().unwrap());
+        assert_seen_though_slow(cluster, [writer, reader], (last, true), |cluster| {
+            cost_of_stop(cluster, writer, reader, vec![first]);
+            cluster.world.run_for(2000);
+        });
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+#[test]
+fn a_writer_in_mid_close_is_seen_though_a_metadata_server_is_killed() {
+    for victim in 0..3 {
+        tell(|cluster, writer, reader| {
+            let file = (open_files(cluster, writer, 1).0.remove(0), true);
+            assert_seen_though_slow(cluster, [writer, reader], file, |cluster| {
+                cluster.kill(cluster.hosts_of(Some(Role::Meta))[victim]);
+                cluster.world.run_for(500);
+            });
         });
     }
 }

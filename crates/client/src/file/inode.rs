@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_data::{Data, FileData, Link, SegmentPage};
-use shoal_proto::lock::Release;
+use shoal_proto::lock::{LockKey, Release};
 use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
@@ -172,14 +172,20 @@ impl OpenInode {
     pub(super) async fn take_write_lock(&self) -> Result<(), Errno> {
         let Some(permit) = self.writing.lock().permit.clone() else { return Ok(()) };
         permit.query(Query::Write(permit.capability)).await?;
-        self.writing.lock().locked_at = permit.tenure.now();
+        let mut writing = self.writing.lock();
+        writing.locked_at = permit.tenure.now();
+        // The keeper asks for it, and the last writer may have closed meanwhile.
+        if writing.permit.is_none() {
+            let key = LockKey::Write(self.file);
+            permit.tenure.with_cache(|cache, _| cache.give_up(self.file.shard(), key));
+        }
         Ok(())
     }
 
     /// Makes the session's writes durable and visible. A failure repeats itself to every writer
     /// until all have closed, so a caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
-        self.commit_with(None).await
+        self.commit_with(None).await.map(drop)
     }
 
     /// The commit of a `close`, which takes the `Write` lock back with it. But a program that has
@@ -189,19 +195,26 @@ impl OpenInode {
             self.data.is_dirty() && !std::mem::replace(&mut self.writing.lock().has_parted, true);
         let gate = if is_first { Some(self.gate.write().await) } else { None };
         let drop_lock = |_| tenure.with_cache(|cache, _| cache.drop_write_lock(self.file));
-        self.commit_with(gate.as_ref().and_then(drop_lock)).await
+        let parting = gate.as_ref().and_then(drop_lock);
+        if !self.commit_with(parting).await?
+            && let Some(lock) = parting
+        {
+            tenure.session.release(self.file.shard(), vec![lock]);
+        }
+        Ok(())
     }
 
-    async fn commit_with(&self, parting: Option<Release>) -> Result<(), Errno> {
+    /// Returns whether other commits had left it anything to send.
+    async fn commit_with(&self, parting: Option<Release>) -> Result<bool, Errno> {
         let permit = {
             let mut writing = self.writing.lock();
             let permit = writing.permit.as_ref().filter(|_| self.is_unsettled_by(&writing));
-            let Some(permit) = permit.cloned() else { return Ok(()) };
+            let Some(permit) = permit.cloned() else { return Ok(false) };
             writing.commits += 1;
             Permit { parting, ..permit }
         };
         let _committing = Committing(&self.writing);
-        self.data.commit(&permit).await.map(drop)
+        self.data.commit(&permit).await.map(|attr| attr.is_some())
     }
 
     /// Whether a writer must [`commit`](Self::commit) before it leaves. It must also wait for
@@ -230,6 +243,10 @@ impl OpenInode {
         });
     }
 
+    pub(super) fn is_committing(&self) -> bool {
+        self.writing.lock().commits > 0
+    }
+
     /// Whether a reader is waiting for our commit.
     pub(super) fn is_recalled(&self) -> bool {
         self.writing.lock().is_recalled
@@ -240,10 +257,9 @@ impl OpenInode {
         self.data.is_dirty().then(|| self.writing.lock().written_at)
     }
 
-    /// For how long there have been writes that no commit is seeing to, as the keeper reckons it.
+    /// For how long there have been writes that the shard lacks, as the keeper reckons it.
     pub(super) fn dirty_for(&self, now: Time) -> Option<Duration> {
         let mut writing = self.writing.lock();
-        let is_dirty = writing.commits == 0 && self.data.is_dirty();
-        is_dirty.then(|| now - *writing.dirty_since.get_or_insert(now))
+        self.data.is_dirty().then(|| now - *writing.dirty_since.get_or_insert(now))
     }
 }

@@ -8,8 +8,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use shoal_proto::meta::{PAGE_ITEMS, Query};
-use shoal_proto::time::OPEN_REPORT_PERIOD;
-use shoal_proto::{Caller, FileId, ShardId};
+use shoal_proto::time::{LEASE, OPEN_REPORT_PERIOD, WRITER_SILENCE};
+use shoal_proto::{Caller, FileId, ShardId, Time};
 use tokio::time::{Instant, sleep_until};
 
 use super::inode::OpenInode;
@@ -29,11 +29,33 @@ enum Chore {
     Report(ShardId, Vec<FileId>),
 }
 
+/// When a writer that is committing shows that it lives, which it must even if it keeps no lease.
+struct Signs {
+    looked: Time,
+    /// The last sign to all shards, or the last time that none was called for.
+    quiet_since: Time,
+}
+
+impl Signs {
+    /// A reader that waits is told at every tick. Other shards are told if the commits drag on, or if
+    /// we have been stopped: they may have heard that we are silent.
+    fn due(&mut self, now: Time, open: &[Arc<OpenInode>]) -> BTreeSet<ShardId> {
+        let has_stopped = now - std::mem::replace(&mut self.looked, now) > LEASE;
+        let is_due = has_stopped || now - self.quiet_since >= WRITER_SILENCE / 2;
+        if is_due || !open.iter().any(|inode| inode.is_committing()) {
+            self.quiet_since = now;
+        }
+        let told = open.iter().filter(|it| it.is_recalled() || (is_due && it.is_committing()));
+        told.map(|inode| inode.file.shard()).collect()
+    }
+}
+
 /// Runs until the last file is closed, and its shard knows. Chores run side by side, so that a shard without a leader
 /// costs no lease with the others.
 pub async fn keep(tenure: Arc<Tenure>) {
     let mut next_report = tenure.now() + OPEN_REPORT_PERIOD;
     let mut next_tick = Instant::now() + TICK;
+    let mut signs = Signs { looked: tenure.now(), quiet_since: tenure.now() };
     let (mut begun, mut running) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
         tokio::select! {
@@ -51,9 +73,8 @@ pub async fn keep(tenure: Arc<Tenure>) {
         for shard in tenure.files.take_untold(tenure.now()) {
             tenure.with_cache(|cache, _| cache.hurry_releases(shard));
         }
-        // A sign of life for readers who wait. Unlike a request, a release passes every queue.
-        let waiting = open.iter().filter(|inode| inode.is_recalled()).map(|it| it.file.shard());
-        for shard in BTreeSet::from_iter(waiting) {
+        // Unlike a request, a release passes every queue.
+        for shard in signs.due(tenure.now(), &open) {
             tenure.session.release(shard, Vec::new());
         }
         let mut chores: Vec<_> = open.iter().filter_map(|inode| due(&tenure, inode)).collect();
@@ -68,11 +89,15 @@ pub async fn keep(tenure: Arc<Tenure>) {
 
 fn due(tenure: &Tenure, inode: &OpenInode) -> Option<Chore> {
     let (file, shard) = (inode.file, inode.file.shard());
-    // Only a request finds out that the relay has died.
-    if inode.is_recalled() {
-        return Some(Chore::Renew(shard));
-    }
-    if inode.dirty_for(tenure.now())? >= COMMIT_PERIOD {
+    let dirty_for = inode.dirty_for(tenure.now())?;
+    if inode.is_committing() {
+        // Most commits are over at once. In a checkpoint they are slow, but one more request for
+        // each file would make them slower.
+        let is_worth_keeping = dirty_for >= TICK && !tenure.session.is_in_crowd();
+        if !is_worth_keeping && !inode.is_recalled() {
+            return None;
+        }
+    } else if dirty_for >= COMMIT_PERIOD {
         return Some(Chore::Commit(file));
     }
     tenure.with_cache(|cache, now| match cache.holds_write_lock(file) {

@@ -35,7 +35,7 @@ impl Turn<'_, '_> {
             Task::Request { asker, change: Change::Commit { parting: Some(lock), .. }, .. }
                 if is_done =>
             {
-                self.leader.locks.release(asker.session, lock);
+                self.leader.locks.release(self.cx.now, asker.session, lock);
             }
             Task::Request { .. } => {}
         }
