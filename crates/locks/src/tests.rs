@@ -226,3 +226,28 @@ fn a_crowded_table_keeps_the_write_locks_of_a_writer_that_speaks_without_renewin
     let round = table.recall(at(20_000), WRITES, None);
     assert!(!table.is_clear(WRITES, round));
 }
+
+#[test]
+fn a_lapsed_writer_keeps_its_write_locks_when_it_loses_the_others() {
+    for is_owing in [false, true] {
+        let ((mut table, first), other) = (table_with_holder(), LockKey::Write(FileId(10)));
+        let stamp = table.grant(at(0), HOLDER, [WRITE, other]).unwrap().stamp;
+        if is_owing {
+            table.recall(at(1000), Scope::One(other), None);
+        }
+        let round = table.recall(at(1100), SCOPE, None);
+        assert!(table.is_clear(SCOPE, round));
+        let round = table.recall(at(1200), WRITES, None);
+        assert!(!table.is_clear(WRITES, round));
+        table.hear(at(1200), HOLDER, [WRITE, other].map(|key| Release { key, stamp }));
+        assert!(table.grant(at(2000), HOLDER, []).unwrap().epoch > first.stamp);
+    }
+}
+
+#[test]
+fn a_writer_that_was_given_up_learns_so_from_its_next_grant() {
+    let (mut table, _) = table_with_asked_writer();
+    pass_time(&mut table, 6500);
+    let grant = table.grant(at(7000), HOLDER, []).unwrap();
+    assert_eq!(grant.epoch, grant.stamp);
+}

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
-use shoal_proto::meta::SetAttr;
+use shoal_proto::meta::{Query, SetAttr};
 use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 
@@ -456,4 +457,50 @@ fn a_writer_in_mid_close_is_seen_though_a_metadata_server_is_killed() {
             });
         });
     }
+}
+
+/// There it keeps no lease.
+#[test]
+fn a_writer_whose_close_drags_on_in_a_checkpoint_is_seen() {
+    tell(|cluster, writer, reader| {
+        let hosts = Vec::from_iter((0..160).map(|it| cluster.world.add_host(format!("rank{it}"))));
+        let ranks = Vec::from_iter(hosts.into_iter().map(|host| User::start(cluster, host)));
+        for (number, rank) in ranks.iter().enumerate() {
+            let path = format!("/rank{number}");
+            rank.begin(async |client| drop(create_with_bytes(client, path).await));
+        }
+        cluster.world.run_for(20);
+        let file = (open_files(cluster, writer, 1).0.remove(0), true);
+        assert!(writer.run(cluster, async |client| client.session().is_in_crowd()));
+        assert_seen_though_slow(cluster, [writer, reader], file, |it| it.world.run_for(8000));
+    });
+}
+
+#[test]
+fn a_writer_is_seen_though_its_waits_for_a_lock_leave_no_room_for_its_renewals() {
+    tell(|cluster, writer, reader| {
+        let (family, mode) = (LockFamily::Fcntl, LockMode::Exclusive);
+        let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: 9 };
+        let gate = reader.run(cluster, async move |client| {
+            let gate = create_with_bytes(client, "/gate".into()).await;
+            gate.try_lock(lock).await.unwrap();
+            gate
+        });
+        let (file, files) = (gate.id(), writer.run(cluster, write));
+        let id = files.iter().map(|it| it.0.id()).find(|it| it.shard() != file.shard()).unwrap();
+        let _busy = writer.begin(async move |client| {
+            let wait = async |_| {
+                for _ in 0..12 {
+                    let query = Query::TestLock { file, lock, wait: true };
+                    client.query(file.shard(), &Caller::root(), query).await.unwrap();
+                }
+            };
+            join_all((0..5000).map(wait)).await;
+            files
+        });
+        cluster.world.run_for(8000);
+        let size = reader.run(cluster, async move |client| size_of(client, id).await);
+        assert_eq!(size, BYTES.len() as u64);
+        reader.run(cluster, async |_| drop(gate));
+    });
 }

@@ -29,7 +29,7 @@ enum Chore {
     Report(ShardId, Vec<FileId>),
 }
 
-/// When a writer that is committing shows that it lives, which it must even if it keeps no lease.
+/// When a writer shows that it lives. It may keep no lease, or its renewals may be held up.
 struct Signs {
     looked: Time,
     /// The last sign to all shards, or the last time that none was called for.
@@ -37,15 +37,15 @@ struct Signs {
 }
 
 impl Signs {
-    /// A reader that waits is told at every tick. Other shards are told if the commits drag on, or if
+    /// A reader that waits is told at every tick. Other shards are told if they lack our writes for long, or if
     /// we have been stopped: they may have heard that we are silent.
     fn due(&mut self, now: Time, open: &[Arc<OpenInode>]) -> BTreeSet<ShardId> {
         let has_stopped = now - std::mem::replace(&mut self.looked, now) > LEASE;
         let is_due = has_stopped || now - self.quiet_since >= WRITER_SILENCE / 2;
-        if is_due || !open.iter().any(|inode| inode.is_committing()) {
+        if is_due || !open.iter().any(|inode| inode.is_unsettled()) {
             self.quiet_since = now;
         }
-        let told = open.iter().filter(|it| it.is_recalled() || (is_due && it.is_committing()));
+        let told = open.iter().filter(|it| it.is_recalled() || (is_due && it.is_unsettled()));
         told.map(|inode| inode.file.shard()).collect()
     }
 }
@@ -93,7 +93,7 @@ fn due(tenure: &Tenure, inode: &OpenInode) -> Option<Chore> {
     if inode.is_committing() {
         // Most commits are over at once. In a checkpoint they are slow, but one more request for
         // each file would make them slower.
-        let is_worth_keeping = dirty_for >= TICK && !tenure.session.is_in_crowd();
+        let is_worth_keeping = dirty_for >= 2 * TICK && !tenure.session.is_in_crowd();
         if !is_worth_keeping && !inode.is_recalled() {
             return None;
         }
