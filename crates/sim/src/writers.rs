@@ -306,10 +306,10 @@ fn a_stuck_writer_is_waited_for_once_and_not_by_each_shard() {
     });
 }
 
-/// If there is nothing left for the close to commit, the shard hears of it a lease later.
+/// If there is nothing left for the close to commit, the shard hears of it only with the next request.
 #[test]
 fn nobody_waits_for_the_writer_of_a_closed_file() {
-    for (is_synced, since_close) in [(false, 0), (true, 1500)] {
+    for (is_synced, since_close) in [(false, 0), (true, 5500)] {
         tell(|cluster, writer, reader| {
             let (mut files, ids) = open_files(cluster, writer, 1);
             let file = files.remove(0);
@@ -466,10 +466,14 @@ fn a_writer_whose_close_drags_on_in_a_checkpoint_is_seen() {
         let hosts = Vec::from_iter((0..160).map(|it| cluster.world.add_host(format!("rank{it}"))));
         let ranks = Vec::from_iter(hosts.into_iter().map(|host| User::start(cluster, host)));
         for (number, rank) in ranks.iter().enumerate() {
-            let path = format!("/rank{number}");
-            rank.begin(async |client| drop(create_with_bytes(client, path).await));
+            rank.begin(async move |client| {
+                for step in 0..8 {
+                    create_with_bytes(client, format!("/rank{number}.{step}")).await;
+                    sleep(Duration::from_millis(200)).await;
+                }
+            });
         }
-        cluster.world.run_for(20);
+        cluster.world.run_for(1200);
         let file = (open_files(cluster, writer, 1).0.remove(0), true);
         assert!(writer.run(cluster, async |client| client.session().is_in_crowd()));
         assert_seen_though_slow(cluster, [writer, reader], file, |it| it.world.run_for(8000));

@@ -220,7 +220,7 @@ impl Cache {
         let lease = self.leases.entry(shard).or_default();
         lease.release(Release { key, stamp });
         if lease.untold() == PAGE_ITEMS {
-            self.hurry_releases(shard);
+            self.urgent.push(shard);
         }
         true
     }
@@ -230,11 +230,6 @@ impl Cache {
         let stamp = self.write_locks.remove(&file)?;
         self.leases.entry(file.shard()).or_default().ignore_grants_through(stamp);
         Some(Release { key: LockKey::Write(file), stamp })
-    }
-
-    /// Lets the releases for `shard` wait for a request no longer.
-    pub fn hurry_releases(&mut self, shard: ShardId) {
-        self.urgent.push(shard);
     }
 
     /// Releases to send along with a request to `shard`.

@@ -50,7 +50,7 @@ impl Signs {
     }
 }
 
-/// Runs until the last file is closed, and its shard knows. Chores run side by side, so that a shard without a leader
+/// Runs until the last file is closed. Chores run side by side, so that a shard without a leader
 /// costs no lease with the others.
 pub async fn keep(tenure: Arc<Tenure>) {
     let mut next_report = tenure.now() + OPEN_REPORT_PERIOD;
@@ -69,9 +69,6 @@ pub async fn keep(tenure: Arc<Tenure>) {
         let Some(open) = tenure.files.roll_call() else { return };
         if tenure.session.is_ended() {
             return;
-        }
-        for shard in tenure.files.take_untold(tenure.now()) {
-            tenure.with_cache(|cache, _| cache.hurry_releases(shard));
         }
         // Unlike a request, a release passes every queue.
         for shard in signs.due(tenure.now(), &open) {

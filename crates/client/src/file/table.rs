@@ -1,13 +1,11 @@
 //! Which files a session has open, and through how many handles.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Opened;
-use shoal_proto::time::LEASE;
-use shoal_proto::{Attr, Caller, FileId, HashMap, ShardId, Time};
+use shoal_proto::{Attr, Caller, FileId, HashMap, Time};
 
 use super::held::HandleId;
 use super::inode::{OpenInode, Permit};
@@ -21,9 +19,7 @@ pub struct OpenFiles(Mutex<Table>);
 #[derive(Default)]
 struct Table {
     rows: HashMap<FileId, Row>,
-    /// For each shard, when a file was last closed whose `Write` lock it was not told of.
-    untold: BTreeMap<ShardId, Time>,
-    /// Invariant: true while there are rows, or anything is untold.
+    /// Invariant: true while there are rows.
     has_keeper: bool,
     last_handle: HandleId,
     latest: Latest,
@@ -71,15 +67,8 @@ impl OpenFiles {
     /// Every open file. `None` dismisses the keeper, so that an idle client has no timer running.
     pub(super) fn roll_call(&self) -> Option<Vec<Arc<OpenInode>>> {
         let mut table = self.0.lock();
-        table.has_keeper = !table.rows.is_empty() || !table.untold.is_empty();
+        table.has_keeper = !table.rows.is_empty();
         table.has_keeper.then(|| table.rows.values().map(|row| row.inode.clone()).collect())
-    }
-
-    /// The shards that should now be told of closed files, if no request has done so. Otherwise
-    /// their readers would ask us, and wait if we had stopped.
-    pub(super) fn take_untold(&self, now: Time) -> Vec<ShardId> {
-        let untold = &mut self.0.lock().untold;
-        untold.extract_if(.., |_, closed| *closed + LEASE <= now).map(|(shard, _)| shard).collect()
     }
 }
 
@@ -123,15 +112,14 @@ impl Drop for Binding {
         let mut table = tenure.files.0.lock();
         let row = table.rows.get_mut(&file).expect("a row outlasts its handles");
         row.handles -= 1;
-        row.writers -= usize::from(self.permit.may_write());
-        let (handles, writers) = (row.handles, row.writers);
-        if self.permit.may_write() && writers == 0 {
-            self.inode.dismiss_writers();
-            if tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file))) {
-                table.untold.insert(file.shard(), tenure.now());
+        if self.permit.may_write() {
+            row.writers -= 1;
+            if row.writers == 0 {
+                self.inode.dismiss_writers();
+                tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file)));
             }
         }
-        if handles == 0 {
+        if row.handles == 0 {
             table.rows.remove(&file);
         }
     }
