@@ -127,3 +127,45 @@ That made us try several threads of one mount on one file, which the simulator c
 the cures none in 355,000 looks. A `stat` or `open` could be overtaken by another thread's commit *and* its close, so that the writes were
 neither in the answer nor unflushed; a session now remembers its latest commits (`file::latest`). And a `stat` took the larger of another
 client's appends and its own under way, not their sum.
+
+## Ask first
+
+**The problem.** On a machine whose host took a third of its CPU, two tests failed with no fault: a `stat` missed a live writer. We had
+written that off as a departure. With processes stopped at random for up to 1.2 s, one run in 16 failed so, and showed how. A writer whose lease had lapsed
+was given up *without being asked*. But a lapse proves little. The writer may have woken a moment ago, or be in a `close`, when it renews
+nothing. And one that was asked had only the rest of its lease to commit, however much it had written.
+
+| way | verdict |
+|---|---|
+| A longer lease for writers | It moves the limit, and cures neither the waking nor the slow commit. Not built. |
+| The relay judges silence, once for all shards | A busy client goes straight to the leaders, and so has many relays. Not built. |
+| **Ask, and count silence from the asking** (`locks::silence`) | Chosen. Any word counts, so a slow commit costs its reader time and not the answer. |
+
+A stuck writer now costs 1.5 s, not 1.1. Each shard would have paid that again, so the first to find out tells the others.
+
+**Closed files.** We had not asked because a closed file's lock stays with its shard until the client's next request. Now the commit of a `close` takes it
+back. That leaves files that were never written, or were synced before the close. We built both ways for those, and ran checkpoints of
+403,200 empty files from 19,200 clients, which are read back at once. One machine, in turns, nine rounds each; its host took about 6%.
+
+| median (range) | server CPU for a create, µs | slowest create, s | read back, s |
+|---|---|---|---|
+| before | 62 (53 to 69) | 1.30 (0.98 to 1.56) | 1.42 (1.16 to 1.69) |
+| tell the shard a second after the close (efedaad, removed in 599eec1) | 74 (62 to 79) | 1.24 (1.09 to 2.19) | 1.40 (1.18 to 2.04) |
+| **let the reader ask** | 64 (53 to 74) | 1.34 (1.09 to 1.58) | 2.23 (2.01 to 3.41) |
+
+We had guessed that the telling would cost 2 µs. Every such checkpoint would pay it, while the asking is paid only by who reads within 5 s. With files of 4 KiB, which
+have no lock left to tell of, a build just before the second row could not be told from the first: closes 4.08 s against 4.01, read back 3.73 against 3.67.
+
+**A review of the first version found seven bugs, and an eighth in their cure.** Each is now a story in `sim/src/writers.rs`, or a test of the table.
+
+| bug | cure |
+|---|---|
+| Two writers changed 1,200 of each other's files at once. The changes took all the slots, so the commits that they awaited were never sent. The old timeout had broken that after a second; now it took 15. | Some slots, and some of a relay's room, are for commits alone. |
+| Twelve dead clients cost one reader 1.5 s each. | Who has not spoken for 5 s is not asked. They can still add up to about 6 s just after their death. |
+| So a writer whose renewals were held up for 5 s was not asked either. | A writer with unflushed bytes speaks every 2.5 s, in a message that passes all queues. |
+| Word of a writer's silence stood for as long as its close lasted. | A client that finds it has been stopped speaks at once. |
+| A new leader never heard of a writer in mid-close: wrong in 7 of 18 trials, and before this work in all 18. | A commit that drags on keeps its lock, **but not in a checkpoint**, where that would be a million requests a second. |
+| A close beside an `fsync` never gave the lock back, and a crowded table forgot a writer that was speaking. | Both mended. |
+| A writer that is cut off from the object servers costs a reader 15 s for *each* file. | **Left so.** To stop waiting would hide its files that can be committed. |
+
+We also reasoned, and did not try, that the first bug can come back when a whole shard or relay is full (262,144 requests).
