@@ -156,7 +156,7 @@ back. That leaves files that were never written, or were synced before the close
 We had guessed that the telling would cost 2 µs. Every such checkpoint would pay it, while the asking is paid only by who reads within 5 s. With files of 4 KiB, which
 have no lock left to tell of, a build just before the second row could not be told from the first: closes 4.08 s against 4.01, read back 3.73 against 3.67.
 
-**A review of the first version found seven bugs, and an eighth in their cure.** Each is now a story in `sim/src/writers.rs`, or a test of the table.
+**A review of the first version found seven bugs, and an eighth in their cure.** Each that is cured is now a story in `sim/src/writers.rs`, or a test of the table.
 
 | bug | cure |
 |---|---|
@@ -167,5 +167,8 @@ have no lock left to tell of, a build just before the second row could not be to
 | A new leader never heard of a writer in mid-close: wrong in 7 of 18 trials, and before this work in all 18. | A commit that drags on keeps its lock, **but not in a checkpoint**, where that would be a million requests a second. |
 | A close beside an `fsync` never gave the lock back, and a crowded table forgot a writer that was speaking. | Both mended. |
 | A writer that is cut off from the object servers costs a reader 15 s for *each* file. | **Left so.** To stop waiting would hide its files that can be committed. |
+
+A second review found two wrong answers in those cures. The 5 s counted from a request's arrival, so a create that took 4 s used them up; now they count
+from its answer. And a lock that came after its close was given up though the file had been opened again.
 
 We also reasoned, and did not try, that the first bug can come back when a whole shard or relay is full (262,144 requests).

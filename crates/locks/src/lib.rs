@@ -209,6 +209,7 @@ impl LockTable {
             recalls: BTreeMap::new(),
             recall_at: now,
         });
+        lease.silence.note_reply(now);
         if !is_in_arrears {
             lease.ends = now + LEASE_WITH_DRIFT;
         }

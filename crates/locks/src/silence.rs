@@ -33,6 +33,11 @@ impl Silence {
         Self { since: now, stage: if is_owing { Stage::Asked(now) } else { Stage::Unasked } }
     }
 
+    /// The time for which it waited for the shard does not count against it.
+    pub fn note_reply(&mut self, now: Time) {
+        self.since = now;
+    }
+
     pub fn ask(&mut self, now: Time) {
         if self.stage == Stage::Unasked {
             self.stage = if self.is_long(now) { Stage::Known } else { Stage::Asked(now) };

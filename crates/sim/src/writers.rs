@@ -199,9 +199,7 @@ fn a_writer_that_is_asked_for_file_after_file_is_not_taken_for_silent() {
 fn a_reader_waits_for_a_commit_that_takes_its_shard_longer_than_a_lease() {
     tell(|cluster, writer, reader| {
         let (files, ids) = open_files(cluster, writer, 1);
-        for server in cluster.hosts_of(Some(Role::Meta)) {
-            cluster.servers[&server].drive.set_sync_time(1500);
-        }
+        set_sync_time(cluster, 1500);
         let size = reader.run(cluster, async move |client| size_of(client, ids[0]).await);
         assert_eq!(size, BYTES.len() as u64);
         writer.run(cluster, async |_| drop(files));
@@ -435,15 +433,23 @@ fn a_reader_waits_for_a_writer_whose_objects_are_slow_also_in_mid_close() {
 
 #[test]
 fn a_writer_in_mid_close_is_seen_though_another_shard_had_found_it_silent() {
-    tell(|cluster, writer, reader| {
-        let mut files = writer.run(cluster, write);
-        let (first, (last, _)) = (files[0].0.id(), files.pop().unwrap());
-        assert_seen_though_slow(cluster, [writer, reader], (last, true), |cluster| {
-            cost_of_stop(cluster, writer, reader, vec![first]);
-            cluster.world.run_for(2000);
+    for (is_crowded, since_waking) in [(false, 2000), (true, 200)] {
+        tell(|cluster, writer, reader| {
+            let make = |cluster: &mut Cluster| writer.run(cluster, write);
+            let mut files =
+                if is_crowded { in_crowd(cluster, writer, make) } else { make(cluster) };
+            let (first, (last, _)) = (files[0].0.id(), files.pop().unwrap());
+            let others = files.split_off(1);
+            writer
+                .run(cluster, async |_| join_all(others.into_iter().map(|it| it.0.close())).await);
+            cluster.world.run_for(3000);
+            assert_seen_though_slow(cluster, [writer, reader], (last, true), |cluster| {
+                cost_of_stop(cluster, writer, reader, vec![first]);
+                cluster.world.run_for(since_waking);
+            });
+            writer.run(cluster, async |_| drop(files));
         });
-        writer.run(cluster, async |_| drop(files));
-    });
+    }
 }
 
 #[test]
@@ -459,43 +465,78 @@ fn a_writer_in_mid_close_is_seen_though_a_metadata_server_is_killed() {
     }
 }
 
-/// There it keeps no lease.
+/// Has `act` make its files while many other sessions make theirs. So their writer keeps no lease
+/// while it commits.
+fn in_crowd<T>(cluster: &mut Cluster, writer: &User, act: impl FnOnce(&mut Cluster) -> T) -> T {
+    let hosts = Vec::from_iter((0..160).map(|it| cluster.world.add_host(format!("rank{it}"))));
+    let ranks = Vec::from_iter(hosts.into_iter().map(|host| User::start(cluster, host)));
+    for (number, rank) in ranks.iter().enumerate() {
+        rank.begin(async move |client| {
+            for step in 0..8 {
+                create_with_bytes(client, format!("/rank{number}.{step}")).await;
+                sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+    cluster.world.run_for(1200);
+    let made = act(cluster);
+    assert!(writer.run(cluster, async |client| client.session().is_in_crowd()));
+    cluster.world.run_for(3000);
+    made
+}
+
 #[test]
 fn a_writer_whose_close_drags_on_in_a_checkpoint_is_seen() {
     tell(|cluster, writer, reader| {
-        let hosts = Vec::from_iter((0..160).map(|it| cluster.world.add_host(format!("rank{it}"))));
-        let ranks = Vec::from_iter(hosts.into_iter().map(|host| User::start(cluster, host)));
-        for (number, rank) in ranks.iter().enumerate() {
-            rank.begin(async move |client| {
-                for step in 0..8 {
-                    create_with_bytes(client, format!("/rank{number}.{step}")).await;
-                    sleep(Duration::from_millis(200)).await;
-                }
-            });
-        }
-        cluster.world.run_for(1200);
-        let file = (open_files(cluster, writer, 1).0.remove(0), true);
-        assert!(writer.run(cluster, async |client| client.session().is_in_crowd()));
+        let file = (in_crowd(cluster, writer, |it| open_files(it, writer, 1).0.remove(0)), true);
         assert_seen_though_slow(cluster, [writer, reader], file, |it| it.world.run_for(8000));
     });
 }
 
 #[test]
+fn a_writer_is_not_taken_for_silent_because_its_create_was_slow() {
+    tell(|cluster, writer, reader| {
+        let first = in_crowd(cluster, writer, |it| open_files(it, writer, 1).0.remove(0));
+        writer.run(cluster, async |_| first.close().await.unwrap());
+        set_sync_time(cluster, 4000);
+        let file = writer.run(cluster, async |client| {
+            let flags = OpenFlags::WRITE.create_new(0o644);
+            client.paths(&Caller::root()).open("/late", flags).await.unwrap()
+        });
+        set_sync_time(cluster, 1);
+        assert_seen_though_slow(cluster, [writer, reader], (file, true), |it| {
+            it.world.run_for(1400)
+        });
+    });
+}
+
+const LOCK: FileLock = FileLock {
+    family: LockFamily::Fcntl,
+    mode: LockMode::Exclusive,
+    owner: 1,
+    pid: 1,
+    first: 0,
+    last: 9,
+};
+
+fn locked_file(cluster: &mut Cluster, holder: &User) -> File {
+    holder.run(cluster, async |client| {
+        let file = create_with_bytes(client, "/gate".into()).await;
+        file.try_lock(LOCK).await.unwrap();
+        file
+    })
+}
+
+#[test]
 fn a_writer_is_seen_though_its_waits_for_a_lock_leave_no_room_for_its_renewals() {
     tell(|cluster, writer, reader| {
-        let (family, mode) = (LockFamily::Fcntl, LockMode::Exclusive);
-        let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: 9 };
-        let gate = reader.run(cluster, async move |client| {
-            let gate = create_with_bytes(client, "/gate".into()).await;
-            gate.try_lock(lock).await.unwrap();
-            gate
-        });
+        let gate = locked_file(cluster, reader);
         let (file, files) = (gate.id(), writer.run(cluster, write));
         let id = files.iter().map(|it| it.0.id()).find(|it| it.shard() != file.shard()).unwrap();
         let _busy = writer.begin(async move |client| {
             let wait = async |_| {
                 for _ in 0..12 {
-                    let query = Query::TestLock { file, lock, wait: true };
+                    let query = Query::TestLock { file, lock: LOCK, wait: true };
                     client.query(file.shard(), &Caller::root(), query).await.unwrap();
                 }
             };
@@ -506,5 +547,66 @@ fn a_writer_is_seen_though_its_waits_for_a_lock_leave_no_room_for_its_renewals()
         let size = reader.run(cluster, async move |client| size_of(client, id).await);
         assert_eq!(size, BYTES.len() as u64);
         reader.run(cluster, async |_| drop(gate));
+    });
+}
+
+fn set_sync_time(cluster: &mut Cluster, time: Millis) {
+    for server in cluster.hosts_of(Some(Role::Meta)) {
+        cluster.servers[&server].drive.set_sync_time(time);
+    }
+}
+
+/// The relay turns away the request for the lock that a slow close makes, and takes its commit.
+/// When that request is repeated, the file is open again.
+#[test]
+fn a_lock_that_comes_after_the_close_does_not_end_that_of_the_next_open() {
+    const SIZE: u64 = BYTES.len() as u64;
+    tell(|cluster, writer, reader| {
+        let gate = locked_file(cluster, reader);
+        let (held, log) = (gate.id(), open_files(cluster, writer, 1).0.remove(0));
+        let id = log.id();
+        let (written, seen) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+        let (size, checked) = (written.clone(), seen.clone());
+        set_sync_time(cluster, 950);
+        let _done = writer.begin(async move |client| {
+            let root = Caller::root();
+            let wait = async |_| {
+                sleep(Duration::from_millis(30)).await;
+                let query = Query::TestLock { file: held, lock: LOCK, wait: true };
+                client.query(held.shard(), &root, query).await.unwrap();
+            };
+            let work = async {
+                log.close().await.unwrap();
+                let log = client.paths(&root).open("/0", OpenFlags::WRITE).await.unwrap();
+                for end in SIZE..SIZE + 60 {
+                    log.write(end, b".").await.unwrap();
+                    size.set(end + 1);
+                    while checked.get() <= end {
+                        // Any request will do.
+                        let query = Query::Xattrs(held);
+                        client.query(id.shard(), &root, query).await.unwrap();
+                        sleep(Duration::from_millis(5)).await;
+                    }
+                }
+            };
+            tokio::join!(join_all((0..4100).map(wait)), work);
+        });
+        let mut missed = reader.begin(async move |client| {
+            let mut missed = 0;
+            while seen.get() < SIZE + 60 {
+                let least = written.get();
+                sleep(Duration::from_millis(80)).await;
+                if least > seen.get() {
+                    missed += usize::from(size_of(client, id).await < least);
+                    seen.set(least);
+                }
+            }
+            missed
+        });
+        cluster.world.run_for(200);
+        set_sync_time(cluster, 1);
+        cluster.world.run_for(15_000);
+        reader.run(cluster, async |_| drop(gate));
+        assert_eq!(missed.try_recv(), Ok(0));
     });
 }

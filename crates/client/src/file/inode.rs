@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_data::{Data, FileData, Link, SegmentPage};
-use shoal_proto::lock::{LockKey, Release};
+use shoal_proto::lock::Release;
 use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
 use tokio::sync::{RwLock, RwLockReadGuard};
@@ -172,13 +172,7 @@ impl OpenInode {
     pub(super) async fn take_write_lock(&self) -> Result<(), Errno> {
         let Some(permit) = self.writing.lock().permit.clone() else { return Ok(()) };
         permit.query(Query::Write(permit.capability)).await?;
-        let mut writing = self.writing.lock();
-        writing.locked_at = permit.tenure.now();
-        // The keeper asks for it, and the last writer may have closed meanwhile.
-        if writing.permit.is_none() {
-            let key = LockKey::Write(self.file);
-            permit.tenure.with_cache(|cache, _| cache.give_up(self.file.shard(), key));
-        }
+        self.writing.lock().locked_at = permit.tenure.now();
         Ok(())
     }
 

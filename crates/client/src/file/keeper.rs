@@ -123,6 +123,7 @@ async fn run(tenure: &Tenure, chore: Chore) -> Chore {
         Chore::Relock(file) => {
             if let Some(inode) = tenure.files.get(*file) {
                 let _due_again = inode.take_write_lock().await;
+                tenure.files.unlock_if_closed(tenure, *file);
             }
         }
         Chore::Renew(shard) => drop(renew(*shard, Vec::new()).await),

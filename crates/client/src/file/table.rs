@@ -64,6 +64,14 @@ impl OpenFiles {
         }
     }
 
+    /// Gives up a `Write` lock that may have come after the file's last writer had closed it.
+    pub(super) fn unlock_if_closed(&self, tenure: &Tenure, file: FileId) {
+        let table = self.0.lock();
+        if table.rows.get(&file).is_none_or(|row| row.writers == 0) {
+            tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file)));
+        }
+    }
+
     /// Every open file. `None` dismisses the keeper, so that an idle client has no timer running.
     pub(super) fn roll_call(&self) -> Option<Vec<Arc<OpenInode>>> {
         let mut table = self.0.lock();
