@@ -92,3 +92,11 @@ to the directory.
   mount: a reader saw one appended record twice and missed another. The client showed its own
   unflushed append at the offset it expected, and another client's commit got there first. Now a
   read commits pending appends, and is never shown one that has no place yet.
+
+## A stat that is overtaken
+
+Simulator seed 2,601,417, one of 5,123 new ones, had a `stat` give a file's mode from before a `chmod`, with its size from after a later write.
+The answer had been slow, and meanwhile another thread had opened the file. We put the newer size into the older answer, so that no thread
+would see the file shrink. Now all the attributes come from the newer one. The client's own unflushed writes could do the same. They can follow another
+client's `chmod` only under a new `Write` lock, so a `stat` that such a lock has overtaken asks again, three times at most.
+A `chmod` and a write by other threads of the *same* client can still both overtake it, and show only the write.

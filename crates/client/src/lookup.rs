@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
-use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId};
+use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId, Time};
 
 use crate::Client;
 use crate::request::unpack;
@@ -13,6 +13,8 @@ use crate::request::unpack;
 /// How often a name is looked up again because its inode went in between. Each time, somebody
 /// else has completed a change of that name, so only a dangling name should ever use them up.
 pub(crate) const RACES: usize = 100;
+/// How often a `stat` asks while other threads' writes overtake it. They need never stop.
+const OVERTAKINGS: usize = 4;
 
 /// What callers may share a request for.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -47,10 +49,12 @@ impl Client {
 
     /// The attributes of what `name` stands for, as `lstat` gives them.
     pub async fn stat_at(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Attr, Errno> {
-        for _ in 0..RACES {
+        for tries in 1..=RACES {
+            let asked = self.current().now();
             let node = self.node_at(caller, dir, name, Intent::Stat).await?;
             match self.complete(caller, node.attr).await {
                 Err(Errno::Stale) => {}
+                Ok(attr) if tries < OVERTAKINGS && self.is_overtaken(asked, &attr) => {}
                 result => return result,
             }
         }
@@ -59,8 +63,21 @@ impl Client {
 
     /// An inode's attributes, with every client's writes so far.
     pub async fn stat(&self, caller: &Caller, file: FileId) -> Result<Attr, Errno> {
-        let node = self.node(caller, file, Intent::Stat).await?;
-        self.complete(caller, node.attr).await
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let asked = self.current().now();
+            let node = self.node(caller, file, Intent::Stat).await?;
+            let attr = self.complete(caller, node.attr).await?;
+            if tries == OVERTAKINGS || !self.is_overtaken(asked, &attr) {
+                return Ok(attr);
+            }
+        }
+    }
+
+    /// Whether its size may count a write of another thread that came after a `chmod` which it lacks.
+    fn is_overtaken(&self, asked: Time, attr: &Attr) -> bool {
+        self.current().files.get(attr.file).is_some_and(|open| open.has_relocked_since(asked))
     }
 
     /// A directory's stripes, its home first. The `size` of each is its number of names.

@@ -82,7 +82,7 @@ impl State {
     }
 
     fn size(&self) -> u64 {
-        let committed = self.committed.size;
+        let committed = self.committed.attr.size;
         match self.unflushed {
             Unflushed::Sent { size, .. } => committed.max(size),
             _ => self.visible().map_or(committed, |batch| batch.size(committed)),
@@ -91,8 +91,8 @@ impl State {
 
     fn is_size_in_doubt(&self) -> bool {
         let Unflushed::Sent { size, version, mode } = self.unflushed else { return false };
-        version < self.committed.version
-            && (mode == CommitMode::Append || size > self.committed.size)
+        version < self.committed.attr.version
+            && (mode == CommitMode::Append || size > self.committed.attr.size)
     }
 }
 
@@ -127,6 +127,17 @@ impl FileData {
     pub async fn follow_truncation(&self, attr: &Attr) {
         self.refresh(attr, None);
         drop(self.turn.write().await);
+    }
+
+    /// Adds our unflushed writes to the size in `attr`. If we know of a later version, all the rest is that one's too, or it
+    /// could tell of a state that never was. But the links stay, as it may have been found by a name.
+    pub fn reconcile(&self, attr: &mut Attr) {
+        self.refresh(attr, None);
+        let state = self.state.lock();
+        if state.committed.attr.version > attr.version {
+            *attr = Attr { links: attr.links, ..state.committed.attr.clone() };
+        }
+        attr.size = state.size();
     }
 
     /// The size, with this client's unflushed writes.
@@ -169,7 +180,7 @@ impl FileData {
         let (_turn, batch) = self.batch(link, CommitMode::Append).await?;
         let offset = batch.claim_tail(bytes.len() as u64);
         batch.write(offset, bytes).await?;
-        Ok(self.state.lock().committed.size + offset)
+        Ok(self.state.lock().committed.attr.size + offset)
     }
 
     /// Makes a hole. The size stays.
@@ -200,7 +211,7 @@ impl FileData {
             let batch = {
                 let mut state = self.state.lock();
                 state.batch()?.unwrap_or_else(|| {
-                    let layout = state.committed.layout;
+                    let layout = state.committed.attr.layout;
                     let batch = Batch::new(&self.data, link.capability(), layout, mode);
                     state.unflushed = Unflushed::Open(batch.clone());
                     batch

@@ -1,19 +1,17 @@
-//! What a client knows of a file as committed: its size, and some segments of one version.
+//! What a client knows of a file as committed: its attributes, and some segments of one version.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use shoal_proto::Attr;
-use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES, Segment};
+use shoal_proto::data::{Extent, SEGMENT_BYTES, Segment};
 
 /// More segments than this are not kept for one file.
 const MOST_KEPT: usize = 128;
 
 pub struct Segments {
-    pub version: u64,
-    pub size: u64,
-    pub layout: Layout,
-    /// By index. Invariant: all are of `version`, so that no read mixes two commits.
+    pub attr: Attr,
+    /// By index. Invariant: all are of that version, so that no read mixes two commits.
     known: BTreeMap<u64, Vec<Extent>>,
 }
 
@@ -39,19 +37,19 @@ pub fn clip(extents: &[Extent], range: &Range<u64>) -> impl Iterator<Item = Exte
 
 impl Segments {
     pub fn new(attr: &Attr) -> Self {
-        Self { version: attr.version, size: attr.size, layout: attr.layout, known: BTreeMap::new() }
+        Self { attr: attr.clone(), known: BTreeMap::new() }
     }
 
     /// Takes in attributes, and with them all the segments with an index in `span`. Replies
     /// overtake each other, so those of an older version are ignored.
     pub fn learn(&mut self, attr: &Attr, span: Range<u64>, segments: Vec<Segment>) {
-        if attr.version < self.version {
+        if attr.version < self.attr.version {
             return;
         }
-        if attr.version > self.version || self.known.len() > MOST_KEPT {
+        if attr.version > self.attr.version || self.known.len() > MOST_KEPT {
             *self = Self::new(attr);
         }
-        self.layout = attr.layout;
+        self.attr.layout = attr.layout;
         self.known.extend(span.map(|index| (index, Vec::new())));
         self.known.extend(segments.into_iter().map(|segment| (segment.index, segment.extents)));
     }
@@ -63,7 +61,7 @@ impl Segments {
 
     /// The extents within `range`, if all are known.
     pub fn extents(&self, range: &Range<u64>) -> Option<Vec<Extent>> {
-        let range = range.start..range.end.min(self.size);
+        let range = range.start..range.end.min(self.attr.size);
         let mut extents = Vec::new();
         if !range.is_empty() {
             for index in indexes(&range) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
@@ -609,4 +610,33 @@ fn a_lock_that_comes_after_the_close_does_not_end_that_of_the_next_open() {
         reader.run(cluster, async |_| drop(gate));
         assert_eq!(missed.try_recv(), Ok(0));
     });
+}
+
+/// The `stat` has its answer, but its thread does not run until a `chmod` and a later write are done.
+#[test]
+fn a_stat_that_is_overtaken_does_not_give_an_old_mode_with_a_new_size() {
+    for is_own_write in [false, true] {
+        tell(|cluster, other, user| {
+            let (files, ids) = open_files(cluster, other, 1);
+            let (file, other) = (ids[0], other.run(cluster, async |client| client.clone()));
+            let seen = user.run(cluster, async move |client| {
+                let root = Caller::root();
+                files[0].sync().await.unwrap();
+                let mut stat = std::pin::pin!(client.stat(&root, file));
+                for _until_it_is_sent in 0..3 {
+                    assert!(stat.as_mut().now_or_never().is_none());
+                }
+                sleep(Duration::from_millis(500)).await;
+
+                let set = SetAttr { mode: Some(0o600), ..SetAttr::default() };
+                other.set_attr(&root, file, set).await.unwrap();
+                let writer = if is_own_write { client } else { &other };
+                let written = writer.open(&root, file, OpenFlags::WRITE).await.unwrap();
+                written.append(BYTES).await.unwrap();
+                let _open = client.open(&root, file, OpenFlags::READ).await.unwrap();
+                stat.await.map(|attr| (attr.access.mode, attr.size / BYTES.len() as u64))
+            });
+            assert!(matches!(seen, Ok((0o644 | 0o600, 1) | (0o600, 2))), "{seen:?}");
+        });
+    }
 }

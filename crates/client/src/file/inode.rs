@@ -237,6 +237,13 @@ impl OpenInode {
         });
     }
 
+    /// Whether our unflushed writes may follow a change that another client made after `time`. Such a
+    /// change would have called the lock back.
+    pub fn has_relocked_since(&self, time: Time) -> bool {
+        let locked_at = self.writing.lock().locked_at;
+        locked_at > time && self.data.is_dirty()
+    }
+
     pub(super) fn is_committing(&self) -> bool {
         self.writing.lock().commits > 0
     }

@@ -55,8 +55,7 @@ impl OpenFiles {
         let written = inode.as_ref().and_then(|inode| inode.unflushed_write());
         self.0.lock().latest.catch_up(attr);
         if let Some(inode) = inode {
-            inode.data.refresh(attr, None);
-            attr.size = inode.data.size();
+            inode.data.reconcile(attr);
             if let Some(written) = written {
                 attr.modified = attr.modified.max(written);
                 attr.changed = attr.changed.max(written);

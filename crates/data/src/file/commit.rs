@@ -18,7 +18,7 @@ impl FileData {
         let batch = {
             let mut state = self.state.lock();
             let Some(batch) = state.batch()? else { return Ok(None) };
-            let (size, version) = (state.size(), state.committed.version);
+            let (size, version) = (state.size(), state.committed.attr.version);
             state.unflushed = Unflushed::Sent { size, version, mode: batch.mode() };
             batch
         };
@@ -95,7 +95,7 @@ impl FileData {
     /// Moves a commit's inline bytes into an object.
     async fn spill(&self, link: &impl Link, commit: &mut Commit) -> Result<(), Errno> {
         let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
-        let layout = self.state.lock().committed.layout;
+        let layout = self.state.lock().committed.attr.layout;
         let batch = self.copy(link, layout, commit.mode, &inline).await?;
         batch.send().await;
         let spilled = batch.finish().await;

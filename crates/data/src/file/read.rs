@@ -94,7 +94,7 @@ impl FileData {
         {
             let known = &self.state.lock().committed;
             if let Some(extents) = known.extents(range) {
-                return Ok((known.size, extents));
+                return Ok((known.attr.size, extents));
             }
         }
         let Range { start: mut first, end } = segments::indexes(range);
