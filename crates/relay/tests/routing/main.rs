@@ -10,9 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
 use shoal_proto::lock::{FileLock, LockFamily, LockKey, LockMode, Release, Stamp};
-use shoal_proto::meta::{Answer, Body, Change, FromShard, NewNode, Query, Refusal, XattrMode};
+use shoal_proto::meta::{
+    Answer, Body, Change, Commit, CommitMode, FromShard, NewNode, Query, Refusal, XattrMode,
+};
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
-use shoal_proto::{Caller, Errno, FileId, Kind, Name, NodeId, ShardId, Slot, Term};
+use shoal_proto::{
+    Caller, CapabilityKey, Errno, FileId, Kind, Name, NodeId, Rights, ShardId, Slot, Term,
+};
 use shoal_relay::{Haste, Inbound, Outbound};
 use shoal_rpc::PATIENCE;
 use shoal_session::{Outcome, Session};
@@ -279,18 +283,33 @@ async fn an_abandoned_change_keeps_its_slot_until_it_is_answered() {
 #[tokio::test(start_paused = true)]
 async fn a_change_waits_for_a_slot_and_holds_up_no_other_shard() {
     let (mut world, session) = start().await;
-    let (_calls, mut held) =
-        (Vec::from_iter((0..=Slot::COUNT).map(|_| change(&session, SHARD))), Vec::new());
-    for _ in 0..Slot::COUNT {
-        held.push(world.next().await);
+    let capability = CapabilityKey([0; 32]).issue(session.id(), FileId::ROOT, Rights::WRITE);
+    let commit = |_| {
+        let (mode, (holes, extents)) = (CommitMode::Write, Default::default());
+        let commit = Commit { mode, holes, extents, min_size: 0, abandon_below: 0 };
+        let change = Change::Commit { capability, commit, parting: None };
+        session.change(SHARD, Caller::root(), Vec::new(), change)
+    };
+    let is_commit =
+        |it: &Delivery| matches!(it.request().1.body, Body::Change(_, Change::Commit { .. }));
+
+    // The last 32 slots are for commits alone.
+    let _changes = Vec::from_iter((0..=Slot::COUNT - 32).map(|_| change(&session, SHARD)));
+    let (_commits, mut held) = (Vec::from_iter((0..=32).map(commit)), Vec::new());
+    for number in 0..Slot::COUNT {
+        let call = world.next().await;
+        assert_eq!((slot(&call), is_commit(&call)), (Slot(number), number >= Slot::COUNT - 32));
+        held.push(call);
     }
     let _elsewhere = change(&session, ShardId(2));
     assert_eq!(world.next().await.shard, ShardId(2));
 
-    world.reply(&held[7], Ok(Answer::Done));
-    let parked = world.next().await;
-    assert_eq!(slot(&parked), slot(&held[7]));
-    assert!(parked.request().1.seq > held[7].request().1.seq);
+    for freed in [&held[250], &held[7]] {
+        world.reply(freed, Ok(Answer::Done));
+        let parked = world.next().await;
+        assert_eq!((slot(&parked), is_commit(&parked)), (slot(freed), is_commit(freed)));
+        assert!(parked.request().1.seq > freed.request().1.seq);
+    }
 }
 
 #[tokio::test(start_paused = true)]
