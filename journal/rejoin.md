@@ -119,10 +119,10 @@ removed in mid-loan, and each cost 10 s of silence and a fresh start. A leaver n
 - **A search that lies in wait** (`ambush.rs`). Each fault follows a change of term or membership within 70 ms, one member sleeps through
   moves, nodes disagree on the placement, and a disk may be damaged as soon as the last counts as sound. On the first version it found
   both losses unaided, but only in 1 and 2 seeds of 800: reading the code had been quicker. As built, 4,800 seeds find nothing.
-- **Its first bound was wrong.** Five of 4,800 seeds had not settled a minute after the faults ended. The four that we traced were sending
+- **A few seeds miss its bound.** Five of 4,800 seeds had not settled a minute after the faults ended. The four that we traced were sending
   tables of thousands of lines in pieces of 512 bytes over a lossy link, and took 61 to 101 s. In two a handover had thrown a snapshot away,
-  so a leader now finishes sending first. Four seeds would still miss the minute (63 to 73 s). The test now requires appends within the
-  minute, and allows the last copy 20 ms more for each line.
+  so a leader now finishes sending first. Four seeds would still miss the minute (63 to 73 s). For a while the test allowed 20 ms more for
+  each line. That hid a real miss, so the minute is back: the seeds of `make test` keep it, and a wide search will fail on those few.
 - **The harness had grown kinder.** It now plays the managers' part, and did so for the older searches too. They pass 1,000 seeds each without
   that, and run so again. One older story does need the map, since the rule that it was written for is gone: that of the former members on empty disks.
 - **A kept seed guards nothing for long.** Seed 2487 passed with its bug put back, because other messages had shifted its draws. It has a story now.

@@ -190,9 +190,7 @@ impl Ambush {
         self.cluster.place(&self.members);
         let (healed, stuck_at) = (self.cluster.now, self.cluster.acknowledged);
         self.cluster.run_until(|it| it.acknowledged > stuck_at);
-        // A few tables may have to be sent one after another, and pieces are tiny here.
-        let transfers = Duration::from_millis(20 * stuck_at);
-        self.cluster.settle_by(healed + PATIENCE + transfers);
+        self.cluster.settle_by(healed + PATIENCE);
     }
 }
 
