@@ -1,0 +1,113 @@
+//! When a replica stands for election, and for whom it may vote.
+//!
+//! raft-rs is never ticked. Its timers count ticks, which a paused process misses, and draw their
+//! jitter from the operating system; ours read the clock and a seed.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use shoal_proto::{NodeId, Time};
+use shoal_state_machine::Succession;
+
+use super::leader::Leadership;
+use super::{Consensus, message, timing};
+use crate::message::{Kind, Raft};
+
+impl Consensus {
+    pub(super) fn handle_raft(&mut self, now: Time, from: NodeId, raft: Raft) {
+        let is_free = now >= self.promised_until && self.leadership.is_none();
+        let is_acceptable = match raft.kind {
+            _ if !raft.is_well_formed() => false,
+            Kind::Append => return self.handle_append(now, from, raft),
+            Kind::AppendReply => {
+                raft.term != self.raft.term || raft.position.index <= self.last().index
+            }
+            Kind::PreVote | Kind::Vote => is_free && self.reaches_floor(raft.position),
+            Kind::HandoverVote => self.reaches_floor(raft.position),
+            Kind::PreVoteReply | Kind::VoteReply => true,
+            Kind::TakeOver => self.may_stand(),
+        };
+        if !is_acceptable {
+            return;
+        }
+        match raft.kind {
+            Kind::Vote => self.break_tie(now, from, &raft),
+            Kind::VoteReply => self.note_free_voter(now, raft.free_for),
+            _ => {}
+        }
+        self.step(now, from, raft.unpack());
+    }
+
+    /// The two who are left of three may stand at the same moment, and each refuse the other. The
+    /// one that the other can vote for then stands again soon, and not after another timeout.
+    fn break_tie(&mut self, now: Time, rival: NodeId, request: &Raft) {
+        let is_tied = self.raft.state == StateRole::Candidate && request.term == self.raft.term;
+        if is_tied && (self.last(), self.me) > (request.position, rival) {
+            self.next_campaign = now + timing::draw(&mut self.rng, timing::CANVASS);
+        }
+    }
+
+    /// Every majority that confirmed an earlier leader has a member among the voters, or this
+    /// replica. So that leader's lease was over by the latest end of their promises.
+    fn note_free_voter(&mut self, now: Time, free_for: Duration) {
+        // The voter's clock may be 5% fast, and this one 5% slow.
+        let freed = Time(now.0.saturating_sub(free_for / 10 * 9));
+        self.succession.vacant_since = self.succession.vacant_since.max(freed);
+    }
+
+    /// For a leader.
+    pub fn succession(&self) -> Succession {
+        self.succession
+    }
+
+    pub(super) fn tick_election(&mut self, now: Time) {
+        if self.leadership.is_some() || now < self.next_campaign {
+            return;
+        }
+        self.next_campaign = now + timing::draw(&mut self.rng, timing::CANVASS);
+        // Syncing first keeps a stalled disk from standing, and a slow one from cutting short its
+        // own election.
+        let is_settled = self.raft.store().is_synced()
+            && self.raft.raft_log.unstable_entries().is_empty()
+            && self.applied.position.index == self.raft.raft_log.committed;
+        if now >= self.promised_until && is_settled && self.may_stand() {
+            self.step(now, self.me, message(MessageType::MsgHup, 0));
+        }
+    }
+
+    fn may_stand(&self) -> bool {
+        let has_synced_snapshot = self.raft.raft_log.applied >= self.raft.store().base().index;
+        self.raft.promotable()
+            && self.is_whole()
+            && has_synced_snapshot
+            && self.raft.snap().is_none()
+    }
+
+    /// Keeps our own state in step with the role and the ballot that raft-rs has.
+    pub(super) fn note_role(&mut self, now: Time) {
+        let (term, is_leader) = (self.raft.term, self.raft.state == StateRole::Leader);
+        let has_left = self.leadership.take_if(|it| !is_leader || it.term != term).is_some();
+        if has_left {
+            // Its own lease rested on it until now.
+            self.promised_until = self.promised_until.max(now);
+        }
+        if is_leader && self.leadership.is_none() {
+            // A promise that still runs was made to a leader that has handed over.
+            let vacant_since = self.succession.vacant_since.max(self.promised_until.min(now));
+            self.succession = Succession { vacant_since, is_handover: now < self.promised_until };
+            tracing::info!(group = %self.group, term, "elected");
+            metrics::counter!("shoal_elections_total").increment(1);
+            self.leadership = Some(Leadership::new(now, self.last()));
+            self.failed_elections = 0;
+        }
+        let ballot = (term, self.raft.vote);
+        let has_voted = std::mem::replace(&mut self.ballot, ballot) != ballot && ballot.1 != 0;
+        if has_left || has_voted {
+            // An election takes two syncs. Each that fails allows longer, in case disks are slow.
+            self.failed_elections = (self.failed_elections + 1).min(4);
+            let timeout = timing::draw(&mut self.rng, timing::ELECTION);
+            self.next_campaign = now + timeout * self.failed_elections;
+        }
+    }
+}

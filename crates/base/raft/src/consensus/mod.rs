@@ -1,0 +1,500 @@
+//! One member of one Raft group: raft-rs, and the rules that we keep around it.
+//!
+//! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
+//! `election`, `leader`, `follower`, `standing` and `salvage`.
+
+mod election;
+mod follower;
+mod leader;
+mod log;
+mod outbox;
+mod rejoin;
+mod reshape;
+mod salvage;
+mod snapshot;
+mod standing;
+pub mod timing;
+mod yielding;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use raft::StateRole;
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
+use shoal_proto::{NodeId, Term, Time, codec};
+use shoal_state_machine::{Store, Succession};
+
+use self::leader::Leadership;
+use self::log::{CachedLog, Horizon};
+use self::outbox::Outbox;
+use self::rejoin::Inquiry;
+use self::reshape::Change;
+use self::salvage::{Loan, Salvage};
+use self::snapshot::Incoming;
+use self::yielding::Yielding;
+use crate::disk::{Applied, Disk, Entry, Membership, Position, Table};
+use crate::message::{Body, Incarnation, Kind, Message, Raft};
+use crate::{GroupId, Placement, Setup, Status, Wait};
+
+/// The most that one append carries, unless a single entry is larger.
+const APPEND_BYTES: u64 = 512 << 10;
+/// How many appends may be on their way to a follower. When all are, the next grows larger.
+const APPENDS_IN_FLIGHT: usize = 32;
+/// About as much as a turn applies: a few milliseconds' worth.
+const APPLY_BYTES: usize = 128 << 10;
+/// With this much proposed and not yet applied, a leader takes no more work.
+const UNAPPLIED_BYTES: usize = 16 << 20;
+
+/// Sizes that a simulation shrinks, to reach with little data what a server reaches with much.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The size of one piece of a snapshot.
+    pub piece_bytes: usize,
+    /// How much of the log is kept for a member that is away, to spare it a snapshot.
+    pub spare_log_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { piece_bytes: 1 << 20, spare_log_bytes: 64 << 20 }
+    }
+}
+
+pub struct Consensus {
+    group: GroupId,
+    me: NodeId,
+    limits: Limits,
+    rng: fastrand::Rng,
+    raft: raft::Raft<CachedLog>,
+    disk: Arc<dyn Disk>,
+    table: Box<dyn Table>,
+    applied: Applied,
+    outbox: Outbox,
+    placement: Option<Placement>,
+    /// The latest membership that the managers have told of.
+    hearsay: Membership,
+    leadership: Option<Leadership>,
+    incoming: Option<Incoming>,
+
+    /// Present until the replica has made up for whatever its restart may have cost it.
+    inquiry: Option<Inquiry>,
+    next_question: Time,
+    /// Who has asked, and what must be applied before they are answered.
+    questions: BTreeMap<NodeId, u64>,
+    has_lost_a_disk: bool,
+    /// Present if the log has lost its table. The replica is then in doubt until it is retired.
+    salvage: Option<Salvage>,
+    loans: BTreeMap<NodeId, Loan>,
+    /// Its table has been emptied or borrowed, and it must be opened afresh.
+    is_retired: bool,
+
+    /// Until then it elects nobody, itself included: a leader's lease rests on that.
+    promised_until: Time,
+    /// No other leader's lease has rested since then on any who voted for this replica.
+    succession: Succession,
+    next_campaign: Time,
+    /// The term and the vote, as last noted.
+    ballot: (u64, u64),
+    failed_elections: u32,
+
+    everyone_has: u64,
+    horizon: Horizon,
+    next_housekeeping: Time,
+    /// Since when the table has taken no entries.
+    backlogged_since: Option<Time>,
+    yielding: Yielding,
+}
+
+impl Consensus {
+    pub fn open(now: Time, setup: &Setup, seed: u64) -> Self {
+        let table = setup.disk.table(setup.group);
+        let applied = table.recover();
+        let (log, orphan) =
+            CachedLog::open(setup.disk.log(setup.group, setup.waker.clone()), &applied);
+        let config = raft::Config {
+            id: raft_id(setup.node),
+            applied: applied.position.index,
+            pre_vote: true,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            // Followers answer nobody, so they can wait for the next append or heartbeat to learn it.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Self {
+            group: setup.group,
+            me: setup.node,
+            limits: setup.limits,
+            outbox: Outbox::new(setup.group, Incarnation(rng.u64(..))),
+            rng,
+            raft: raft::Raft::new(&config, log, &silence).expect("the configuration is constant"),
+            disk: setup.disk.clone(),
+            table,
+            applied,
+            placement: None,
+            hearsay: Membership::default(),
+            leadership: None,
+            incoming: None,
+            inquiry: Some(Inquiry::new(setup.node)),
+            next_question: now,
+            questions: BTreeMap::new(),
+            has_lost_a_disk: setup.disk.has_replaced_damage(),
+            salvage: orphan.map(|log| Salvage::new(now, log)),
+            loans: BTreeMap::new(),
+            is_retired: false,
+            promised_until: now + timing::PROMISE,
+            succession: Succession::elected(now),
+            next_campaign: now,
+            ballot: (0, 0),
+            failed_elections: 0,
+            everyone_has: 0,
+            horizon: Horizon::new(setup.limits.spare_log_bytes),
+            next_housekeeping: now,
+            backlogged_since: None,
+            yielding: Yielding::default(),
+        }
+    }
+
+    /// Starts again from the disk, and keeps only what it has been told.
+    pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
+        let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
+        *self = Self { placement, hearsay, ..Self::open(now, setup, seed) };
+    }
+
+    pub fn place(&mut self, placement: Placement) {
+        self.placement = Some(placement);
+        self.next_question = Time::default();
+    }
+
+    pub fn store(&mut self) -> &mut dyn Store {
+        self.table.as_mut()
+    }
+
+    /// `now` is read after the message arrived.
+    pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
+        if from == self.me || self.is_retired {
+            return;
+        }
+        let is_stranger = self.outbox.meet(from, &message);
+        if is_stranger {
+            self.forget(from);
+        }
+        let is_question = matches!(message.body, Body::Question);
+        let is_misaddressed = !is_question && !self.outbox.is_for_me(&message);
+        if is_misaddressed || (is_stranger && self.is_in_doubt()) {
+            // Any message would do to show the sender this incarnation.
+            self.outbox.send(from, Body::Question);
+        }
+        match message.body {
+            _ if is_misaddressed => {}
+            Body::Question => self.handle_question(from),
+            Body::Answer(answer) => self.handle_answer(now, from, answer),
+            Body::Borrow(borrow) => self.handle_borrow(now, from, borrow),
+            Body::Loan(piece) => self.handle_loan(now, from, piece),
+            Body::NoLoan => self.handle_refusal(from),
+            // The candidate may hold the entry that removed this replica, and not know that it is
+            // committed. Once it does, it needs no vote from here.
+            Body::Raft(Raft { kind: Kind::PreVote, .. }) if self.is_in_doubt() => {
+                self.handle_question(from)
+            }
+            _ if self.is_in_doubt() => {}
+            Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
+            Body::Echo(echo) => self.handle_echo(now, from, echo),
+            Body::Raft(raft) => self.handle_raft(now, from, raft),
+            Body::Piece(piece) => self.handle_piece(now, from, piece),
+            Body::NextPiece { snapshot, from: key } => {
+                self.handle_next_piece(now, from, snapshot, key)
+            }
+        }
+    }
+
+    /// Drops all that was believed of a peer's log, and all that was about to be said on that belief.
+    fn forget(&mut self, peer: NodeId) {
+        self.raft.msgs.retain(|message| message.to != raft_id(peer));
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.forget(peer);
+        let last_index = self.raft.raft_log.last_index();
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, last_index + 1);
+        }
+    }
+
+    fn step(&mut self, now: Time, from: NodeId, message: eraftpb::Message) {
+        let message = eraftpb::Message { from: raft_id(from), to: raft_id(self.me), ..message };
+        self.raft.step(message).expect("raft-rs refuses only proposals");
+        self.note_role(now);
+    }
+
+    /// Takes in what the disk has synced, and acts on the time.
+    pub fn tick(&mut self, now: Time) {
+        while let Some(write) = self.raft.mut_store().pop_synced() {
+            if let Some(index) = write.restart {
+                self.raft.on_persist_snap(index);
+            }
+            if let Some(Position { term, index }) = write.last_entry {
+                self.raft.on_persist_entries(index, term);
+            }
+        }
+        if self.is_retired {
+            return;
+        }
+        if self.salvage.is_some() {
+            return self.tick_salvage(now);
+        }
+        self.report_applied();
+        self.backlogged_since =
+            self.backlogged_since.or(Some(now)).filter(|_| self.table.is_backlogged());
+        self.tick_standing(now);
+        self.tick_election(now);
+        self.tick_leader(now);
+        self.tick_yielding(now);
+        if now >= self.next_housekeeping {
+            self.next_housekeeping = now + timing::HOUSEKEEPING;
+            self.loans.retain(|_, loan| now < loan.until);
+            self.compact(now);
+        }
+    }
+
+    fn compact(&mut self, now: Time) {
+        let durable = self.table.checkpoint().index.min(self.raft.raft_log.applied);
+        let unneeded = self.everyone_has.max(self.horizon.index());
+        let index = durable.min(unneeded).min(self.pinned(now).unwrap_or(u64::MAX));
+        self.raft.mut_store().compact(index);
+        let committed = self.raft.raft_log.committed;
+        let is_overtaken = |it: &mut Incoming| it.snapshot.position.index <= committed;
+        if self.raft.snap().is_none() && self.incoming.take_if(is_overtaken).is_some() {
+            self.table.unstage();
+        }
+    }
+
+    /// Installs the snapshot that raft-rs has accepted, and says whether there was one.
+    ///
+    /// The table goes first. A crash before the log follows leaves a log that does not lead on from
+    /// the table, which is dropped at the next start.
+    pub fn install_snapshot(&mut self) -> bool {
+        if self.raft.snap().is_none() || self.is_retired {
+            return false;
+        }
+        self.applied = self.incoming.take().expect("it was offered when complete").snapshot;
+        self.table.install(&self.applied);
+        self.raft.mut_store().restart_at(self.applied.position);
+        self.raft.raft_log.stable_snap(self.applied.position.index);
+        true
+    }
+
+    /// Hands the log what is new, and the outbox what raft-rs has to say.
+    pub fn write(&mut self, now: Time) {
+        if self.is_retired {
+            return;
+        }
+        if self.salvage.is_some() {
+            return self.answer_questions();
+        }
+        let entries = self.raft.raft_log.unstable_entries().to_vec();
+        if let Some(last) = entries.last() {
+            self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        let state = self.raft.hard_state();
+        self.raft.mut_store().write(now, &state, entries);
+
+        let (premature, due) = self.sort_messages();
+        if self.leadership.is_some() {
+            self.raft.msgs = premature;
+        }
+        for message in due {
+            let to = node_id(message.to);
+            let Some(raft) = Raft::pack(message, now - self.promised_until) else { continue };
+            match raft.kind {
+                Kind::PreVote | Kind::PreVoteReply | Kind::TakeOver => {
+                    self.outbox.send(to, Body::Raft(raft))
+                }
+                // Followers sync alongside the leader.
+                Kind::Append => self.send_once_ballot_is_synced(to, Body::Raft(raft)),
+                _ => self.outbox.send_after(self.raft.store().written(), to, Body::Raft(raft)),
+            }
+        }
+        self.answer_questions();
+    }
+
+    /// Takes raft-rs's messages: those that must wait, and the rest. A learner gets only what is
+    /// committed, lest it outlive the leader's disk with a log that sets a floor out of voters' reach.
+    fn sort_messages(&mut self) -> (Vec<eraftpb::Message>, Vec<eraftpb::Message>) {
+        std::mem::take(&mut self.raft.msgs).into_iter().partition(|message| {
+            message.msg_type == MessageType::MsgAppend
+                && !self.applied.membership.voters.contains(&node_id(message.to))
+                && message.index + message.entries.len() as u64 > self.raft.raft_log.committed
+        })
+    }
+
+    /// A sole voter leads before it has synced its term, and after a crash could use it again.
+    fn send_once_ballot_is_synced(&mut self, to: NodeId, body: Body) {
+        let log = self.raft.store();
+        if log.is_ballot_synced() {
+            self.outbox.send(to, body);
+        } else {
+            self.outbox.send_after(log.written(), to, body);
+        }
+    }
+
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.outbox.drain(self.raft.store().synced())
+    }
+
+    /// The next entries to apply: committed, and synced here, so that the table never leads the log.
+    pub fn committed(&self) -> Vec<Entry> {
+        let range = self.applicable();
+        if range.is_empty() { Vec::new() } else { self.raft.store().read(range, APPLY_BYTES) }
+    }
+
+    fn applicable(&self) -> std::ops::Range<u64> {
+        let log = &self.raft.raft_log;
+        let is_held = self.is_retired || self.yielding.is_on || self.table.is_backlogged();
+        let last = if is_held { 0 } else { log.committed.min(log.persisted) };
+        self.applied.position.index + 1..last + 1
+    }
+
+    /// Counts an entry as applied, and returns it if it is for the machine.
+    pub fn apply<'a>(&mut self, now: Time, entry: &'a Entry) -> Option<&'a [u8]> {
+        self.applied.position = log::position(entry);
+        self.horizon.pass(entry);
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == entry.term) {
+            leadership.unapplied_bytes -= entry.data.len();
+        }
+        if entry.entry_type == EntryType::EntryNormal {
+            return (!entry.data.is_empty()).then_some(&entry.data);
+        }
+        if let Ok(change) = codec::decode(&entry.data) {
+            self.change_membership(now, change);
+        }
+        None
+    }
+
+    fn change_membership(&mut self, now: Time, change: Change) {
+        // What has waited for a learner would take it past its promotion without telling it of that.
+        self.raft.msgs = self.sort_messages().1;
+        let (node, change_type) = change.for_raft();
+        let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
+        let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+        if let Ok(state) = self.raft.apply_conf_change(&change) {
+            self.applied.membership = Membership {
+                since: self.applied.position,
+                voters: state.voters.into_iter().map(node_id).collect(),
+                learners: state.learners.into_iter().map(node_id).collect(),
+            };
+        }
+        // A member can be elected with its own removal still in its log. raft-rs would let it lead
+        // on, and panic at its next sync.
+        if !self.raft.promotable() && self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.note_role(now);
+        }
+    }
+
+    /// Ends a run of [`Self::apply`].
+    pub fn finish_applying(&mut self) {
+        self.table.advance(&self.applied);
+        self.report_applied();
+    }
+
+    fn report_applied(&mut self) {
+        let index = self.applied.position.index;
+        // An installed snapshot counts only once the log has been started afresh from it.
+        if index <= self.raft.raft_log.persisted {
+            self.raft.commit_apply(index);
+        }
+        self.raft.mut_store().evict(index);
+    }
+
+    /// When it next has something to do, if nothing arrives and nothing is synced.
+    pub fn deadline(&self, now: Time) -> Time {
+        match &self.leadership {
+            _ if self.is_finished() => now,
+            _ if self.is_retired => now + timing::HOUSEKEEPING,
+            _ if !self.applicable().is_empty() => now,
+            Some(leadership) => leadership.next_heartbeat.min(now + timing::LEADER_TURN),
+            None if self.yielding.is_on => now + timing::HEARTBEAT,
+            None if self.inquiry.is_some() => self.next_question,
+            None if self.raft.promotable() => self.next_campaign.min(self.next_housekeeping),
+            None => self.next_housekeeping,
+        }
+    }
+
+    pub fn has_room_for_proposals(&self) -> bool {
+        self.leadership.as_ref().is_none_or(|it| it.unapplied_bytes < UNAPPLIED_BYTES)
+    }
+
+    /// It is retired and has finished writing, so a new one can take its place.
+    pub fn is_finished(&self) -> bool {
+        self.is_retired && self.raft.store().synced() == self.raft.store().written()
+    }
+
+    /// The leader to send requests to. It names itself only while it is in office.
+    pub fn leader(&self) -> Option<NodeId> {
+        match self.raft.leader_id {
+            raft::INVALID_ID => None,
+            _ if self.leadership.is_some() => self.office().map(|_| self.me),
+            leader => Some(node_id(leader)),
+        }
+    }
+
+    /// `None` if it holds nothing, and is not meant to.
+    pub fn status(&self, now: Time) -> Option<Status> {
+        if self.applied.is_empty() && self.is_unwanted() {
+            return None;
+        }
+        let wait = match self.verdict() {
+            Some(Err(wait)) if self.is_in_doubt() => Some(wait),
+            _ if self.is_stalled(now) => Some(Wait::Disk),
+            verdict => verdict.map(|_| Wait::CatchingUp),
+        };
+        Some(Status {
+            group: self.group,
+            term: Term(self.raft.term),
+            leader: self.leader(),
+            is_leading: self.is_confirmed(now),
+            membership: self.applied.membership.clone(),
+            caught_up: self.caught_up(),
+            committed: self.raft.raft_log.committed,
+            applied: self.applied.position.index,
+            wait: self.salvage_wait().or(wait),
+        })
+    }
+
+    /// Takes in, with no leader to say so, that an entry is committed.
+    fn note_committed(&mut self, entry: Position) {
+        if entry.term != 0 && self.leadership.is_none() {
+            self.raft.raft_log.maybe_commit(entry.index, entry.term);
+        }
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        let backlog = now - self.backlogged_since.unwrap_or(now);
+        self.raft.store().delay(now).max(backlog) >= timing::STALL
+    }
+
+    fn last(&self) -> Position {
+        let log = &self.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+}
+
+/// raft-rs takes 0 to mean nobody.
+fn raft_id(node: NodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+fn node_id(raft_id: u64) -> NodeId {
+    NodeId((raft_id - 1) as u32)
+}
+
+fn message(msg_type: MessageType, term: u64) -> eraftpb::Message {
+    eraftpb::Message { msg_type, term, ..eraftpb::Message::default() }
+}
+
+fn conf_state(membership: &Membership) -> ConfState {
+    let Membership { voters, learners, .. } = membership;
+    ConfState::from((voters.iter().copied().map(raft_id), learners.iter().copied().map(raft_id)))
+}

@@ -1,0 +1,137 @@
+//! What a replica needs from a disk.
+//!
+//! The log is the truth, and is synced before anything is acknowledged. The table is a cache of
+//! the log's effects: after a crash it is somewhat behind, and the log brings it up to date.
+//!
+//! No call here can fail. A disk that finds its log or its table damaged must restart the node
+//! without that part.
+
+use std::ops::Range;
+use std::task::Waker;
+
+use bytes::Bytes;
+pub use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+pub use shoal_proto::{Membership, Position};
+use shoal_state_machine::{Read, Store};
+
+use crate::GroupId;
+
+/// A key and its value.
+pub type Row = (Bytes, Bytes);
+
+/// One log and one table for each of a node's groups.
+pub trait Disk: Send + Sync {
+    /// The groups that it holds anything of.
+    fn groups(&self) -> Vec<GroupId>;
+
+    /// `waker` is woken whenever more of the log's writes are synced.
+    fn log(&self, group: GroupId, waker: Waker) -> Box<dyn Log>;
+
+    fn table(&self, group: GroupId) -> Box<dyn Table>;
+
+    fn is_short_of_space(&self) -> bool;
+
+    /// The log is taking a burst, with room to spare, so work that nobody waits for should follow later.
+    fn is_in_burst(&self) -> bool;
+
+    /// Its log or its table has been emptied because it was damaged.
+    fn has_replaced_damage(&self) -> bool {
+        false
+    }
+}
+
+/// One group's Raft log.
+pub trait Log: Send {
+    /// The head and the entries that were there before any write through this handle.
+    fn recover(&self) -> (LogHead, Range<u64>);
+
+    /// Synced entries from the start of `range`: at least one, and no more once they fill `bytes`.
+    fn read(&self, range: Range<u64>, bytes: usize) -> Vec<Entry>;
+
+    /// Queues a write. Writes reach the disk in order, each whole or not at all.
+    fn write(&mut self, write: LogWrite);
+
+    /// How many of this handle's writes are synced.
+    fn synced(&self) -> u64;
+}
+
+/// All that a log holds besides its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogHead {
+    pub term: u64,
+    /// As raft-rs numbers the members, with 0 for nobody.
+    pub vote: u64,
+    pub committed: u64,
+    /// The entry just before the first.
+    pub base: Position,
+}
+
+/// One change to a log, which a crash leaves whole or undone.
+#[derive(Clone, Debug)]
+pub struct LogWrite {
+    pub head: LogHead,
+    pub discard: Discard,
+    /// They replace any from the first one's index on.
+    pub entries: Vec<Entry>,
+}
+
+/// Which entries a write drops before it adds its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Discard {
+    #[default]
+    Nothing,
+    ThroughBase,
+    Everything,
+}
+
+/// One group's applied state.
+pub trait Table: Store + Send {
+    /// What the rows reflected when the table was opened.
+    fn recover(&self) -> Applied;
+
+    /// The writes so far are the whole effect of the log through `applied`. A crash takes the table
+    /// back to one of these moments.
+    fn advance(&mut self, applied: &Applied);
+
+    /// Starts saving what has been applied, and says how far a crash could now take it back.
+    fn checkpoint(&mut self) -> Position;
+
+    /// As [`Store::snapshot`], but of every row.
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send>;
+
+    /// It holds so many unsaved writes that it should be given no more.
+    fn is_backlogged(&self) -> bool;
+
+    /// Adds rows to a second set, which nobody reads.
+    fn stage(&mut self, rows: &[Row]);
+
+    /// Empties the second set.
+    fn unstage(&mut self);
+
+    /// Replaces the rows with the second set, all at once, and returns when that is durable.
+    fn install(&mut self, applied: &Applied);
+}
+
+/// How much of the log a table reflects.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    pub position: Position,
+    /// A replica that has been removed and emptied keeps this, so that it can tell a member with
+    /// an old disk that the group has moved on.
+    pub membership: Membership,
+}
+
+impl Applied {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.position == Position::default()
+    }
+
+    /// Whether a member whose term is `term` can have applied this.
+    pub(crate) fn is_well_formed(&self, term: u64) -> bool {
+        let Membership { voters, learners, .. } = &self.membership;
+        (1..=term).contains(&self.position.term)
+            && !voters.is_empty()
+            && voters.is_disjoint(learners)
+    }
+}

@@ -1,0 +1,32 @@
+//! Runs a node's replicas of many Raft groups, each carrying a [`shoal_state_machine::Machine`].
+//!
+//! | layer | knows |
+//! |---|---|
+//! | [`Replicas`] | the queues in front of each group, and the process that owns them |
+//! | [`Replica`] | what a machine is promised: when it leads, and when it may answer |
+//! | `consensus` | raft-rs, and what we add: a leader lease, rejoining, streamed snapshots |
+//! | [`disk`] | a log that syncs in the background, and a table that is flushed now and then |
+//!
+//! None of these reads a clock or opens a file or a socket. That is left to a [`Platform`]:
+//! [`Native`] on a server, and a fake one in the simulator.
+
+mod consensus;
+pub mod disk;
+mod group;
+mod host;
+mod inputs;
+pub mod memory;
+mod message;
+mod native;
+mod replica;
+mod status;
+mod understudy;
+
+pub use consensus::Limits;
+pub use group::{GroupId, Placement};
+pub use host::{Owner, Platform, Rejected, Replicas, Work};
+pub use inputs::Priority;
+pub use message::{Class, Message, Parcel};
+pub use native::{Native, OpenError};
+pub use replica::{Replica, Setup};
+pub use status::{Status, Wait};

@@ -1,0 +1,250 @@
+//! A disk for tests and simulations, which syncs when it is told to and can lose the rest.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use fastrand::Rng;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use shoal_state_machine::{MemoryStore, Read, Store, Visitor};
+
+use crate::GroupId;
+use crate::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Row, Table};
+
+/// Clones share their contents; [`Self::after_power_loss`] makes a copy.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Contents>>);
+
+#[derive(Default)]
+struct Contents {
+    groups: BTreeMap<GroupId, Group>,
+    is_short_of_space: bool,
+    is_in_burst: bool,
+    syncer: Option<Waker>,
+}
+
+#[derive(Clone, Default)]
+struct Group {
+    head: LogHead,
+    entries: BTreeMap<u64, Entry>,
+    unsynced: VecDeque<LogWrite>,
+    synced: u64,
+    waker: Option<Waker>,
+    /// The table at the last checkpoint but one, and at the last.
+    durable: (Applied, MemoryStore),
+    saving: (Applied, MemoryStore),
+}
+
+impl Group {
+    fn sync(&mut self, writes: usize) {
+        for write in self.unsynced.drain(..writes) {
+            self.head = write.head;
+            match write.discard {
+                Discard::Nothing => {}
+                Discard::ThroughBase => self.entries.retain(|&at, _| at > write.head.base.index),
+                Discard::Everything => self.entries.clear(),
+            }
+            if let Some(first) = write.entries.first() {
+                self.entries.split_off(&first.index);
+            }
+            self.entries.extend(write.entries.into_iter().map(|entry| (entry.index, entry)));
+            self.synced += 1;
+        }
+    }
+}
+
+impl MemoryDisk {
+    /// Syncs every log write so far.
+    pub fn sync(&self) {
+        for group in self.0.lock().groups.values_mut().filter(|group| !group.unsynced.is_empty()) {
+            group.sync(group.unsynced.len());
+            group.waker.iter().for_each(Waker::wake_by_ref);
+        }
+    }
+
+    /// Ready when there is something to sync.
+    pub fn poll_unsynced(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut contents = self.0.lock();
+        if contents.groups.values().any(|group| !group.unsynced.is_empty()) {
+            return Poll::Ready(());
+        }
+        contents.syncer = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// What might be found if the power failed now. Kept for later, it is an old disk.
+    pub fn after_power_loss(&self, rng: &mut Rng) -> Self {
+        let mut groups = self.0.lock().groups.clone();
+        for group in groups.values_mut() {
+            group.sync(rng.usize(..=group.unsynced.len()));
+            group.unsynced.clear();
+            if rng.bool() {
+                group.durable = group.saving.clone();
+            }
+            group.saving = group.durable.clone();
+        }
+        Self(Arc::new(Mutex::new(Contents { groups, ..Contents::default() })))
+    }
+
+    /// Empties every table and keeps the logs, as a server does when its table is damaged.
+    pub fn lose_tables(&self) {
+        for group in self.0.lock().groups.values_mut() {
+            (group.durable, group.saving) = Default::default();
+        }
+    }
+
+    pub fn set_short_of_space(&self, is_short: bool) {
+        self.0.lock().is_short_of_space = is_short;
+    }
+
+    pub fn set_in_burst(&self, is_in_burst: bool) {
+        self.0.lock().is_in_burst = is_in_burst;
+    }
+
+    /// A group's table as of its last checkpoint.
+    pub fn saved(&self, group: GroupId) -> (Applied, MemoryStore) {
+        self.group(group).saving.clone()
+    }
+
+    /// The indexes of the base of a group's synced log, and of its end.
+    pub fn logged(&self, group: GroupId) -> (u64, u64) {
+        let Group { head, entries, .. } = &*self.group(group);
+        (head.base.index, entries.keys().last().map_or(head.base.index, |last| *last))
+    }
+
+    fn group(&self, group: GroupId) -> MappedMutexGuard<'_, Group> {
+        MutexGuard::map(self.0.lock(), |contents| contents.groups.entry(group).or_default())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn groups(&self) -> Vec<GroupId> {
+        self.0.lock().groups.keys().copied().collect()
+    }
+
+    fn log(&self, group: GroupId, waker: Waker) -> Box<dyn Log> {
+        let mut state = self.group(group);
+        (state.synced, state.waker) = (0, Some(waker));
+        Box::new(MemoryLog { disk: self.clone(), group })
+    }
+
+    fn table(&self, group: GroupId) -> Box<dyn Table> {
+        let (applied, rows) = self.saved(group);
+        let staged = MemoryStore::default();
+        Box::new(MemoryTable { disk: self.clone(), group, applied, rows, staged })
+    }
+
+    fn is_in_burst(&self) -> bool {
+        self.0.lock().is_in_burst
+    }
+
+    fn is_short_of_space(&self) -> bool {
+        self.0.lock().is_short_of_space
+    }
+}
+
+struct MemoryLog {
+    disk: MemoryDisk,
+    group: GroupId,
+}
+
+impl Log for MemoryLog {
+    fn recover(&self) -> (LogHead, Range<u64>) {
+        let group = self.disk.group(self.group);
+        let first = group.entries.keys().next().copied().unwrap_or_default();
+        (group.head, first..first + group.entries.len() as u64)
+    }
+
+    fn read(&self, range: Range<u64>, bytes: usize) -> Vec<Entry> {
+        let group = self.disk.group(self.group);
+        let mut entries = range.map(|index| group.entries[&index].clone()).collect();
+        raft::util::limit_size(&mut entries, Some(bytes as u64));
+        entries
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        self.disk.group(self.group).unsynced.push_back(write);
+        if let Some(syncer) = self.disk.0.lock().syncer.take() {
+            syncer.wake();
+        }
+    }
+
+    fn synced(&self) -> u64 {
+        self.disk.group(self.group).synced
+    }
+}
+
+struct MemoryTable {
+    disk: MemoryDisk,
+    group: GroupId,
+    applied: Applied,
+    rows: MemoryStore,
+    staged: MemoryStore,
+}
+
+impl Read for MemoryTable {
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        self.rows.get(key)
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
+        self.rows.scan(from, until, visit);
+    }
+}
+
+impl Store for MemoryTable {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.rows.put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.rows.delete(key);
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.rows.snapshot()
+    }
+}
+
+impl Table for MemoryTable {
+    fn recover(&self) -> Applied {
+        self.applied.clone()
+    }
+
+    fn advance(&mut self, applied: &Applied) {
+        self.applied.clone_from(applied);
+    }
+
+    fn checkpoint(&mut self) -> Position {
+        let mut group = self.disk.group(self.group);
+        let current = (self.applied.clone(), self.rows.clone());
+        group.durable = std::mem::replace(&mut group.saving, current);
+        group.durable.0.position
+    }
+
+    fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.rows.snapshot()
+    }
+
+    fn is_backlogged(&self) -> bool {
+        false
+    }
+
+    fn stage(&mut self, rows: &[Row]) {
+        rows.iter().for_each(|(key, value)| self.staged.put(key, value));
+    }
+
+    fn unstage(&mut self) {
+        self.staged = MemoryStore::default();
+    }
+
+    fn install(&mut self, applied: &Applied) {
+        self.rows = std::mem::take(&mut self.staged);
+        self.advance(applied);
+        let mut group = self.disk.group(self.group);
+        group.saving = (self.applied.clone(), self.rows.clone());
+        group.durable = group.saving.clone();
+    }
+}

@@ -1,0 +1,161 @@
+//! One replica: a machine, kept in step with its member of a Raft group.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::vec::Drain;
+
+use shoal_proto::{Membership, NodeId, Term, Time, Timestamp};
+use shoal_state_machine::{Context, Machine};
+
+use crate::consensus::Consensus;
+use crate::disk::Disk;
+use crate::{GroupId, Limits, Message, Placement, Status};
+
+/// Where a replica lives.
+pub struct Setup {
+    pub group: GroupId,
+    pub node: NodeId,
+    pub disk: Arc<dyn Disk>,
+    /// Woken when the disk has made a turn worthwhile.
+    pub waker: Waker,
+    pub limits: Limits,
+}
+
+/// Keeps the promises of [`Machine`]. Give it what has arrived, then a [`Self::turn`], then take
+/// what it has to send.
+pub struct Replica<M: Machine> {
+    setup: Setup,
+    seeds: fastrand::Rng,
+    consensus: Consensus,
+    machine: M,
+    /// The term in which the machine has been told that it leads.
+    office: Option<Term>,
+    proposals: Vec<Vec<u8>>,
+    outputs: Vec<M::Output>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// `seed` must differ from one start to the next.
+    pub fn open(now: Time, setup: Setup, seed: u64, mut machine: M) -> Self {
+        let mut seeds = fastrand::Rng::with_seed(seed);
+        let mut consensus = Consensus::open(now, &setup, seeds.u64(..));
+        machine.load(consensus.store());
+        let (proposals, outputs) = (Vec::new(), Vec::new());
+        Self { setup, seeds, consensus, machine, office: None, proposals, outputs }
+    }
+
+    pub fn place(&mut self, placement: Placement) {
+        self.consensus.place(placement);
+    }
+
+    /// The managers' word that the group has had this membership.
+    pub fn hear_of(&mut self, membership: &Membership) {
+        self.consensus.hear_of(membership);
+    }
+
+    /// An operator's word that the members this replica waits for have nothing to tell it.
+    pub fn vouch(&mut self, now: Time) {
+        self.consensus.vouch(now);
+    }
+
+    /// `now` is read after the message arrived.
+    pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
+        self.consensus.receive(now, from, message);
+    }
+
+    /// Whether the log is keeping up with what the machine proposes.
+    pub fn has_room(&self) -> bool {
+        self.consensus.has_room_for_proposals()
+    }
+
+    /// Returns when the next turn is due. `now` is read after the inputs arrived.
+    pub fn turn(
+        &mut self,
+        now: Time,
+        wall: Timestamp,
+        inputs: impl Iterator<Item = M::Input>,
+    ) -> Time {
+        self.consensus.tick(now);
+        self.follow_office(now, wall);
+        let is_replaced = self.consensus.is_finished();
+        if is_replaced {
+            self.consensus.reopen(now, &self.setup, self.seeds.u64(..));
+        }
+        if is_replaced || self.consensus.install_snapshot() {
+            self.machine.load(self.consensus.store());
+        }
+        // The disk can sync a follower's new entries while it applies the old.
+        self.consensus.write(now);
+        self.apply(now, wall);
+        self.follow_office(now, wall);
+
+        let (machine, mut cx) = self.enter(now, wall);
+        inputs.for_each(|input| machine.handle(&mut cx, input));
+        machine.flush(&mut cx);
+        if !self.proposals.is_empty() {
+            assert!(self.office.is_some(), "only a leading machine proposes");
+            self.consensus.propose(self.proposals.drain(..));
+        }
+        self.consensus.write(now);
+        self.consensus.deadline(now)
+    }
+
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.consensus.drain_messages()
+    }
+
+    pub fn drain_outputs(&mut self) -> Drain<'_, M::Output> {
+        self.outputs.drain(..)
+    }
+
+    /// Who probably leads.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.consensus.leader()
+    }
+
+    /// `None` if it holds nothing, and is not meant to.
+    pub fn status(&self, now: Time) -> Option<Status> {
+        self.consensus.status(now)
+    }
+
+    fn apply(&mut self, now: Time, wall: Timestamp) {
+        let entries = self.consensus.committed();
+        for entry in &entries {
+            if let Some(data) = self.consensus.apply(now, entry) {
+                let (machine, mut cx) = self.enter(now, wall);
+                machine.apply(&mut cx, data);
+            }
+        }
+        if !entries.is_empty() {
+            self.consensus.finish_applying();
+        }
+    }
+
+    fn follow_office(&mut self, now: Time, wall: Timestamp) {
+        let office = self.consensus.office();
+        if self.office.take_if(|held| Some(*held) != office).is_some() {
+            let (machine, mut cx) = self.enter(now, wall);
+            machine.follow(&mut cx);
+            self.proposals.clear();
+        }
+        if let (None, Some(term)) = (self.office, office) {
+            self.office = office;
+            let succession = self.consensus.succession();
+            let (machine, mut cx) = self.enter(now, wall);
+            machine.lead(&mut cx, term, succession);
+        }
+    }
+
+    fn enter(&mut self, now: Time, wall: Timestamp) -> (&mut M, Context<'_, M::Output>) {
+        let cx = Context {
+            now,
+            wall,
+            is_confirmed: self.office.is_some() && self.consensus.is_confirmed(now),
+            is_short_of_space: self.consensus.is_short_of_space(),
+            store: self.consensus.store(),
+            proposals: &mut self.proposals,
+            outputs: &mut self.outputs,
+        };
+        (&mut self.machine, cx)
+    }
+}

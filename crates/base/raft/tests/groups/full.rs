@@ -1,0 +1,153 @@
+//! A real log and table on a small disk that fills up. Mounting one takes root.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::process::Command;
+use std::task::Waker;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use nix::sys::signal::{Signal, raise};
+use shoal_raft::disk::{Applied, Discard, Disk, Entry, LogHead, LogWrite, Position};
+use shoal_raft::{GroupId, Platform};
+use tempfile::TempDir;
+
+use crate::native::{eventually, open, wait_until_closed};
+
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn mount() -> Self {
+        let dir = TempDir::new().unwrap();
+        mount(Some("disk"), dir.path(), Some("tmpfs"), MsFlags::empty(), Some("size=64m")).unwrap();
+        Self(dir)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        umount2(self.0.path(), MntFlags::MNT_DETACH).unwrap();
+    }
+}
+
+#[test]
+fn a_snapshot_that_met_a_full_disk_is_installed_once_there_is_room() {
+    let small = SmallDisk::mount();
+    let (folder, ballast) = (small.0.path().join("data"), small.0.path().join("ballast"));
+    let disk = open(&folder, "ours", 1).unwrap().disk();
+    let mut file = File::create(&ballast).unwrap();
+    let mut fill = || io::copy(&mut io::repeat(0), &mut file).unwrap_err();
+    fill();
+    eventually(|| disk.is_short_of_space().then_some(()));
+    // The reserve has been given up, and must go too.
+    fill();
+    drop(file);
+
+    let mut table = disk.table(GroupId(1));
+    let installing = thread::spawn(move || table.install(&Applied::default()));
+    sleep(Duration::from_secs(2));
+    assert!(!installing.is_finished());
+    fs::remove_file(ballast).unwrap();
+    eventually(|| installing.is_finished().then_some(()));
+}
+
+#[test]
+fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole() {
+    const KEPT: u64 = 10;
+    let small = SmallDisk::mount();
+    let (folder, ballast) = (small.0.path().join("data"), small.0.path().join("ballast"));
+    let text = |index: u64| vec![index as u8; [3, 4096, 70_001, 700_001][index as usize % 4]];
+    for indexes in [1..101, 101..201, 201..301] {
+        let disk = open(&folder, "ours", 1).unwrap().disk();
+        let mut log = disk.log(GroupId(1), Waker::noop().clone());
+        for (count, index) in (1..).zip(indexes.clone()) {
+            let base = Position { term: 1, index: u64::saturating_sub(index, KEPT) };
+            let entries =
+                vec![Entry { term: 1, index, data: text(index).into(), ..Entry::default() }];
+            let head = LogHead { term: 1, base, ..LogHead::default() };
+            log.write(LogWrite { head, discard: Discard::ThroughBase, entries });
+            if index == 10 {
+                io::copy(&mut io::repeat(0), &mut File::create(&ballast).unwrap()).unwrap_err();
+            } else if index == 100 {
+                sleep(Duration::from_secs(1));
+                assert!(log.synced() < count);
+                fs::remove_file(&ballast).unwrap();
+            }
+            if !ballast.exists() {
+                eventually(|| (log.synced() == count).then_some(()));
+            }
+        }
+        drop((log, disk));
+        wait_until_closed(&folder);
+
+        let log = open(&folder, "ours", 1).unwrap().disk().log(GroupId(1), Waker::noop().clone());
+        assert_eq!(log.recover().1, indexes.end - KEPT..indexes.end);
+        assert!(log.recover().1.all(|index| log.read(index..index + 1, 0)[0].data == text(index)));
+    }
+}
+
+/// Fills the disk, until its reserve has been given up and is gone too.
+fn fill(disk: &dyn Disk, ballast: &Path) {
+    let mut file = File::create(ballast).unwrap();
+    io::copy(&mut io::repeat(0), &mut file).unwrap_err();
+    eventually(|| disk.is_short_of_space().then_some(()));
+    sleep(Duration::from_millis(300));
+    io::copy(&mut io::repeat(0), &mut file).unwrap_err();
+}
+
+/// Logs until the disk is full, goes on if it is to be freed, prints the last synced index, and dies.
+fn be_killed(root: &Path, is_freed: bool) {
+    let (disk, ballast) =
+        (open(&root.join("data"), "ours", 1).unwrap().disk(), root.join("ballast"));
+    let mut log = disk.log(GroupId(1), Waker::noop().clone());
+    let mut is_logged = |index: u64, len| {
+        let entries = vec![Entry { term: 1, index, data: vec![7; len].into(), ..Entry::default() }];
+        let head = LogHead { term: 1, ..LogHead::default() };
+        log.write(LogWrite { head, discard: Discard::Nothing, entries });
+        (0..200).inspect(|_| sleep(Duration::from_millis(10))).any(|_| log.synced() == index)
+    };
+    assert!((1..=10).all(|index| is_logged(index, 100)));
+    fill(&*disk, &ballast);
+    let stuck = (11..).find(|&index| !is_logged(index, 100_000)).unwrap();
+    if is_freed {
+        fs::remove_file(&ballast).unwrap();
+        sleep(Duration::from_secs(1));
+        assert!(is_logged(stuck + 1, 100));
+    }
+    eprint!("{}", log.synced());
+    raise(Signal::SIGKILL).unwrap();
+}
+
+/// `test` is the caller's name, by which it is run again as the process that dies.
+fn survives_a_kill(test: &str, is_freed: bool) {
+    const ROOT: &str = "SHOAL_SMALL_DISK";
+    if let Some(root) = std::env::var_os(ROOT) {
+        return be_killed(root.as_ref(), is_freed);
+    }
+    let small = SmallDisk::mount();
+    let mut server = Command::new(std::env::current_exe().unwrap());
+    let output = server.args([test, "--nocapture"]).env(ROOT, small.0.path()).output().unwrap();
+    let synced: u64 = String::from_utf8_lossy(&output.stderr).parse().expect("it was killed");
+
+    let folder = small.0.path().join("data");
+    if !is_freed {
+        // It may refuse to start while the disk is full, but must give nothing up.
+        drop(open(&folder, "ours", 1));
+        fs::remove_file(small.0.path().join("ballast")).unwrap();
+    }
+    let disk = open(&folder, "ours", 1).unwrap().disk();
+    assert!(disk.log(GroupId(1), Waker::noop().clone()).recover().1.contains(&synced));
+    assert!(!disk.has_replaced_damage());
+}
+
+#[test]
+fn a_log_survives_a_kill_and_a_start_on_a_full_disk() {
+    survives_a_kill("a_log_survives_a_kill_and_a_start", false);
+}
+
+#[test]
+fn a_log_survives_a_kill_after_its_disk_has_been_full() {
+    survives_a_kill("a_log_survives_a_kill_after", true);
+}

@@ -1,0 +1,92 @@
+//! The simplest machine that shows lost entries and stale reads: a list that only grows.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use shoal_proto::{Term, Time};
+use shoal_state_machine::{Context, Machine, Read, Succession};
+
+#[derive(Default)]
+pub struct Ledger {
+    length: u64,
+    last_term: Term,
+    is_leading: bool,
+    unanswered: BTreeSet<Vec<u8>>,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Append(Vec<u8>),
+    Length,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Leading { term: Term, vacant_since: Time },
+    Applied { line: u64, text: Vec<u8>, is_acknowledged: bool },
+    Length(Term, u64),
+}
+
+pub fn lines(store: &dyn Read) -> Vec<Vec<u8>> {
+    let mut lines = Vec::new();
+    store.scan(&[], &[0xff], &mut |line, text| {
+        assert_eq!(line, (lines.len() as u64).to_be_bytes(), "the ledger has a gap");
+        lines.push(text.to_vec());
+        ControlFlow::Continue(())
+    });
+    lines
+}
+
+impl Machine for Ledger {
+    type Input = Input;
+    type Output = Output;
+
+    fn load(&mut self, store: &dyn Read) {
+        assert!(!self.is_leading, "loaded while leading");
+        self.length = 0;
+        store.scan(&[], &[0xff], &mut |_, _| {
+            self.length += 1;
+            ControlFlow::Continue(())
+        });
+    }
+
+    fn apply(&mut self, cx: &mut Context<'_, Output>, text: &[u8]) {
+        let line = self.length;
+        self.length += 1;
+        cx.store.put(&line.to_be_bytes(), text);
+        let is_acknowledged = self.unanswered.remove(text);
+        assert_eq!(is_acknowledged, self.is_leading, "a leader applies its own entries only");
+        cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });
+    }
+
+    fn lead(
+        &mut self,
+        cx: &mut Context<'_, Output>,
+        term: Term,
+        Succession { vacant_since, .. }: Succession,
+    ) {
+        assert!(!self.is_leading && term > self.last_term, "led twice in term {term}");
+        (self.is_leading, self.last_term) = (true, term);
+        cx.outputs.push(Output::Leading { term, vacant_since });
+    }
+
+    fn follow(&mut self, _: &mut Context<'_, Output>) {
+        self.is_leading = false;
+        self.unanswered.clear();
+    }
+
+    fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
+        match input {
+            Input::Append(text) if self.is_leading && !cx.is_short_of_space => {
+                self.unanswered.insert(text.clone());
+                cx.proposals.push(text);
+            }
+            Input::Length if cx.is_confirmed => {
+                cx.outputs.push(Output::Length(self.last_term, self.length))
+            }
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self, _: &mut Context<'_, Output>) {}
+}

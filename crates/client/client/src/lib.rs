@@ -1,0 +1,166 @@
+//! The client library. The mount, the preload library, the commands and the load generator all use
+//! this one.
+//!
+//! [`Client`] has a method for each call that a kernel makes of a file system, by [`FileId`] and on
+//! behalf of a [`Caller`]; [`Paths`] puts path names on top. A call that its locks answer returns
+//! at its first poll. A change that fails with `EIO` or `ETIMEDOUT` may have been applied.
+//!
+//! [`FileId`]: shoal_proto::FileId
+
+mod cache;
+mod change;
+mod file;
+mod flight;
+mod inspect;
+mod listing;
+mod lookup;
+mod path;
+mod request;
+mod tenure;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use shoal_config::ClientConfig;
+use shoal_proto::manager::{self, Space};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::Answer;
+use shoal_proto::{Caller, Errno, FileId, Time};
+use shoal_rpc::Endpoint;
+pub use shoal_session::OpenError;
+use shoal_session::Session;
+use tokio::runtime::Handle;
+
+use cache::Cache;
+pub use file::{Create, File, OpenFlags};
+use flight::Flights;
+pub use inspect::{DirStripe, Disk};
+pub use listing::Listing;
+use lookup::Question;
+pub use path::Paths;
+use tenure::Tenure;
+
+/// How long `statfs` waits for the managers.
+const SPACE_LIMIT: Duration = Duration::from_secs(2);
+
+/// How a [`Client`] opens each of its sessions, and keeps file data.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub session: shoal_session::Options,
+    pub data: shoal_file_data::Settings,
+    /// Where objects are encoded and moved, if not in the runtime that the client starts in.
+    pub pool: Option<Handle>,
+}
+
+impl<T: Into<shoal_session::Options>> From<T> for Options {
+    fn from(session: T) -> Self {
+        Self { session: session.into(), data: shoal_file_data::Settings::default(), pool: None }
+    }
+}
+
+/// One client of a file system: a session, and a cache that its locks keep coherent. If it is
+/// evicted it opens another session and goes on. Clones are the same client.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    endpoint: Endpoint,
+    options: Options,
+    runtime: Handle,
+    tenure: RwLock<Arc<Tenure>>,
+    /// Held while a session is being opened. True once none may be.
+    is_closed: tokio::sync::Mutex<bool>,
+    /// The managers' last word, for when they are down.
+    space: Mutex<Option<Space>>,
+    questions: Flights<(Caller, Question), Result<Answer, Errno>>,
+    /// The requests that are finding out whether a directory has split.
+    probes: Flights<FileId, ()>,
+}
+
+impl Client {
+    pub async fn connect(config: &ClientConfig) -> Result<Self, OpenError> {
+        Self::connect_with_pool(config, Handle::current()).await
+    }
+
+    /// As [`Self::connect`], with objects encoded and moved by tasks of `pool`.
+    pub async fn connect_with_pool(config: &ClientConfig, pool: Handle) -> Result<Self, OpenError> {
+        let options = Options { data: config.data, pool: Some(pool), ..config.into() };
+        Self::start(Endpoint::for_client(config)?, options).await
+    }
+
+    /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.
+    pub async fn start(endpoint: Endpoint, options: Options) -> Result<Self, OpenError> {
+        let runtime = Handle::current();
+        let tenure = Tenure::begin(&runtime, &endpoint, options.clone()).await?;
+        Ok(Self(Arc::new(Shared {
+            endpoint,
+            options,
+            runtime,
+            tenure: RwLock::new(tenure),
+            is_closed: tokio::sync::Mutex::new(false),
+            space: Mutex::default(),
+            questions: Flights::default(),
+            probes: Flights::default(),
+        })))
+    }
+
+    /// Ends the session for good. Writes that were not flushed are dropped.
+    pub async fn close(&self) {
+        *self.0.is_closed.lock().await = true;
+        self.session().close().await;
+    }
+
+    /// The present session.
+    pub fn session(&self) -> Session {
+        self.current().session.clone()
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.current().session.map()
+    }
+
+    /// The size of the object servers' disks together, before redundancy.
+    pub async fn space(&self) -> Result<Space, Errno> {
+        let session = self.tenure().await?.session.clone();
+        let answer = session.ask_deputy(SPACE_LIMIT, &manager::Request::Space).await;
+        let mut known = self.0.space.lock();
+        if let Ok(manager::Answer::Space(space)) = answer {
+            *known = Some(space);
+        }
+        known.ok_or(Errno::TimedOut)
+    }
+
+    /// The latest tenure, which may have ended.
+    fn current(&self) -> Arc<Tenure> {
+        self.0.tenure.read().clone()
+    }
+
+    /// A tenure that is not known to have ended.
+    async fn tenure(&self) -> Result<Arc<Tenure>, Errno> {
+        let tenure = self.current();
+        if tenure.session.is_ended() { Box::pin(self.begin_anew()).await } else { Ok(tenure) }
+    }
+
+    async fn begin_anew(&self) -> Result<Arc<Tenure>, Errno> {
+        let Shared { runtime, endpoint, options, tenure, is_closed, .. } = &*self.0;
+        let is_closed = is_closed.lock().await;
+        if *is_closed {
+            return Err(Errno::Io);
+        }
+        let old = self.session();
+        if old.is_ended() {
+            tracing::warn!(session = %old.id(), "evicted: unflushed writes and file locks are gone");
+            let new = Tenure::begin(runtime, endpoint, options.clone()).await;
+            *tenure.write() = new.map_err(|error| {
+                tracing::warn!(%error, "cannot open a new session");
+                Errno::Io
+            })?;
+        }
+        Ok(self.current())
+    }
+
+    fn peek<T>(&self, look: impl FnOnce(&mut Cache, Time) -> T) -> T {
+        self.0.tenure.read().with_cache(look)
+    }
+}

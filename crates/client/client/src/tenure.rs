@@ -1,0 +1,144 @@
+//! All that lasts as long as one session, and the driver between that session and its cache.
+
+use std::sync::{Arc, Weak};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use shoal_file_data::Data;
+use shoal_proto::lock::{LockKey, Release};
+use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
+use shoal_proto::{Caller, FileId, Name, ShardId, Time};
+use shoal_rpc::Endpoint;
+use shoal_session::{OpenError, Outcome, Recalls, Session};
+use tokio::runtime::Handle;
+
+use crate::Options;
+use crate::cache::{Cache, Topic};
+use crate::file::OpenFiles;
+
+/// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
+const CACHE_CAPACITY: usize = 1 << 20;
+
+/// An eviction ends locks, capabilities and unflushed writes together, by leaving this behind.
+pub struct Tenure {
+    pub session: Session,
+    pub runtime: Handle,
+    pub data: Data,
+    pub files: OpenFiles,
+    /// Taken after the locks of `files`.
+    cache: Mutex<Cache>,
+}
+
+impl Tenure {
+    pub async fn begin(
+        runtime: &Handle,
+        endpoint: &Endpoint,
+        options: Options,
+    ) -> Result<Arc<Self>, OpenError> {
+        let (session, recalls) = Session::open(endpoint, options.session).await?;
+        let tenure = Arc::new(Self {
+            runtime: runtime.clone(),
+            data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
+            files: OpenFiles::default(),
+            cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
+            session,
+        });
+        runtime.spawn(answer_recalls(Arc::downgrade(&tenure), recalls));
+        Ok(tenure)
+    }
+
+    pub fn now(&self) -> Time {
+        self.session.env().now()
+    }
+
+    pub fn with_cache<T>(&self, act: impl FnOnce(&mut Cache, Time) -> T) -> T {
+        let mut cache = self.cache.lock();
+        let result = act(&mut cache, self.now());
+        while let Some((shard, releases)) = cache.poll_release() {
+            self.session.release(shard, releases);
+        }
+        result
+    }
+
+    /// Sends at once.
+    pub fn query<'a>(
+        &'a self,
+        shard: ShardId,
+        caller: &Caller,
+        query: Query,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
+        let topic = Topic::of_query(&query);
+        let released = self.with_cache(|cache, _| cache.take_releases(shard));
+        self.learn(shard, topic, self.session.query(shard, caller.clone(), released, query))
+    }
+
+    /// Sends at once, and the change goes on if the future is dropped.
+    pub fn change<'a>(
+        &'a self,
+        shard: ShardId,
+        caller: &Caller,
+        change: Change,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
+        let topic = Topic::of_change(&change);
+        let released = self.with_cache(|cache, _| {
+            cache.make_way_for(&change);
+            cache.take_releases(shard)
+        });
+        self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change))
+    }
+
+    /// What the cache knows of a name. Leases are kept up only from here, so an idle client sends
+    /// nothing.
+    pub fn look_up(self: &Arc<Self>, dir: FileId, name: &Name) -> Option<Found> {
+        let (found, due) =
+            self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_upkeep(now)));
+        if !due.is_empty() {
+            self.keep_up(due);
+        }
+        found
+    }
+
+    fn keep_up(self: &Arc<Self>, shards: Vec<ShardId>) {
+        let tenure = self.clone();
+        self.runtime.spawn(async move {
+            let renew = |shard| tenure.learn(shard, Topic::Upkeep, tenure.session.keep_up(shard));
+            join_all(shards.into_iter().map(renew)).await;
+        });
+    }
+
+    /// The caller gets the answer itself, not what the cache makes of it, and so finishes even if
+    /// the lease has lapsed on the way.
+    async fn learn(
+        &self,
+        shard: ShardId,
+        topic: Topic,
+        outcome: impl Future<Output = Outcome>,
+    ) -> Result<Answer, Refusal> {
+        let Outcome { result, grant, sent } = outcome.await;
+        let grant = grant.map(|grant| (grant, sent));
+        self.with_cache(|cache, now| cache.handle_reply(now, shard, &topic, &result, grant));
+        result
+    }
+
+    /// Drops the lock, and says whether the release has to wait for a commit.
+    fn defers(self: &Arc<Self>, shard: ShardId, recall: Release) -> bool {
+        self.with_cache(|cache, _| cache.handle_recall(shard, recall));
+        let LockKey::Write(file) = recall.key else { return false };
+        // If we still hold it, this is a late copy of a recall that we have answered.
+        let is_ours = self.with_cache(|cache, _| cache.holds_write_lock(file));
+        let Some(open) = self.files.get(file).filter(|_| !is_ours) else { return false };
+        open.commit_and_release(self, recall);
+        true
+    }
+}
+
+async fn answer_recalls(tenure: Weak<Tenure>, mut recalls: Recalls) {
+    while let Some((shard, mut locks)) = recalls.next().await
+        && let Some(tenure) = tenure.upgrade()
+    {
+        locks.retain(|recall| !tenure.defers(shard, *recall));
+        if !locks.is_empty() {
+            tenure.session.release(shard, locks);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Stores and fetches whole objects, through servers that fail, stall, fill up and move.
+
+mod get;
+mod put;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_erasure::{Failure, Servers};
+use shoal_proto::NodeId;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::object::Refusal;
+use shoal_rpc::{Backoff, Env};
+use shoal_session::Pass;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::health::Health;
+use crate::place::Turn;
+
+/// How long a read waits for enough servers to come back. Giving up loses nothing.
+const READ_PATIENCE: Duration = Duration::from_secs(65);
+/// A write that gives up loses all since the last commit, so it outlasts any failover.
+const WRITE_PATIENCE: Duration = Duration::from_secs(120);
+/// How often an operation that waits looks for servers to go around.
+const GLANCE: Duration = Duration::from_millis(50);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
+
+pub struct Objects {
+    cluster: Box<dyn Cluster>,
+    servers: Servers,
+    health: Mutex<Health>,
+    next_serial: AtomicU64,
+    turn: Mutex<Turn>,
+}
+
+/// Counts a request toward its server's load until it is answered or dropped.
+struct Load<'a> {
+    health: &'a Mutex<Health>,
+    server: NodeId,
+    bytes: u64,
+}
+
+impl Drop for Load<'_> {
+    fn drop(&mut self) {
+        self.health.lock().finished(self.server, self.bytes);
+    }
+}
+
+/// How long a transfer has been tried. Its time in the line for passes does not count.
+struct Effort(Instant);
+
+impl Effort {
+    fn begin() -> Self {
+        Self(Instant::now())
+    }
+
+    fn spent(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    /// For one attempt only, lest a transfer that waits for dead servers keep it from others.
+    async fn await_pass(&mut self, cluster: &dyn Cluster) -> Option<Pass> {
+        let asked = Instant::now();
+        let pass = cluster.await_pass().await;
+        self.0 += asked.elapsed();
+        pass
+    }
+}
+
+impl Objects {
+    pub fn new(cluster: Box<dyn Cluster>) -> Self {
+        let servers = Servers::new(cluster.endpoint());
+        let (next_serial, turn) = (AtomicU64::new(1), Mutex::default());
+        Self { cluster, servers, health: Mutex::default(), next_serial, turn }
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.cluster.map()
+    }
+
+    pub fn env(&self) -> &Env {
+        self.cluster.endpoint().env()
+    }
+
+    pub async fn await_invitation(&self, inline_bytes: usize) {
+        self.cluster.await_invitation(inline_bytes).await;
+    }
+
+    /// Above the serial of every object that has been begun.
+    pub fn next_serial(&self) -> u64 {
+        self.next_serial.load(Relaxed)
+    }
+
+    /// Makes a call that moves `bytes`, again for as long as the server is overloaded, and notes
+    /// how the server did.
+    async fn call<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        server: NodeId,
+        bytes: u64,
+        call: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        self.health.lock().asked(server, bytes);
+        let _load = Load { health: &self.health, server, bytes };
+        let (asked, mut backoff) = (Instant::now(), BACKOFF);
+        let result = loop {
+            match call().await {
+                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < READ_PATIENCE => {}
+                result => break result,
+            }
+            sleep(backoff.next(self.env())).await;
+        };
+        if let Err(Failure::Unanswered(_)) = result {
+            self.cluster.suspect_crowd();
+        }
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        match result {
+            Ok(_) => health.served_in(now - asked),
+            Err(Failure::Refused(Refusal::NoSpace)) => health.was_full(server, now),
+            Err(Failure::Refused(refusal)) if refusal != Refusal::Io => {}
+            Err(_) => health.failed(server, now),
+        }
+        result
+    }
+
+    /// Waits for a newer map than `known`, but no longer than the next pause.
+    async fn await_change(&self, known: &ClusterMap, backoff: &mut Backoff) {
+        let _ = timeout(backoff.next(self.env()), self.cluster.await_map(known.epoch + 1)).await;
+    }
+}

@@ -1,0 +1,116 @@
+//! What the managers replicate, and the log records that change it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_proto::manager::{Application, Nonce};
+use shoal_proto::map::Fences;
+use shoal_proto::{SessionId, codec};
+use shoal_state_machine::{Read, Store};
+
+use crate::cluster::Cluster;
+
+const CLUSTER_KEY: &[u8] = b"c";
+const LEDGER_KEY: &[u8] = b"l";
+const SESSION_PREFIX: u8 = b's';
+
+/// One entry of the log: all that the leader has decided since its last.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub cluster: Option<Cluster>,
+    /// New sessions, which take the next ids in this order.
+    pub opened: Vec<Application>,
+    pub ended: Vec<SessionId>,
+    /// Every shard has logged these fences.
+    pub logged: Option<Arc<Fences>>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Absent until the first leader has formed the cluster.
+    pub cluster: Option<Cluster>,
+    pub ledger: Ledger,
+    pub sessions: BTreeMap<SessionId, OpenSession>,
+    /// The same sessions, by their nonces.
+    pub applicants: BTreeMap<Nonce, SessionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OpenSession {
+    id: SessionId,
+    pub host: String,
+    nonce: Nonce,
+}
+
+/// Which sessions there have been.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub last_opened: SessionId,
+    pub fences: Arc<Fences>,
+    /// The version of the fences whose `ended` is now `settled`. A shard must have logged it
+    /// before it is born, or "every shard has logged them" would cease to be true.
+    pub settled_version: u64,
+}
+
+impl State {
+    pub fn load(store: &dyn Read) -> Self {
+        let mut state = Self {
+            cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
+            ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            ..Self::default()
+        };
+        store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
+            state.admit(decode(row));
+            ControlFlow::Continue(())
+        });
+        state
+    }
+
+    pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
+        let Record { cluster, opened, ended, logged } = decode(entry);
+        if let Some(cluster) = cluster {
+            store.put(CLUSTER_KEY, &codec::encode(&cluster));
+            self.cluster = Some(cluster);
+        }
+        for Application { nonce, host } in opened {
+            self.ledger.last_opened.0 += 1;
+            let id = self.ledger.last_opened;
+            let session = OpenSession { id, host, nonce };
+            store.put(&session_key(id), &codec::encode(&session));
+            self.admit(session);
+        }
+        let ledger = &mut self.ledger;
+        if !ended.is_empty() || logged.is_some() {
+            let fences = Arc::make_mut(&mut ledger.fences);
+            fences.version += 1;
+            for session in ended {
+                fences.ended.insert(session.0..session.0 + 1);
+                store.delete(&session_key(session));
+                if let Some(open) = self.sessions.remove(&session) {
+                    self.applicants.remove(&open.nonce);
+                }
+            }
+            if let Some(logged) = logged {
+                fences.settled = logged.ended.clone();
+                ledger.settled_version = logged.version;
+            }
+        }
+        store.put(LEDGER_KEY, &codec::encode(ledger));
+    }
+
+    fn admit(&mut self, session: OpenSession) {
+        self.applicants.insert(session.nonce, session.id);
+        self.sessions.insert(session.id, session);
+    }
+}
+
+fn session_key(session: SessionId) -> Vec<u8> {
+    [&[SESSION_PREFIX][..], &session.0.to_be_bytes()].concat()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    codec::decode(bytes).expect("the log and the store hold only what a manager encoded")
+}

@@ -1,0 +1,403 @@
+//! Applying the log: the only code that writes to a shard's store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, SEGMENT_BYTES};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{Commit, CommitMode, Committed, SetTime};
+use shoal_proto::{
+    Access, Attr, Entry, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
+};
+use shoal_state_machine::{Read, Store};
+
+use crate::content::{self, Editor};
+use crate::replies::Replies;
+use crate::step::{Obstacle, without_privileges};
+use crate::tables::*;
+use crate::{
+    Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId,
+    Update, View, file_locks,
+};
+
+/// One replica of a shard: the little that it keeps in memory beside its store.
+///
+/// It does not know which steps are prepared. It is the leader that keeps conflicting records out
+/// of the log between a prepare and its outcome.
+pub struct Namespace {
+    shard: ShardId,
+    name_key: NameKey,
+    /// `None` until the shard is formatted.
+    header: Option<Header>,
+    fences: Arc<Fences>,
+    replies: Replies,
+}
+
+impl Namespace {
+    pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
+        let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
+        Self {
+            shard,
+            name_key,
+            header: HEADER.get(store, &()),
+            fences,
+            replies: Replies::load(store),
+        }
+    }
+
+    pub fn is_formatted(&self) -> bool {
+        self.header.is_some()
+    }
+
+    pub fn fences(&self) -> &Fences {
+        &self.fences
+    }
+
+    pub fn last_serial(&self) -> u64 {
+        self.header.unwrap_or_default().last_serial
+    }
+
+    pub fn last_ticket(&self) -> Ticket {
+        Ticket(self.header.unwrap_or_default().last_ticket)
+    }
+
+    pub fn inodes(&self) -> u64 {
+        self.header.unwrap_or_default().inodes
+    }
+
+    /// What became of this request, unless it is new to the shard.
+    pub fn recall(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
+        if self.fences.has_ended(request.session) {
+            return Some(Applied::Fenced);
+        }
+        self.replies.recall(store, request)
+    }
+
+    /// Applies one entry's records, and tells what came of each.
+    pub fn apply(
+        &mut self,
+        store: &mut dyn Store,
+        now: Timestamp,
+        records: Vec<Record>,
+    ) -> (Vec<Applied>, Discards) {
+        let header = self.header.unwrap_or_default();
+        let mut writer = Writer { shard: self, store, now, header, discards: Discards::default() };
+        let applied = records.into_iter().map(|record| writer.apply(record)).collect();
+        let Writer { header, discards, .. } = writer;
+        if self.header.replace(header) != Some(header) {
+            HEADER.put(store, &(), &header);
+        }
+        (applied, discards)
+    }
+}
+
+struct Writer<'a> {
+    shard: &'a mut Namespace,
+    store: &'a mut dyn Store,
+    now: Timestamp,
+    header: Header,
+    discards: Discards,
+}
+
+impl Writer<'_> {
+    fn view(&self) -> View<'_> {
+        View(self.store)
+    }
+
+    fn apply(&mut self, record: Record) -> Applied {
+        match record {
+            Record::Change(change) => return self.change(change),
+            Record::Prepare { txn, steps } => return self.prepare(txn, steps),
+            Record::Resolve { txn, committed } => self.resolve(txn, committed),
+            Record::Forget(txns) => txns.iter().for_each(|txn| DECISIONS.delete(self.store, txn)),
+            Record::Format => self.format(),
+            Record::Fence(fences) => self.fence(fences),
+            Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
+            Record::Accessed(readings) => {
+                for reading in readings {
+                    if let Some(mut inode) = self.view().inode(reading.file) {
+                        reading.apply(&mut inode.attr);
+                        INODES.put(self.store, &reading.file, &inode);
+                    }
+                }
+            }
+        }
+        Applied::Noted
+    }
+
+    /// Invariant: a change and its outcome come from the same record. Were they logged apart, a
+    /// crash between them would let the next leader apply the retry as new work.
+    fn change(&mut self, Change { request, steps, mut outcome, decision }: Change) -> Applied {
+        if let Some(past) = request.and_then(|id| self.shard.recall(self.store, id)) {
+            return past;
+        }
+        match self.check(&steps) {
+            Ok(()) => {
+                for step in steps {
+                    outcome = self.take(step).unwrap_or(outcome);
+                }
+                if let Some(decision) = decision {
+                    DECISIONS.put(self.store, &decision.txn, &decision);
+                }
+            }
+            Err(Obstacle::Refused(errno)) => {
+                assert!(decision.is_none(), "only a change to one inode is refused this late");
+                outcome = Outcome::Refused(errno);
+            }
+            Err(Obstacle::Outdated) => return Applied::Outdated,
+        }
+        if let Outcome::Created { attr, .. } = &outcome {
+            self.header.last_serial = self.header.last_serial.max(attr.file.serial());
+        }
+        if let Some(request) = request {
+            self.shard.replies.remember(self.store, request, &outcome);
+        }
+        Applied::Fresh(outcome)
+    }
+
+    fn prepare(&mut self, txn: TxnId, steps: Vec<Step>) -> Applied {
+        if self.check(&steps).is_err() {
+            return Applied::Outdated;
+        }
+        self.header.last_ticket += 1;
+        let ticket = Ticket(self.header.last_ticket);
+        PREPARED.put(self.store, &txn, &Prepared { txn, ticket, steps });
+        Applied::Prepared(ticket)
+    }
+
+    fn resolve(&mut self, txn: TxnId, committed: Option<Ticket>) {
+        let Some(prepared) = PREPARED.get(self.store, &txn) else { return };
+        PREPARED.delete(self.store, &txn);
+        if committed == Some(prepared.ticket) {
+            for step in prepared.steps {
+                self.take(step);
+            }
+        }
+    }
+
+    fn format(&mut self) {
+        if self.shard.shard == FileId::ROOT.shard() && self.view().inode(FileId::ROOT).is_none() {
+            let root = Entry { file: FileId::ROOT, kind: Kind::Directory };
+            let attr = Attr::new(root, Access { uid: 0, gid: 0, mode: 0o755 }, root.file, self.now);
+            self.make(Inode::new(attr, Bytes::new()));
+        }
+    }
+
+    fn fence(&mut self, fences: Arc<Fences>) {
+        if fences.version <= self.shard.fences.version {
+            return;
+        }
+        // A fence is for good, whatever a later list leaves out.
+        let mut merged = Fences::clone(&self.shard.fences);
+        for settled in fences.settled.iter() {
+            for new in merged.settled.gaps(settled) {
+                self.shard.replies.forget(self.store, SessionId(new.start)..SessionId(new.end));
+            }
+        }
+        merged.version = fences.version;
+        merged.ended.extend(fences.ended.iter().cloned());
+        merged.settled.extend(fences.settled.iter().cloned());
+        FENCES.put(self.store, &(), &merged);
+        self.shard.fences = Arc::new(merged);
+    }
+
+    fn check(&self, steps: &[Step]) -> Result<(), Obstacle> {
+        steps.iter().try_for_each(|step| step.check(self.view(), &self.shard.fences))
+    }
+
+    /// Takes a step that has been checked. Some have an outcome that no plan could foretell.
+    fn take(&mut self, step: Step) -> Option<Outcome> {
+        match step {
+            Step::Update(file, update) => return Some(Outcome::Updated(self.update(file, update))),
+            Step::Commit { file, session, commit, keeps_privileges } => {
+                let committed = self.commit(file, session, commit, keeps_privileges);
+                return Some(Outcome::Committed(committed));
+            }
+            Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
+            Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
+            Step::Make(inode) => self.make(inode),
+            Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),
+            Step::Unlink(file) => {
+                if self.edit(file, |_, inode| inode.attr.links -= 1).links == 0 {
+                    UNLINKED.put(self.store, &file, &file);
+                    self.discards.unlinked.push(file);
+                }
+            }
+            Step::Renamed { file, parent } => {
+                self.edit(file, |_, inode| inode.attr.parent = parent.or(inode.attr.parent));
+            }
+            Step::SetXattr { file, name, value, .. } => {
+                let mut xattrs = self.view().xattrs(file);
+                match value {
+                    Some(value) => xattrs.insert(name, value),
+                    None => xattrs.remove(&name),
+                };
+                XATTRS.put(self.store, &file, &xattrs);
+                self.edit(file, |_, inode| {
+                    (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
+                });
+            }
+            Step::Lock(file, wanted) => {
+                let locks =
+                    file_locks::set(self.view().file_locks(&self.shard.fences, file), wanted);
+                if locks.is_empty() {
+                    FILE_LOCKS.delete(self.store, &file);
+                } else if let Some(inode) = self.view().inode(file) {
+                    FILE_LOCKS.put(self.store, &file, &locks);
+                    INODES.put(self.store, &file, &Inode { has_extras: true, ..inode });
+                }
+            }
+            Step::Split { dir, stripes, .. } => self.split(dir, stripes),
+            Step::AddStripe { mut attr, names } => {
+                (attr.size, attr.links) = (0, 2);
+                for (name, entry) in names {
+                    count_name(&mut attr, Some(entry), 1);
+                    NAMES.put(self.store, &(attr.file, name), &entry);
+                }
+                self.make(Inode::new(attr, Bytes::new()));
+            }
+            Step::RemoveStripe(dir) => self.remove(self.existing(dir)),
+            Step::Swept(objects) => objects.iter().for_each(|id| GARBAGE.delete(self.store, id)),
+        }
+        None
+    }
+
+    fn existing(&self, file: FileId) -> Inode {
+        self.view().inode(file).unwrap_or_else(|| panic!("a checked step found no inode {file}"))
+    }
+
+    /// Alters an inode, which moves its change time. Returns its new attributes.
+    fn edit(&mut self, file: FileId, alter: impl FnOnce(&mut Self, &mut Inode)) -> Attr {
+        let mut inode = self.existing(file);
+        inode.attr.changed = self.now;
+        alter(self, &mut inode);
+        INODES.put(self.store, &file, &inode);
+        inode.attr
+    }
+
+    fn make(&mut self, inode: Inode) {
+        self.header.inodes += 1;
+        INODES.put(self.store, &inode.attr.file, &inode);
+    }
+
+    fn bind(&mut self, dir: FileId, name: Name, from: Option<Entry>, to: Option<Entry>) {
+        match to {
+            Some(entry) => NAMES.put(self.store, &(dir, name), &entry),
+            None => NAMES.delete(self.store, &(dir, name)),
+        }
+        self.edit(dir, |writer, Inode { attr, .. }| {
+            count_name(attr, from, -1);
+            count_name(attr, to, 1);
+            attr.version += 1;
+            attr.modified = writer.now;
+        });
+    }
+
+    fn split(&mut self, dir: FileId, stripes: Stripes) {
+        let mut inode = self.existing(dir);
+        for (name, entry) in self.view().names(dir, None, usize::MAX) {
+            if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
+                count_name(&mut inode.attr, Some(entry), -1);
+                NAMES.delete(self.store, &(dir, name));
+            }
+        }
+        inode.attr.stripes = stripes;
+        inode.attr.version += 1;
+        INODES.put(self.store, &dir, &inode);
+    }
+
+    fn update(&mut self, file: FileId, update: Update) -> Attr {
+        self.edit(file, |writer, Inode { attr, .. }| {
+            let time = |set| if let SetTime::To(time) = set { time } else { writer.now };
+            (attr.access, attr.layout) = (update.access, update.layout);
+            attr.accessed = update.accessed.map_or(attr.accessed, time);
+            attr.modified = update.modified.map_or(attr.modified, time);
+            if let Some(size) = update.size {
+                (attr.size, attr.version) = (size, attr.version + 1);
+                let mut editor = Editor::new(writer.store, attr);
+                editor.punch(size..MAX_FILE_BYTES);
+                editor.finish(&mut writer.discards.overwritten);
+            }
+        })
+    }
+
+    fn commit(
+        &mut self,
+        file: FileId,
+        session: SessionId,
+        commit: Commit,
+        keeps_privileges: bool,
+    ) -> Committed {
+        let mut inode = self.existing(file);
+        let Inode { attr, has_extras, .. } = &mut inode;
+        let (old_size, base) = (attr.size, content::base(attr, &commit));
+        let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
+        let alters =
+            !commit.extents.is_empty() || !commit.holes.is_empty() || base + end > old_size;
+        if alters && !matches!(commit.mode, CommitMode::Compact { .. }) {
+            attr.size = old_size.max(base + end);
+            (attr.modified, attr.changed) = (self.now, self.now);
+            if !keeps_privileges {
+                attr.access.mode = without_privileges(attr.access.mode);
+            }
+        }
+        attr.version += u64::from(alters);
+
+        let is_in_head =
+            |extent: &Extent| extent.is_inline() && base + extent.end() <= SEGMENT_BYTES;
+        *has_extras |= commit.abandon_below > 0 || !commit.extents.iter().all(is_in_head);
+        let mut editor = Editor::new(self.store, attr);
+        for hole in commit.holes {
+            editor.punch(hole.start.saturating_add(base)..hole.end.saturating_add(base));
+        }
+        for extent in commit.extents {
+            editor.lay(&Extent { offset: base + extent.offset, ..extent });
+        }
+        let scattered = editor.finish(&mut self.discards.overwritten);
+
+        let key = (file, session);
+        if commit.abandon_below > 0 && ABANDONED.get(self.store, &key) < Some(commit.abandon_below)
+        {
+            ABANDONED.put(self.store, &key, &commit.abandon_below);
+        }
+        INODES.put(self.store, &file, &inode);
+        Committed { attr: inode.attr, old_size, scattered }
+    }
+
+    fn reap(&mut self, file: FileId) {
+        if let Some(inode) = self.view().inode(file) {
+            assert_eq!(inode.attr.links, 0, "inode {file} was reaped while it had a name");
+            UNLINKED.delete(self.store, &file);
+            self.remove(inode);
+        }
+    }
+
+    fn remove(&mut self, Inode { attr, has_extras, .. }: Inode) {
+        let (file, next) = (attr.file, FileId(attr.file.0 + 1));
+        self.header.inodes -= 1;
+        INODES.delete(self.store, &file);
+        if has_extras {
+            XATTRS.delete(self.store, &file);
+            FILE_LOCKS.delete(self.store, &file);
+            SEGMENTS.delete_range(self.store, &file, &next);
+            ABANDONED.delete_range(self.store, &file, &next);
+            for (object @ Object { id, .. }, _) in OBJECTS.all(self.store, &file) {
+                OBJECTS.delete(self.store, &id);
+                GARBAGE.put(self.store, &id, &object);
+                self.discards.reaped.push(object);
+            }
+        } else if attr.stored > 0 {
+            SEGMENTS.delete(self.store, &(file, 0));
+        }
+    }
+}
+
+/// Counts an entry into its stripe's size and links, or with a `sign` of -1 out of them.
+fn count_name(stripe: &mut Attr, entry: Option<Entry>, sign: i8) {
+    if let Some(entry) = entry {
+        stripe.size = stripe.size.strict_add_signed(sign.into());
+        if entry.kind == Kind::Directory {
+            stripe.links = stripe.links.strict_add_signed(sign.into());
+        }
+    }
+}

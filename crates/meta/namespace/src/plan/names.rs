@@ -1,0 +1,212 @@
+//! The rules for making, removing and moving names.
+
+use shoal_proto::meta::{NewNode, RenameMode};
+use shoal_proto::{
+    Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, ShardId,
+};
+
+use super::{Place, Planned, Planner, ask, require};
+use crate::{Fact, Inode, Outcome, Probe, Step, Summary};
+
+/// `PATH_MAX`, less its NUL.
+const MAX_TARGET_BYTES: usize = 4095;
+/// How deep a directory can be moved: twice what a path can name. Each level is a step to log.
+const MAX_ANCESTORS: usize = 4096;
+
+impl Planner<'_> {
+    pub(super) fn create(&mut self, dir: FileId, name: &Name, node: &NewNode) -> Planned {
+        let place = self.vacant_place(dir, name)?;
+        match node.kind {
+            Kind::CharDevice | Kind::BlockDevice => {
+                require(self.caller.is_root(), Errno::NotPermitted)?
+            }
+            Kind::Symlink => require(!node.target.is_empty(), Errno::NotFound)?,
+            _ => {}
+        }
+        require(node.target.len() <= MAX_TARGET_BYTES, Errno::NameTooLong)?;
+        require(self.setting.serial < FileId::SERIALS, Errno::NoSpace)?;
+
+        let home =
+            if node.kind == Kind::Directory { self.home_for(dir, name) } else { place.shard };
+        let file = FileId::minted(home, place.shard, self.setting.serial);
+        let entry = Entry { file, kind: node.kind };
+        let mut attr =
+            Attr::new(entry, self.new_access(place.summary, node), dir, self.setting.now);
+        (attr.size, attr.device) = (node.target.len() as u64, node.device);
+        attr.layout = place.summary.layout;
+        require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
+
+        self.steps.push((home, Step::Make(Inode::new(attr.clone(), node.target.clone()))));
+        self.bind(&place, Some(entry));
+        Ok(Outcome::Created { dir: place.summary.into(), attr })
+    }
+
+    /// Any shard, evenly. The parent's id is mixed in since every tree has its `src` and `doc`.
+    fn home_for(&self, dir: FileId, name: &Name) -> ShardId {
+        let hash = NameKey(self.setting.name_key.0 ^ dir.0).hash(name);
+        ShardId((hash.0 % u64::from(self.setting.shards)) as u16)
+    }
+
+    fn new_access(&self, dir: Summary, node: &NewNode) -> Access {
+        let inherited = dir.access.mode & Access::SETGID;
+        let gid = if inherited == 0 { self.caller.gid } else { dir.access.gid };
+        let mode = match node.kind {
+            Kind::Symlink => 0o777,
+            Kind::Directory => node.mode & 0o1777 | inherited,
+            _ if self.may_lend(gid) => node.mode & 0o7777,
+            _ => node.mode & 0o7777 & !Access::SETGID,
+        };
+        Access { uid: self.caller.uid, gid, mode }
+    }
+
+    pub(super) fn link(&mut self, dir: FileId, name: &Name, file: FileId) -> Planned {
+        let place = self.vacant_place(dir, name)?;
+        let node = self.node(file)?;
+        require(node.kind != Kind::Directory, Errno::NotPermitted)?;
+        require(!node.is_unlinked, Errno::NotFound)?;
+        require(!node.has_most_links, Errno::TooManyLinks)?;
+        self.steps.push((file.shard(), Step::Link(file)));
+        self.bind(&place, Some(Entry { file, kind: node.kind }));
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn remove(
+        &mut self,
+        dir: FileId,
+        name: &Name,
+        as_directory: bool,
+        only: Option<FileId>,
+    ) -> Planned {
+        let place = self.own_place(dir, name)?;
+        let entry = place.entry.ok_or(Errno::NotFound)?;
+        require(only.is_none_or(|file| file == entry.file), Errno::Stale)?;
+        self.may_alter(&place)?;
+        self.discard(entry, as_directory)?;
+        self.bind(&place, None);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn rename(&mut self, from: Place<'_>, to: Place<'_>, mode: RenameMode) -> Planned {
+        let moving = from.entry.ok_or(Errno::NotFound)?;
+        let returning = match mode {
+            RenameMode::Replace => None,
+            RenameMode::ReplaceOnly(file) => {
+                require(to.entry.is_some_and(|it| it.file == file), Errno::Stale).map(|()| None)?
+            }
+            RenameMode::NoReplace => require(to.entry.is_none(), Errno::Exists).map(|()| None)?,
+            RenameMode::Exchange => Some(to.entry.ok_or(Errno::NotFound)?),
+        };
+        if to.entry == Some(moving) {
+            return Ok(Outcome::Done);
+        }
+        let mut renamed = vec![self.carry(moving, from.dir, to.dir)?];
+        if let Some(returning) = returning {
+            renamed.push(self.carry(returning, to.dir, from.dir)?);
+        }
+        self.may_alter(&from)?;
+        self.may_alter(&to)?;
+        if let (Some(replaced), None) = (to.entry, returning) {
+            self.discard(replaced, moving.kind == Kind::Directory)?;
+        }
+        self.steps.extend(renamed);
+        self.bind(&from, returning);
+        self.bind(&to, Some(moving));
+        Ok(Outcome::Done)
+    }
+
+    /// The step that tells an inode of its move from one directory to another, if it may make it.
+    fn carry(&mut self, entry: Entry, from: FileId, to: FileId) -> Planned<(ShardId, Step)> {
+        let Entry { file, kind } = entry;
+        let parent = (kind == Kind::Directory && from != to).then_some(to);
+        if parent.is_some() {
+            self.require_outside(to, file)?;
+            if !self.caller.is_root() {
+                // Its `..` changes.
+                let node = self.node(file)?;
+                self.may(node, Rights::WRITE)?;
+            }
+        }
+        Ok((file.shard(), Step::Renamed { file, parent }))
+    }
+
+    /// Refuses to move a directory beneath itself. The plan comes to rest on the parent of each
+    /// ancestor of `dir`, so a racing move that would close a cycle with this one outdates it.
+    fn require_outside(&mut self, mut dir: FileId, moving: FileId) -> Planned<()> {
+        let mut seen = HashSet::default();
+        while dir != FileId::ROOT {
+            require(dir != moving, Errno::Invalid)?;
+            // Facts of different ages can show a cycle. They cannot all hold, so nobody is told.
+            require(seen.insert(dir), Errno::Loop)?;
+            require(seen.len() <= MAX_ANCESTORS, Errno::NameTooLong)?;
+            dir = ask!(self, dir.shard(), Parent(dir)).ok_or(Errno::NotFound)?;
+        }
+        Ok(())
+    }
+
+    /// Takes away the inode's link from a name that is going. This is a rule's last refusal.
+    fn discard(&mut self, Entry { file, kind }: Entry, as_directory: bool) -> Planned<()> {
+        match (kind == Kind::Directory, as_directory) {
+            (true, true) => return self.remove_stripes(file),
+            (true, false) => return Err(Errno::IsDirectory.into()),
+            (false, true) => return Err(Errno::NotDirectory.into()),
+            (false, false) => self.steps.push((file.shard(), Step::Unlink(file))),
+        }
+        Ok(())
+    }
+
+    fn vacant_place<'n>(&mut self, dir: FileId, name: &'n Name) -> Planned<Place<'n>> {
+        let place = self.own_place(dir, name)?;
+        require(place.entry.is_none(), Errno::Exists)?;
+        self.may_alter(&place)?;
+        self.needs_space()?;
+        Ok(place)
+    }
+
+    /// In a sticky directory, a name is only its owner's, or the directory's owner's, to remove.
+    fn may_alter(&mut self, place: &Place<'_>) -> Planned<()> {
+        self.may(place.summary, Rights::WRITE)?;
+        let dir = place.summary.access;
+        match place.entry {
+            Some(entry) if dir.mode & Access::STICKY != 0 && !self.caller.owns(dir) => {
+                let owner = self.node(entry.file)?.access;
+                require(self.caller.owns(owner), Errno::NotPermitted)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::meta::Change;
+    use shoal_proto::{Caller, CapabilityKey, SessionId, Timestamp};
+    use shoal_state_machine::MemoryStore;
+
+    use super::*;
+    use crate::plan::{Heard, Setting};
+    use crate::{Namespace, Record, View};
+
+    #[test]
+    fn a_shard_that_has_used_its_last_id_is_full() {
+        let (mut store, shard, now) = (MemoryStore::default(), ShardId(0), Timestamp::default());
+        Namespace::load(shard, NameKey(0), &store).apply(&mut store, now, vec![Record::Format]);
+        let (name, node) = (Name::new("last").unwrap(), NewNode::new(Kind::File, 0o644));
+        let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
+        let outcome = |serial| {
+            let setting = Setting {
+                shard,
+                shards: 1,
+                name_key: NameKey(0),
+                capability_key: &CapabilityKey([0; 32]),
+                view: View(&store),
+                heard: &Heard::default(),
+                now,
+                serial,
+                is_short_of_space: false,
+            };
+            setting.change(SessionId(1), &Caller::root(), &create).unwrap().outcome
+        };
+        assert!(matches!(outcome(FileId::SERIALS - 1), Outcome::Created { .. }));
+        assert_eq!(outcome(FileId::SERIALS), Outcome::Refused(Errno::NoSpace));
+    }
+}

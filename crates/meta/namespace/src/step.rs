@@ -1,0 +1,203 @@
+//! The few things that can be done to a shard. Every change is a list of them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::{Layout, ObjectId};
+use shoal_proto::lock::{HeldLock, LockKey, LockMode};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{Commit, SetTime, XattrMode};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
+
+use crate::file_locks::{self, MAX_LOCKS};
+use crate::{Fact, Probe, View, content};
+
+/// The most that one inode's extended attributes may hold, names and values together.
+pub(crate) const XATTR_BYTES: usize = 128 << 10;
+
+/// An inode as it is stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inode {
+    pub attr: Attr,
+    /// What a symlink points to.
+    pub target: Bytes,
+    /// It may have rows beyond one segment: objects, extended attributes or file locks. Most
+    /// inodes never do, and are deleted without searching for any.
+    pub(crate) has_extras: bool,
+}
+
+/// One part of a change, on one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Writes nothing: the plan rests on this.
+    Expect(Probe, Fact),
+    /// Makes a name that stands for `from` stand for `to`.
+    Bind {
+        dir: FileId,
+        name: Name,
+        from: Option<Entry>,
+        to: Option<Entry>,
+    },
+    Make(Inode),
+    Link(FileId),
+    Unlink(FileId),
+    /// An inode was renamed; if it is a directory, perhaps to a new parent.
+    Renamed {
+        file: FileId,
+        parent: Option<FileId>,
+    },
+    Update(FileId, Update),
+    SetXattr {
+        file: FileId,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    },
+    Commit {
+        file: FileId,
+        session: SessionId,
+        commit: Commit,
+        keeps_privileges: bool,
+    },
+    Lock(FileId, HeldLock),
+    /// On a directory's home: drops the names that now belong to other stripes.
+    Split {
+        dir: FileId,
+        version: u64,
+        stripes: Stripes,
+    },
+    /// On each other shard of a split: a copy of the inode, and its share of the names.
+    AddStripe {
+        attr: Attr,
+        names: Vec<(Name, Entry)>,
+    },
+    /// Writes nothing: the leader counts these cache locks, which the home of a split has recalled
+    /// in vain, as held for one more lease.
+    Inherit(Vec<(LockKey, SessionId)>),
+    RemoveStripe(FileId),
+    /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
+    Pin(FileId),
+    Swept(Vec<ObjectId>),
+}
+
+/// Attributes to set, already judged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    pub access: Access,
+    pub layout: Layout,
+    pub size: Option<u64>,
+    pub accessed: Option<SetTime>,
+    pub modified: Option<SetTime>,
+}
+
+/// Why steps cannot be taken.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Obstacle {
+    /// They were planned from facts that no longer hold; a new plan may do.
+    Outdated,
+    Refused(Errno),
+}
+
+impl From<Errno> for Obstacle {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno)
+    }
+}
+
+impl Inode {
+    pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
+        Self { attr, target, has_extras: false }
+    }
+}
+
+/// A mode without the bits that would lend its owner's rights to a program that another changed.
+/// Set-group-id without group-execute lends none, and stays.
+pub(crate) fn without_privileges(mode: u16) -> u16 {
+    mode & !if mode & 0o010 == 0 { Access::SETUID } else { Access::SETUID | Access::SETGID }
+}
+
+impl Step {
+    /// All of a record's steps are checked before any is taken. Taking one cannot fail.
+    pub(crate) fn check(&self, view: View<'_>, fences: &Fences) -> Result<(), Obstacle> {
+        let holds = |is_true: bool| is_true.then_some(()).ok_or(Obstacle::Outdated);
+        let existing = |file: &FileId| view.attr(*file).ok_or(Errno::Stale);
+        match self {
+            Self::Expect(probe, fact) => holds(probe.read(view) == *fact),
+            Self::Bind { dir, name, from, .. } => holds(view.entry(*dir, name) == *from),
+            Self::Split { dir, version, .. } => {
+                holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
+            }
+            Self::Commit { file, session, commit, .. } => {
+                Ok(content::check(view, &existing(file)?, *session, commit)?)
+            }
+            Self::SetXattr { file, name, value, mode } => {
+                Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
+            }
+            Self::Lock(file, wanted) => {
+                if wanted.lock.mode != LockMode::Unlocked {
+                    existing(file)?;
+                }
+                if view.lock_conflict(fences, *file, wanted.session, wanted.lock).is_some() {
+                    return Err(Errno::WouldBlock.into());
+                }
+                // Unlocking the middle of a range adds a lock too.
+                let after = file_locks::set(view.file_locks(fences, *file), *wanted);
+                (after.len() <= MAX_LOCKS).then_some(()).ok_or(Errno::NoLocks.into())
+            }
+            // These rest on what other steps of the same plan expect.
+            Self::Make(_)
+            | Self::Link(_)
+            | Self::Unlink(_)
+            | Self::Renamed { .. }
+            | Self::Update(..)
+            | Self::AddStripe { .. }
+            | Self::RemoveStripe(_)
+            | Self::Inherit(_)
+            | Self::Pin(_)
+            | Self::Swept(_) => Ok(()),
+        }
+    }
+}
+
+fn check_xattr(
+    view: View<'_>,
+    file: FileId,
+    name: &Bytes,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Result<(), Errno> {
+    let mut others = view.xattrs(file);
+    let exists = others.remove(name).is_some();
+    let held: usize = others.iter().map(|(name, value)| name.len() + value.len()).sum();
+    match (value, mode) {
+        (None, _) | (_, XattrMode::Replace) if !exists => Err(Errno::NoAttribute),
+        (Some(_), XattrMode::Create) if exists => Err(Errno::Exists),
+        (Some(value), _) if held + name.len() + value.len() > XATTR_BYTES => Err(Errno::NoSpace),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::lock::{FileLock, LockFamily};
+    use shoal_state_machine::MemoryStore;
+
+    use super::*;
+    use crate::tables::FILE_LOCKS;
+
+    #[test]
+    fn a_file_with_all_the_locks_it_may_have_can_lose_one_but_not_have_one_cut_in_two() {
+        let lock = |mode, first, last| HeldLock {
+            session: SessionId(1),
+            lock: FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first, last },
+        };
+        let held = (0..MAX_LOCKS as u64).map(|nth| lock(LockMode::Shared, 4 * nth, 4 * nth + 2));
+        let mut store = MemoryStore::default();
+        FILE_LOCKS.put(&mut store, &FileId::ROOT, &held.collect());
+        let unlock = |first, last| {
+            Step::Lock(FileId::ROOT, lock(LockMode::Unlocked, first, last))
+                .check(View(&store), &Fences::default())
+        };
+        assert_eq!(unlock(1, 1), Err(Errno::NoLocks.into()));
+        assert_eq!(unlock(0, 2), Ok(()));
+    }
+}

@@ -1,0 +1,187 @@
+//! Everything that a shard stores, as typed tables over one ordered key space.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::{Object, ObjectId, Segment};
+use shoal_proto::lock::HeldLock;
+use shoal_proto::map::Fences;
+use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
+use shoal_state_machine::{BULK, Read, Store};
+use smallvec::SmallVec;
+
+use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
+
+pub const HEADER: Table<(), Header> = Table::new(b'h');
+pub const FENCES: Table<(), Fences> = Table::new(b'f');
+
+/// Inodes that were born here, and this shard's stripe of each directory that has split.
+pub const INODES: Table<FileId, Inode> = Table::new(b'i');
+pub const NAMES: Table<(FileId, Name), Entry> = Table::new(b'n');
+pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
+pub const FILE_LOCKS: Table<FileId, Vec<HeldLock>> = Table::new(b'l');
+/// Inodes with no name left, kept for those who have them open.
+pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
+
+pub const SEGMENTS: Table<(FileId, u64), Segment> = Table::new(BULK);
+/// Each object that extents refer to, and how many of its bytes they do.
+pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
+/// The serial below which a session may commit no more objects to a file.
+pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
+/// Objects that extents once referred to, until they are deleted.
+pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
+
+/// The last change in each slot of each session, and what came of it.
+pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
+/// Transactions that this shard has voted for, until it knows their outcome.
+pub const PREPARED: Table<TxnId, Prepared> = Table::new(b'p');
+/// Transactions that this shard has committed, until all other shards in them have too.
+pub const DECISIONS: Table<TxnId, Decision> = Table::new(b'd');
+
+/// A shard's counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// No file id minted here, in any applied change, has a greater serial.
+    pub last_serial: u64,
+    pub last_ticket: u64,
+    pub inodes: u64,
+}
+
+type KeyBytes = SmallVec<[u8; 64]>;
+
+/// Has an encoding that sorts as the value does, and begins with that of its first part.
+pub trait Key {
+    fn append_to(&self, bytes: &mut KeyBytes);
+}
+
+macro_rules! keys {
+    ($($type:ty => |$key:ident| [$($part:expr),*];)*) => {$(
+        impl Key for $type {
+            fn append_to(&self, bytes: &mut KeyBytes) {
+                let $key = self;
+                $(bytes.extend_from_slice(&$part.to_be_bytes());)*
+            }
+        }
+    )*};
+}
+
+keys! {
+    u64 => |number| [number];
+    FileId => |file| [file.0];
+    SessionId => |session| [session.0];
+    Slot => |slot| [slot.0];
+    ObjectId => |id| [id.file.0, id.session.0, id.serial];
+    TxnId => |txn| [txn.coordinator.0, txn.stamp.term.0, txn.stamp.serial];
+}
+
+impl Key for () {
+    fn append_to(&self, _: &mut KeyBytes) {}
+}
+
+impl Key for &[u8] {
+    fn append_to(&self, bytes: &mut KeyBytes) {
+        bytes.extend_from_slice(self);
+    }
+}
+
+impl Key for Name {
+    fn append_to(&self, bytes: &mut KeyBytes) {
+        self.as_bytes().append_to(bytes);
+    }
+}
+
+impl<A: Key, B: Key> Key for (A, B) {
+    fn append_to(&self, bytes: &mut KeyBytes) {
+        self.0.append_to(bytes);
+        self.1.append_to(bytes);
+    }
+}
+
+pub struct Table<K, V> {
+    tag: u8,
+    row: PhantomData<(K, V)>,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+    const fn new(tag: u8) -> Self {
+        Self { tag, row: PhantomData }
+    }
+
+    pub fn get(&self, store: &dyn Read, key: &K) -> Option<V> {
+        store.get(&self.encode(key)).map(|value| self.decode(&value))
+    }
+
+    /// The length of a row as it is stored, or zero.
+    pub fn bytes(&self, store: &dyn Read, key: &K) -> usize {
+        store.get(&self.encode(key)).map_or(0, |value| value.len())
+    }
+
+    pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
+        store.put(&self.encode(key), &codec::encode(value));
+    }
+
+    pub fn delete(&self, store: &mut dyn Store, key: &K) {
+        store.delete(&self.encode(key));
+    }
+
+    /// Visits the rows whose keys begin with `prefix`, from the key `from` on. `visit` is given
+    /// the rest of each key.
+    pub fn scan(
+        &self,
+        store: &dyn Read,
+        prefix: &impl Key,
+        from: &impl Key,
+        mut visit: impl FnMut(&[u8], V) -> ControlFlow<()>,
+    ) {
+        let prefix = self.encode(prefix);
+        let mut first = prefix.clone();
+        from.append_to(&mut first);
+        store.scan(&first, &successor(prefix.clone()), &mut |key, value| {
+            visit(&key[prefix.len()..], self.decode(value))
+        });
+    }
+
+    /// The values whose keys begin with `prefix`.
+    pub fn all(&self, store: &dyn Read, prefix: &impl Key) -> Vec<V> {
+        let mut values = Vec::new();
+        self.scan(store, prefix, &(), |_, value| {
+            values.push(value);
+            ControlFlow::Continue(())
+        });
+        values
+    }
+
+    /// Deletes the rows from `from` up to, but without, those that begin with `until`.
+    pub fn delete_range(&self, store: &mut dyn Store, from: &impl Key, until: &impl Key) {
+        let mut keys = Vec::new();
+        store.scan(&self.encode(from), &self.encode(until), &mut |key, _| {
+            keys.push(KeyBytes::from_slice(key));
+            ControlFlow::Continue(())
+        });
+        keys.iter().for_each(|key| store.delete(key));
+    }
+
+    fn encode(&self, key: &impl Key) -> KeyBytes {
+        let mut bytes = KeyBytes::from_slice(&[self.tag]);
+        key.append_to(&mut bytes);
+        bytes
+    }
+
+    fn decode(&self, value: &[u8]) -> V {
+        codec::decode(value)
+            .unwrap_or_else(|error| panic!("table {:?} holds a {error}", char::from(self.tag)))
+    }
+}
+
+/// The least key after all that begin with `prefix`.
+fn successor(mut prefix: KeyBytes) -> KeyBytes {
+    while prefix.last() == Some(&u8::MAX) {
+        prefix.pop();
+    }
+    *prefix.last_mut().expect("a table's tag is not 0xff") += 1;
+    prefix
+}

@@ -1,0 +1,143 @@
+//! The way into the shards, and the way out. Every request takes both, so neither waits or locks
+//! for more than a moment.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+use std::vec::Drain;
+
+use parking_lot::Mutex;
+use shoal_config::NodeConfig;
+use shoal_node::Peers;
+use shoal_proto::meta::{Body, Refusal, ToShard};
+use shoal_proto::{Errno, NodeId, ShardId, codec};
+use shoal_raft::{GroupId, Message, Owner, Priority, Rejected, Replicas};
+use shoal_relay::{Haste, Inbound, Outbound, Relay, Shards};
+use shoal_rpc::{Endpoint, Env};
+use shoal_shard::{Config, Input, Output, Shard};
+
+pub fn group_of(shard: ShardId) -> GroupId {
+    GroupId(shard.0.into())
+}
+
+pub fn shard_of(group: GroupId) -> ShardId {
+    ShardId(group.0 as u16)
+}
+
+/// Takes from the relay. The replicas own the relay, so it must not own them.
+#[derive(Default)]
+pub struct Intake(OnceLock<Weak<Replicas<Shard>>>);
+
+impl Intake {
+    pub fn connect(&self, replicas: &Arc<Replicas<Shard>>) {
+        self.0.get_or_init(|| Arc::downgrade(replicas));
+    }
+}
+
+impl Shards for Intake {
+    fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
+        // Requests that are already taken wait for releases and for peers, so those go first.
+        let (priority, input) = match inbound {
+            Inbound::Request(session, request, haste) => {
+                let priority = match (&request.body, haste) {
+                    (Body::Query(_), _) => Priority::Read,
+                    (Body::Change(..), Haste::Lone) => Priority::Lone,
+                    (Body::Change(..), _) => Priority::Normal,
+                };
+                (priority, Input::Client(session, ToShard::Request(request)))
+            }
+            Inbound::Release(session, locks) => {
+                (Priority::Urgent, Input::Client(session, ToShard::Release(locks)))
+            }
+            Inbound::Peer(from, bytes) => {
+                let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
+                (Priority::Urgent, Input::Peer(from, message))
+            }
+            Inbound::AllPresent(called) => (Priority::Urgent, Input::AllPresent(called)),
+            Inbound::Silent(session) => (Priority::Urgent, Input::Silent(session)),
+        };
+        let replicas = self.0.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
+        replicas.submit(group_of(shard), priority, input).map_err(|rejected| match rejected {
+            Rejected::Absent(_) => Refusal::NotLeader,
+            Rejected::Full(_) => Refusal::Overloaded,
+        })
+    }
+}
+
+/// Makes the shards, and takes what they put out.
+#[derive(Clone)]
+pub struct Host {
+    pub me: NodeId,
+    pub relay: Relay,
+    pub peers: Arc<Peers>,
+    /// The latest version of the fences that each shard has said is in its log.
+    fenced: Arc<Mutex<BTreeMap<ShardId, u64>>>,
+    env: Env,
+    template: Config,
+}
+
+impl Host {
+    pub fn new(
+        endpoint: &Endpoint,
+        config: &NodeConfig,
+        relay: Relay,
+        peers: Peers,
+        lock_room: usize,
+    ) -> Self {
+        let keys = endpoint.server_keys().expect("the endpoint is a server's");
+        Self {
+            relay,
+            peers: Arc::new(peers),
+            fenced: Arc::default(),
+            me: config.id,
+            env: endpoint.env().clone(),
+            template: Config {
+                id: ShardId::default(),
+                name_key: config.cluster.name_key(),
+                // The steward tells each replica better, long before it can lead.
+                shards: 1,
+                capability_key: keys.capability_key(),
+                squash_root: config.squash_root,
+                lock_room,
+                seed: 0,
+            },
+        }
+    }
+
+    pub fn fenced(&self, shard: ShardId) -> u64 {
+        self.fenced.lock().get(&shard).copied().unwrap_or(0)
+    }
+}
+
+impl Owner for Host {
+    type Machine = Shard;
+
+    fn machine(&self, group: GroupId) -> Shard {
+        Shard::new(Config { id: shard_of(group), seed: self.env.random(), ..self.template.clone() })
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        self.peers.send(to, message);
+    }
+
+    fn emit(&self, group: GroupId, outputs: Drain<'_, Output>) {
+        let shard = shard_of(group);
+        let outbound = outputs.filter_map(|output| match output {
+            Output::Client(session, message) => Some(Outbound::Client(session, message)),
+            Output::Peer(to, message) => Some(Outbound::Peer(to, codec::encode(&message).into())),
+            Output::Leading(term) => Some(Outbound::Leading(term)),
+            Output::RollCall => Some(Outbound::RollCall),
+            Output::Silent(session) => Some(Outbound::Silent(session)),
+            Output::Fenced(version) => {
+                self.fenced.lock().insert(shard, version);
+                None
+            }
+        });
+        self.relay.dispatch(shard, outbound);
+    }
+
+    fn leader_changed(&self, group: GroupId, leader: Option<NodeId>) {
+        if leader != Some(self.me) {
+            self.relay.dispatch(shard_of(group), [Outbound::Following]);
+        }
+    }
+}

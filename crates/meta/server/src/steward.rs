@@ -1,0 +1,178 @@
+//! Tells the managers how this server stands, and carries out their orders.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use shoal_config::NodeConfig;
+use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
+use shoal_proto::map::{Fences, Role};
+use shoal_proto::{NodeId, SessionId, ShardId};
+use shoal_raft::{Placement, Priority, Replicas, Status, Wait};
+use shoal_rpc::Endpoint;
+use shoal_session::{Edition, Gossip, Reporter, Uplink};
+use shoal_shard::{Input, Shard};
+
+use crate::Home;
+use crate::host::{Host, group_of, shard_of};
+
+/// The memory for one client's part in a checkpoint: three copies of a small file for each of its
+/// ranks, and the buffers that they pass through.
+const CLIENT_BURST_BYTES: usize = 640 << 10;
+
+pub struct Steward<'a, H> {
+    host: &'a Host,
+    replicas: &'a Replicas<Shard>,
+    home: H,
+    reporter: Reporter,
+    gossip: Gossip,
+    kept: Option<Edition>,
+    fences: Arc<Fences>,
+    /// How many shards names may be spread over.
+    shards: u16,
+    vouched: Vec<NodeId>,
+    /// Sessions that have been heard from, as far as the managers do not know it yet.
+    heard: BTreeSet<SessionId>,
+}
+
+impl<'a, H: Home> Steward<'a, H> {
+    pub fn new(
+        endpoint: &Endpoint,
+        config: &NodeConfig,
+        host: &'a Host,
+        replicas: &'a Replicas<Shard>,
+        home: H,
+        gossip: Gossip,
+    ) -> Self {
+        let kept = home.recall();
+        let formation = kept.as_ref().and_then(|kept| kept.formation);
+        let mut steward = Self {
+            host,
+            replicas,
+            home,
+            reporter: Reporter::new(endpoint, config, formation),
+            gossip,
+            kept,
+            fences: Arc::default(),
+            shards: 1,
+            vouched: Vec::new(),
+            heard: BTreeSet::new(),
+        };
+        // A kept map finds peers and tells of moves, but places no replica: it may be from an old
+        // disk, and a leader that went by it would move its group back.
+        if let Some(kept) = steward.kept.clone() {
+            steward.learn(kept);
+        }
+        steward
+    }
+
+    pub fn uplink(&self) -> &Uplink {
+        self.reporter.uplink()
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
+            self.brief_replicas();
+            let report = Report::Meta(self.report());
+            if let Some(orders) = self.reporter.report(self.home.space(), report).await {
+                self.heard.clear();
+                self.obey(orders);
+                self.brief_replicas();
+            } else if let Some(later) = self.gossip.ask_around().await {
+                self.keep(later);
+            }
+            self.reporter.pause().await;
+        }
+    }
+
+    fn report(&mut self) -> MetaReport {
+        self.heard.extend(self.host.relay.take_heartbeats());
+        let replicas = self.replicas.statuses().into_iter().map(|status| {
+            let shard = shard_of(status.group);
+            let (fences, state) = (self.host.fenced(shard), shoal_node::standing(status));
+            ReplicaReport { shard, state, fences }
+        });
+        MetaReport { sessions: self.heard.iter().copied().collect(), replicas: replicas.collect() }
+    }
+
+    fn obey(&mut self, Orders { seen, map, fences, duties }: Orders) {
+        if let Some(map) = map {
+            self.keep(Edition { formation: seen.formation, map });
+        }
+        if let Some(duties) = duties {
+            self.place(duties);
+        }
+        if let Some(fences) = fences {
+            self.fences = fences;
+        }
+        self.host.relay.manager_answered(self.fences.clone());
+        self.pass_on_vouchers();
+    }
+
+    fn keep(&mut self, edition: Edition) {
+        self.home.keep(self.kept.insert(edition.clone()).clone());
+        self.learn(edition);
+    }
+
+    fn learn(&mut self, edition: Edition) {
+        let map = edition.map.clone();
+        self.gossip.hold(edition);
+        // Before any peer can be reached, or a replica would speak of its group without knowing it.
+        for (&shard, membership) in &map.moves {
+            self.replicas.hear_of(group_of(shard), membership);
+        }
+        let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
+        self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
+        let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
+        self.uplink().set_detours(others.map(|(_, node)| &*node.address).collect());
+        self.shards = self.shards.max(map.shards.len() as u16);
+        self.host.relay.set_map(map);
+    }
+
+    fn place(&mut self, Duties { members, born, vouched }: Duties) {
+        // The first shards are born together, and no client comes before that.
+        if born == 0 {
+            self.shards = members.len() as u16;
+        }
+        for (shard, members) in (0..).zip(members) {
+            let placement = Placement { members, is_new: shard >= born };
+            self.replicas.place(group_of(ShardId(shard)), placement);
+        }
+        self.vouched = vouched;
+    }
+
+    fn pass_on_vouchers(&self) {
+        let Some(Edition { map, .. }) = &self.kept else { return };
+        for Status { group, leader, membership, wait, .. } in self.replicas.statuses() {
+            // A shard that is not born has nothing to lose, so it takes no operator to do without
+            // a founder that is gone.
+            let is_new = usize::from(shard_of(group).0) >= map.shards.len();
+            let is_lost = |server: &NodeId| {
+                self.vouched.contains(server)
+                    || (is_new && map.nodes.get(server).is_some_and(|node| node.gone))
+            };
+            let waits_in_vain = match wait {
+                Some(Wait::Answers(awaited) | Wait::Table(awaited)) => {
+                    !awaited.is_empty() && awaited.iter().all(is_lost)
+                }
+                // It may be waiting for entries that only the lost member had.
+                Some(Wait::CatchingUp) => leader.is_none() && membership.voters.iter().any(is_lost),
+                _ => false,
+            };
+            if waits_in_vain {
+                self.replicas.vouch(group);
+            }
+        }
+    }
+
+    /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
+    fn brief_replicas(&self) {
+        for status in self.replicas.statuses() {
+            let brief = |input| drop(self.replicas.submit(status.group, Priority::Urgent, input));
+            brief(Input::Shards(self.shards));
+            if status.is_leading && self.host.fenced(shard_of(status.group)) < self.fences.version {
+                brief(Input::Fences(self.fences.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! What a leader keeps, and the loop that moves its operations along.
+//!
+//! An operation is advanced as far as it can go. Where it cannot go on it says in [`Waits`] what
+//! it waits for, and returns [`Blocked`]. Nothing ever queues behind an unrelated operation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use shoal_locks::{LockTable, Scope};
+use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
+use shoal_proto::lock::{LockKey, Stamp};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, Report, Request, ToShard};
+use shoal_proto::time::LEASE_WITH_DRIFT;
+use shoal_proto::{Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time};
+use shoal_state_machine::{Context, Succession};
+
+use crate::change::{ChangeOp, Deliveries, Lines};
+use crate::claims::Claims;
+use crate::collector::Collector;
+use crate::heat::Heat;
+use crate::listing::Listings;
+use crate::log::Log;
+use crate::participant::{Part, ProbeOp};
+use crate::peer::{Message, PeerMessage};
+use crate::query::QueryOp;
+use crate::readings::Readings;
+use crate::tally::Tally;
+use crate::waits::{Event, OpId, Waits};
+use crate::{Config, Output};
+
+/// With this many operations under way, a leader turns clients away.
+const MAX_OPS: usize = 1 << 18;
+/// The most operations that one turn wakes, so that a crowd does not hold up Raft's heartbeats.
+const WAKES_PER_TURN: usize = 8192;
+
+pub enum Op {
+    Query(QueryOp),
+    Change(ChangeOp),
+    Part(Part),
+    Probe(ProbeOp),
+}
+
+/// The operation has arranged to be woken.
+pub struct Blocked;
+
+/// Whom to answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Asker {
+    pub session: SessionId,
+    pub seq: RequestSeq,
+}
+
+pub struct Leader {
+    last_stamp: Stamp,
+    pub last_op: OpId,
+    /// For the ids of new inodes.
+    pub last_serial: u64,
+    /// Until then a client may trust a lock from the last leader, which we know nothing of.
+    pub changes_from: Time,
+    pub jitter: fastrand::Rng,
+
+    pub ops: HashMap<OpId, Box<Op>>,
+    /// The requests among `ops`. A repeat of one is dropped, as its answer is coming.
+    unanswered: HashSet<Asker>,
+    /// The operation for each transaction that we coordinate or take part in.
+    pub txns: HashMap<TxnId, OpId>,
+    pub waits: Waits,
+    pub log: Log,
+    pub locks: LockTable,
+    pub claims: Claims,
+    pub lines: Lines,
+    /// The commits under way, and whose each is.
+    pub commits: BTreeMap<(FileId, OpId), SessionId>,
+    /// What each prepared transaction would change.
+    pub doubts: BTreeSet<(LockKey, Ticket)>,
+    pub deliveries: Deliveries,
+    pub listings: Listings,
+
+    pub heat: Heat,
+    /// Directories that are being split, and until when new names wait for that.
+    pub splitting: HashMap<FileId, Time>,
+    pub collector: Collector,
+    pub readings: Readings,
+    fences_proposed: u64,
+    fences_reported: u64,
+    pub tally: Tally,
+}
+
+impl Leader {
+    pub fn new(
+        config: &Config,
+        namespace: &Namespace,
+        term: Term,
+        Succession { vacant_since, is_handover }: Succession,
+        now: Time,
+    ) -> Self {
+        let (mut locks, mut changes_from) = (LockTable::new(term, config.lock_room), vacant_since);
+        // No leader grants anything before the shard is formatted.
+        if namespace.is_formatted() {
+            changes_from = vacant_since + LEASE_WITH_DRIFT;
+            locks.expect_writers(now, (!is_handover).then_some(vacant_since));
+        }
+        Self {
+            last_stamp: Stamp { term, serial: 0 },
+            last_op: OpId::default(),
+            last_serial: namespace.last_serial(),
+            changes_from,
+            jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
+            ops: HashMap::default(),
+            unanswered: HashSet::default(),
+            txns: HashMap::default(),
+            waits: Waits::default(),
+            log: Log::default(),
+            locks,
+            claims: Claims::default(),
+            lines: Lines::default(),
+            commits: BTreeMap::new(),
+            doubts: BTreeSet::new(),
+            deliveries: Deliveries::default(),
+            listings: Listings::default(),
+            heat: Heat::default(),
+            splitting: HashMap::default(),
+            collector: Collector::default(),
+            readings: Readings::default(),
+            fences_proposed: namespace.fences().version,
+            fences_reported: namespace.fences().version,
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.last_stamp.term
+    }
+
+    pub fn into_unanswered(self) -> impl Iterator<Item = (SessionId, RequestSeq)> {
+        self.unanswered.into_iter().map(|asker| (asker.session, asker.seq))
+    }
+}
+
+/// A leader, with all that it needs to act.
+pub struct Turn<'a, 'cx> {
+    pub config: &'a Config,
+    pub namespace: &'a Namespace,
+    pub leader: &'a mut Leader,
+    pub cx: &'a mut Context<'cx, Output>,
+}
+
+/// Events.
+impl Turn<'_, '_> {
+    /// Picks up what the last leader left in the store.
+    pub fn take_over(&mut self) {
+        if !self.namespace.is_formatted() {
+            self.leader.log.note(Record::Format);
+        }
+        for prepared in self.view().prepared() {
+            self.resume_part(prepared);
+        }
+        for decision in self.view().decisions() {
+            self.deliver(decision);
+        }
+        let (unlinked, overwritten) = (self.view().unlinked(), self.view().garbage());
+        let discards = Discards { unlinked, overwritten, reaped: Vec::new() };
+        self.leader.collector.add(self.cx.now, discards);
+    }
+
+    pub fn on_client(&mut self, session: SessionId, message: ToShard) {
+        let mut request = match message {
+            ToShard::Request(request) => request,
+            ToShard::Release(locks) => return self.leader.locks.hear(self.cx.now, session, locks),
+        };
+        self.leader.tally.count(&request);
+        self.leader.locks.hear(self.cx.now, session, request.released.drain(..));
+        let Request { seq, mut caller, body, .. } = request;
+        let asker = Asker { session, seq };
+        if !self.leader.unanswered.insert(asker) {
+            return;
+        }
+        // An operator must be able to ask what is wrong, and to check what is stored.
+        let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
+        if self.leader.ops.len() >= MAX_OPS && !is_inspection {
+            return self.reply(asker, Err(Refusal::Overloaded), []);
+        }
+        if self.config.squash_root && caller.is_root() && !is_inspection {
+            caller = Caller { job: caller.job, ..Caller::new(Caller::NOBODY, Caller::NOBODY) };
+        }
+        let id = self.new_op();
+        let op = match body {
+            Body::Query(query) => Op::Query(self.new_query(asker, caller, query)),
+            Body::Change(slot, change) => {
+                Op::Change(self.new_request(id, asker, slot, caller, change))
+            }
+        };
+        self.run(id, Box::new(op));
+    }
+
+    pub fn on_peer(&mut self, from: ShardId, PeerMessage(message): PeerMessage) {
+        match message {
+            Message::Probe(op, probes) => self.on_probe(from, op, probes),
+            Message::Facts(op, facts) => self.on_facts(from, op, facts),
+            Message::Prepare(age, steps) => self.on_prepare(age, steps),
+            Message::Vote(txn, ticket) => self.on_vote(from, txn, ticket),
+            Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
+            Message::Resolved(txn) => self.leader.deliveries.acknowledge(txn, from),
+            Message::Inquire(txn) => self.on_inquiry(from, txn),
+        }
+    }
+
+    pub fn on_fences(&mut self, fences: Arc<Fences>) {
+        if fences.version > self.leader.fences_proposed {
+            self.leader.fences_proposed = fences.version;
+            self.leader.log.note(Record::Fence(fences));
+        } else {
+            self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
+        }
+    }
+
+    /// One entry has been applied. As we lead, its records are the oldest that we pushed.
+    pub fn on_applied(&mut self, applied: Vec<Applied>, discards: Discards) {
+        for applied in applied {
+            let Some(id) = self.leader.log.pop() else { continue };
+            let mut op = self.leader.ops.remove(&id).expect("an operation outlives its record");
+            let progress = match &mut *op {
+                Op::Change(change) => self.on_change_applied(id, change, applied),
+                Op::Part(part) => self.on_part_applied(id, part, applied),
+                Op::Query(_) | Op::Probe(_) => unreachable!("reading logs nothing"),
+            };
+            if progress.is_err() {
+                self.leader.ops.insert(id, op);
+            }
+        }
+        self.leader.collector.add(self.cx.now, discards);
+        self.leader.waits.signal(Event::Applied);
+        let version = self.namespace.fences().version;
+        if std::mem::replace(&mut self.leader.fences_reported, version) != version {
+            self.cx.outputs.push(Output::Fenced(version));
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let now = self.cx.now;
+        if self.is_serving() {
+            self.leader.locks.note_serving(now);
+            self.leader.waits.signal(Event::Confirmed);
+            self.log_errands();
+        }
+        self.leader.heat.pass_time(now);
+        self.leader.listings.pass_time(now);
+        self.admit_bulk();
+        self.poll_locks();
+        for _ in 0..WAKES_PER_TURN {
+            let Some(id) = self.leader.waits.next_ready(now) else { break };
+            if let Some(op) = self.leader.ops.remove(&id) {
+                self.run(id, op);
+            }
+        }
+        self.poll_locks();
+        self.redeliver();
+        self.leader.log.propose(self.cx.wall, self.cx.proposals);
+    }
+
+    fn log_errands(&mut self) {
+        let leader = &mut *self.leader;
+        if let Some(readings) = leader.readings.take_due(self.cx.now) {
+            leader.log.note(Record::Accessed(readings));
+        }
+        let files = leader.collector.reap(self.cx.now);
+        if !files.is_empty() {
+            leader.log.note(Record::Reap(files));
+        }
+    }
+
+    fn poll_locks(&mut self) {
+        let effects = self.leader.locks.poll(self.cx.now);
+        for (session, locks) in effects.recalls {
+            if self.namespace.fences().has_ended(session) {
+                self.leader.locks.note_silent(self.cx.now, session);
+            }
+            self.leader.tally.recalls += 1;
+            self.cx.outputs.push(Output::Client(session, FromShard::Recall(locks)));
+        }
+        for scope in effects.cleared {
+            self.leader.waits.signal(Event::Cleared(scope));
+        }
+        self.cx.outputs.extend(effects.silent.into_iter().map(Output::Silent));
+        if effects.calls_roll {
+            self.cx.outputs.push(Output::RollCall);
+        }
+        if self.leader.locks.knows_writers() {
+            self.leader.waits.signal(Event::WritersKnown);
+        }
+    }
+}
+
+/// What all kinds of operation are made of.
+impl Turn<'_, '_> {
+    pub fn view(&self) -> View<'_> {
+        View(self.cx.store)
+    }
+
+    pub fn new_op(&mut self) -> OpId {
+        self.leader.last_op.0 += 1;
+        self.leader.last_op
+    }
+
+    pub fn new_txn(&mut self) -> TxnId {
+        self.leader.last_stamp.serial += 1;
+        TxnId { coordinator: self.config.id, stamp: self.leader.last_stamp }
+    }
+
+    /// Advances an operation, and keeps it if it is not finished.
+    pub fn run(&mut self, id: OpId, mut op: Box<Op>) {
+        let progress = match &mut *op {
+            Op::Query(query) => self.advance_query(id, query),
+            Op::Change(change) => self.advance_change(id, change),
+            Op::Part(part) => self.advance_part(id, part),
+            Op::Probe(probe) => self.advance_probe(id, probe),
+        };
+        if progress.is_err() {
+            self.leader.ops.insert(id, op);
+        }
+    }
+
+    pub fn block_on(&mut self, id: OpId, event: Event) -> Blocked {
+        self.leader.waits.park(id, event);
+        Blocked
+    }
+
+    pub fn block_until(&mut self, id: OpId, time: Time) -> Blocked {
+        self.leader.waits.wake_at(id, time);
+        Blocked
+    }
+
+    pub fn send(&mut self, to: ShardId, message: Message) {
+        self.cx.outputs.push(Output::Peer(to, PeerMessage(message)));
+    }
+
+    /// Answers a request, renews the lease, and grants what it can of `locks`.
+    pub fn reply(
+        &mut self,
+        asker: Asker,
+        result: Result<Answer, Refusal>,
+        locks: impl IntoIterator<Item = LockKey>,
+    ) {
+        let Asker { session, seq } = asker;
+        let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
+        let grant =
+            may_lease.then(|| self.leader.locks.grant(self.cx.now, session, locks)).flatten();
+        self.cx
+            .outputs
+            .push(Output::Client(session, FromShard::Reply(Reply { seq, result, grant })));
+        self.forget(asker);
+    }
+
+    /// Ends a request without an answer.
+    pub fn forget(&mut self, asker: Asker) {
+        self.leader.unanswered.remove(&asker);
+    }
+
+    /// Whether the store has every acknowledged change, and no other leader can make one.
+    pub fn is_serving(&self) -> bool {
+        self.cx.is_confirmed && self.namespace.is_formatted()
+    }
+
+    /// Waits for the outcome of any transaction that would change `key` and had been prepared by
+    /// ticket `horizon`: its client may have been answered before our reader began. One that was
+    /// prepared later is decided later, so the reader can go before it.
+    pub fn await_outcome(
+        &mut self,
+        id: OpId,
+        key: LockKey,
+        horizon: Ticket,
+    ) -> Result<(), Blocked> {
+        match self.leader.doubts.range((key, Ticket(0))..=(key, horizon)).next() {
+            Some(_) => Err(self.block_on(id, Event::Resolved(key))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let leader = &*self.leader;
+        let mut blockers = BTreeMap::<SessionId, u64>::new();
+        for (key, session) in leader.locks.owed() {
+            let waiters = leader.waits.waiting_for(Event::Cleared(Scope::One(key)));
+            *blockers.entry(session).or_default() += waiters as u64;
+        }
+        let mut in_doubt = 0;
+        for op in leader.ops.values() {
+            match &**op {
+                Op::Query(QueryOp { blocker: Some(session), .. }) => {
+                    *blockers.entry(*session).or_default() += 1;
+                }
+                Op::Part(part) => in_doubt += u64::from(part.is_in_doubt()),
+                _ => {}
+            }
+        }
+        Report {
+            // This very request is among them.
+            pending: leader.unanswered.len() as u64 - 1,
+            in_doubt,
+            cache_locks: leader.locks.count() as u64,
+            blockers: blockers.into_iter().collect(),
+            inodes: self.namespace.inodes(),
+            fences: self.namespace.fences().version,
+            ..leader.tally.report()
+        }
+    }
+}

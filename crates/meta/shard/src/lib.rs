@@ -1,0 +1,166 @@
+//! A metadata shard: the [`Machine`] that a metadata server hosts.
+//!
+//! Every replica applies the log to its [`Namespace`]. The leader also has a `Leader`: requests
+//! under way, cache locks and transactions. None of that is logged, and a new leader rebuilds
+//! what it needs from the store.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `leader` | takes inputs, and runs each operation until it must wait |
+//! | `query`, `listing` | answer from the store, with locks |
+//! | `change` | plans a change, clears its way, and logs or coordinates it |
+//! | `participant` | plays a part in another shard's transaction |
+//! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
+//! | `collector`, `heat`, `readings` | the leader's own errands: space, splits, access times |
+
+mod change;
+mod claims;
+mod collector;
+mod footprint;
+mod heat;
+mod holdings;
+mod leader;
+mod listing;
+mod log;
+mod participant;
+mod peer;
+mod query;
+mod readings;
+mod tally;
+mod waits;
+
+use std::sync::Arc;
+
+pub use peer::PeerMessage;
+pub use shoal_locks::LOCK_ROOM;
+use shoal_namespace::{Batch, Namespace};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
+use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
+use shoal_state_machine::{Context, Machine, MemoryStore, Read, Succession};
+
+use crate::leader::{Leader, Turn};
+
+/// What a replica is told of its shard and its file system.
+#[derive(Clone)]
+pub struct Config {
+    pub id: ShardId,
+    pub name_key: NameKey,
+    /// How many shards there are, as far as is known.
+    pub shards: u16,
+    pub capability_key: CapabilityKey,
+    /// Whether a client's root counts as nobody.
+    pub squash_root: bool,
+    /// How many cache locks it keeps track of.
+    pub lock_room: usize,
+    /// For the jitter of retries.
+    pub seed: u64,
+}
+
+/// What happens to a shard. A replica that does not lead heeds only `Shards`.
+#[derive(Debug)]
+pub enum Input {
+    Client(SessionId, ToShard),
+    /// From another shard.
+    Peer(ShardId, PeerMessage),
+    Fences(Arc<Fences>),
+    /// There are now at least this many shards.
+    Shards(u16),
+    /// Every relay has answered the [`Output::RollCall`] of this time.
+    AllPresent(Time),
+    /// Some shard's [`Output::Silent`].
+    Silent(SessionId),
+}
+
+/// What a shard wants sent, or known.
+#[derive(Debug)]
+pub enum Output {
+    Client(SessionId, FromShard),
+    /// For the leader of another shard. It may be lost.
+    Peer(ShardId, PeerMessage),
+    Leading(Term),
+    /// The fences of this version are in the log.
+    Fenced(u64),
+    /// Are all relays at work? A writer is silent, and it may not be to blame.
+    RollCall,
+    /// For all shards, so that a stuck writer is waited for once and not by each. It may be lost.
+    Silent(SessionId),
+}
+
+/// One replica of a shard.
+pub struct Shard {
+    config: Config,
+    namespace: Namespace,
+    leader: Option<Leader>,
+}
+
+impl Shard {
+    pub fn new(config: Config) -> Self {
+        let namespace = Namespace::load(config.id, config.name_key, &MemoryStore::default());
+        Self { config, namespace, leader: None }
+    }
+
+    fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
+        let Self { config, namespace, leader } = self;
+        leader.as_mut().map(|leader| Turn { config, namespace, leader, cx })
+    }
+}
+
+impl Machine for Shard {
+    type Input = Input;
+    type Output = Output;
+
+    fn load(&mut self, store: &dyn Read) {
+        self.namespace = Namespace::load(self.config.id, self.config.name_key, store);
+    }
+
+    fn apply(&mut self, cx: &mut Context<'_, Output>, entry: &[u8]) {
+        let Batch { wall, records } = codec::decode(entry).expect("the log holds only batches");
+        let (applied, discards) = self.namespace.apply(cx.store, wall, records);
+        if let Some(mut turn) = self.turn(cx) {
+            turn.on_applied(applied, discards);
+        }
+    }
+
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, succession: Succession) {
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession, cx.now));
+        self.turn(cx).expect("just now").take_over();
+        cx.outputs.push(Output::Leading(term));
+    }
+
+    fn follow(&mut self, cx: &mut Context<'_, Output>) {
+        for (session, seq) in self.leader.take().into_iter().flat_map(Leader::into_unanswered) {
+            cx.outputs.push(not_leader(session, seq));
+        }
+    }
+
+    fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
+        match (input, self.turn(cx)) {
+            (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
+            (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
+            (Input::Fences(fences), Some(mut turn)) => turn.on_fences(fences),
+            (Input::AllPresent(called), Some(turn)) => {
+                turn.leader.locks.all_relays_answered(called)
+            }
+            (Input::Silent(session), Some(turn)) => {
+                turn.leader.locks.note_silent(turn.cx.now, session)
+            }
+            (Input::Client(session, ToShard::Request(request)), None) => {
+                cx.outputs.push(not_leader(session, request.seq));
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_, Output>) {
+        if let Some(mut turn) = self.turn(cx) {
+            turn.flush();
+        }
+    }
+}
+
+fn not_leader(session: SessionId, seq: RequestSeq) -> Output {
+    let reply = Reply { seq, result: Err(Refusal::NotLeader), grant: None };
+    Output::Client(session, FromShard::Reply(reply))
+}

@@ -1,0 +1,195 @@
+//! Listings: each is one snapshot, across stripes and pages.
+//!
+//! A *cut* is a transaction that claims every stripe of a directory, and has each keep a snapshot
+//! of its store: a *pin*. Changes wait only for that transaction. Clients then read the pins, and
+//! hold nobody up. Pins end with their leader, and a client that misses one starts over.
+
+use std::time::Duration;
+
+use shoal_namespace::{Summary, Ticket, View};
+use shoal_proto::lock::LockKey;
+use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page};
+use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time};
+use shoal_state_machine::Read;
+
+use crate::change::Task;
+use crate::leader::{Op, Turn};
+use crate::query::{Answering, CutState, Reader, Unanswered};
+use crate::waits::OpId;
+
+/// How long a pin outlives its last use.
+const PIN_LIFETIME: Duration = Duration::from_secs(60);
+/// Beyond this many pins, the least lately used goes.
+const MAX_PINS: usize = 8192;
+/// After a cut, changes have the directory for as long as the cut took, up to this.
+const MAX_REST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Listings {
+    pins: HashMap<CutId, Pin>,
+    cutting: HashMap<FileId, Cutting>,
+    review_at: Time,
+}
+
+struct Pin {
+    snapshot: Box<dyn Read + Send>,
+    used: Time,
+}
+
+/// A directory's cut that is under way.
+struct Cutting {
+    began: Time,
+    serving: Vec<OpId>,
+    /// Came after it began. The cut could be from before a change that they have seen.
+    next: Vec<OpId>,
+}
+
+impl Listings {
+    pub fn pass_time(&mut self, now: Time) {
+        if self.review_at <= now {
+            self.review_at = now + PIN_LIFETIME / 10;
+            self.pins.retain(|_, pin| now < pin.used + PIN_LIFETIME);
+        }
+    }
+}
+
+impl Turn<'_, '_> {
+    pub fn list(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        with_attrs: bool,
+    ) -> Answering<Page> {
+        let cut = match reader.cut {
+            CutState::Taken(cut) => cut?,
+            CutState::Asked => return Err(Unanswered::Blocked),
+            CutState::Unasked => {
+                let home = self.stripe(id, reader, dir, Rights::READ)?;
+                let names = LockKey::Inode(dir);
+                let mut doubts =
+                    self.leader.doubts.range((names, Ticket(0))..=(names, Ticket(u64::MAX)));
+                if home.stripes.is_split() || doubts.next().is_some() {
+                    reader.cut = CutState::Asked;
+                    self.ask_cut(dir, id);
+                    return Err(Unanswered::Blocked);
+                }
+                // All of it is here and settled, so the store is a cut as it stands.
+                let cut = self.new_txn().into();
+                if home.size < PAGE_ITEMS as u64 {
+                    return self.read_page(reader, self.view(), dir, cut, None, with_attrs);
+                }
+                self.pin(cut);
+                cut
+            }
+        };
+        self.page(reader, dir, cut, None, with_attrs)
+    }
+
+    pub fn page(
+        &mut self,
+        reader: &mut Reader,
+        dir: FileId,
+        cut: CutId,
+        after: Option<&Name>,
+        with_attrs: bool,
+    ) -> Answering<Page> {
+        self.leader.listings.pins.get_mut(&cut).ok_or(Errno::Stale)?.used = self.cx.now;
+        let pinned = View(&*self.leader.listings.pins[&cut].snapshot);
+        self.read_page(reader, pinned, dir, cut, after, with_attrs)
+    }
+
+    pub fn glance(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        after: Option<&Name>,
+    ) -> Answering<Page> {
+        self.stripe(id, reader, dir, Rights::READ)?;
+        let unpinned = self.new_txn().into();
+        self.read_page(reader, self.view(), dir, unpinned, after, true)
+    }
+
+    fn read_page(
+        &self,
+        reader: &mut Reader,
+        pinned: View<'_>,
+        dir: FileId,
+        cut: CutId,
+        after: Option<&Name>,
+        with_attrs: bool,
+    ) -> Answering<Page> {
+        let then =
+            pinned.attr(dir).filter(|attr| attr.kind == Kind::Directory).ok_or(Errno::Stale)?;
+        let may = |attr: &Attr, rights| attr.access.check(attr.kind, &reader.caller, rights);
+        may(&then, Rights::READ)?;
+        let now =
+            self.view().attr(dir).filter(|now| with_attrs && may(now, Rights::EXECUTE).is_ok());
+        if now.as_ref().is_some_and(|now| now.access == then.access) {
+            reader.locks.push(LockKey::Access(dir));
+        }
+
+        let mut names = Vec::new();
+        for (name, entry) in pinned.names(dir, after, PAGE_ITEMS) {
+            let mut attr = None;
+            // Locks are only for what is true now, so attributes are as fresh as they can be.
+            if let Some(now) = &now {
+                if now.version == then.version || self.view().entry(dir, &name) == Some(entry) {
+                    reader.locks.push(LockKey::Name(dir, self.config.name_key.hash(&name)));
+                }
+                if entry.file.shard() == self.config.id {
+                    let current =
+                        self.view().attr(entry.file).inspect(|attr| self.offer_lock(reader, attr));
+                    attr = current.or_else(|| pinned.attr(entry.file));
+                }
+            }
+            names.push(Listed { name, entry, attr });
+        }
+        let is_last = names.len() < PAGE_ITEMS;
+        Ok(Page { cut, dir: Summary::from(&then).into(), parent: then.parent, names, is_last })
+    }
+
+    /// Keeps the store as it is now. A late copy of a cut's prepare must not replace its pin.
+    pub fn pin(&mut self, cut: CutId) {
+        let pins = &mut self.leader.listings.pins;
+        if pins.len() >= MAX_PINS {
+            let (&stalest, _) =
+                pins.iter().min_by_key(|(_, pin)| pin.used).expect("there are many");
+            pins.remove(&stalest);
+        }
+        pins.entry(cut)
+            .or_insert_with(|| Pin { snapshot: self.cx.store.snapshot(), used: self.cx.now });
+    }
+
+    fn ask_cut(&mut self, dir: FileId, lister: OpId) {
+        match self.leader.listings.cutting.get_mut(&dir) {
+            Some(cutting) if self.cx.now < cutting.began => cutting.serving.push(lister),
+            Some(cutting) => cutting.next.push(lister),
+            None => self.begin_cut(dir, vec![lister], self.cx.now),
+        }
+    }
+
+    fn begin_cut(&mut self, dir: FileId, serving: Vec<OpId>, began: Time) {
+        self.leader.listings.cutting.insert(dir, Cutting { began, serving, next: Vec::new() });
+        self.start(Task::Cut(dir), began);
+    }
+
+    /// The record that commits a cut has just applied, or the directory is gone.
+    pub fn on_cut(&mut self, dir: FileId, cut: Result<CutId, Errno>) {
+        if let Ok(cut) = cut {
+            self.pin(cut);
+        }
+        let cutting = self.leader.listings.cutting.remove(&dir).expect("a cut was asked for");
+        for id in cutting.serving {
+            if let Some(Op::Query(lister)) = self.leader.ops.get_mut(&id).map(|op| &mut **op) {
+                lister.take_cut(cut);
+                self.leader.waits.wake(id);
+            }
+        }
+        if !cutting.next.is_empty() {
+            let rest = MAX_REST.min(self.cx.now - cutting.began);
+            self.begin_cut(dir, cutting.next, self.cx.now + rest);
+        }
+    }
+}

@@ -1,0 +1,358 @@
+//! A few shards on one thread, with a log that commits at once and a network that the test owns.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_namespace::View;
+use shoal_proto::lock::{Grant, Release};
+use shoal_proto::meta::*;
+use shoal_proto::*;
+use shoal_shard::{Config, Input, Output, Shard};
+use shoal_state_machine::{Context, Machine, MemoryStore, Succession};
+
+pub const ROOT: FileId = FileId::ROOT;
+const NAME_KEY: NameKey = NameKey(11);
+/// No message between servers can be longer.
+pub const FRAME_BYTES: usize = 20 << 20;
+const TICK: Duration = Duration::from_millis(5);
+
+struct Server {
+    shard: Shard,
+    store: MemoryStore,
+    term: Term,
+    log: Vec<Vec<u8>>,
+}
+
+/// A request that was sent, and can be sent again.
+#[derive(Clone)]
+pub struct Call {
+    pub shard: ShardId,
+    session: SessionId,
+    request: Request,
+}
+
+pub struct World {
+    now: Time,
+    /// The chance that a message between shards is lost, and that it is delivered twice.
+    pub unreliability: f64,
+    /// A shard that gets no messages from the others.
+    pub deaf: Option<ShardId>,
+    pub random: fastrand::Rng,
+    pub session: SessionId,
+    pub caller: Caller,
+    pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
+    pub peer_messages: usize,
+    servers: Vec<Server>,
+    in_flight: VecDeque<(ShardId, Input)>,
+    replies: HashMap<RequestSeq, Reply>,
+    last_seq: u64,
+}
+
+pub fn name(text: &str) -> Name {
+    Name::new(text).unwrap()
+}
+
+pub fn create(dir: FileId, text: &str, kind: Kind) -> Change {
+    let open = Some(Rights::READ | Rights::WRITE);
+    Change::Create { dir, name: name(text), node: NewNode::new(kind, 0o755), open }
+}
+
+pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
+    let (to_stripes, mode) = (Stripes::ONE, RenameMode::Replace);
+    Change::Rename { dir, name: name(from), to_dir, to_name: name(to), to_stripes, mode }
+}
+
+fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
+    let capability_key = CapabilityKey([1; 32]);
+    Shard::new(Config {
+        id,
+        name_key: NAME_KEY,
+        shards,
+        capability_key,
+        squash_root: false,
+        lock_room: shoal_shard::LOCK_ROOM,
+        seed,
+    })
+}
+
+impl World {
+    pub fn new(shards: u16, seed: u64) -> Self {
+        let server = |id| Server {
+            shard: new_shard(ShardId(id), shards, seed),
+            store: MemoryStore::default(),
+            term: Term(0),
+            log: Vec::new(),
+        };
+        let mut world = Self {
+            now: Time::default(),
+            unreliability: 0.0,
+            deaf: None,
+            random: fastrand::Rng::with_seed(seed),
+            session: SessionId(1),
+            caller: Caller::root(),
+            recalls: Vec::new(),
+            peer_messages: 0,
+            servers: (0..shards).map(server).collect(),
+            in_flight: VecDeque::new(),
+            replies: HashMap::default(),
+            last_seq: 0,
+        };
+        (0..shards).for_each(|id| world.fail_over(ShardId(id)));
+        world.tick();
+        world
+    }
+
+    /// The shard gets a new leader. Some of what the old one proposed commits, and the rest not.
+    pub fn fail_over(&mut self, id: ShardId) {
+        let server = &mut self.servers[usize::from(id.0)];
+        server.term.0 += 1;
+        server.log.truncate(self.random.usize(0..=server.log.len()));
+        let (term, committed) = (server.term, std::mem::take(&mut server.log));
+        self.turn(id, |shard, cx| {
+            shard.follow(cx);
+            committed.iter().for_each(|entry| shard.apply(cx, entry));
+            shard.load(cx.store);
+            shard.lead(cx, term, Succession::elected(cx.now));
+        });
+    }
+
+    /// The shard gets a leader that has heard of only so many shards.
+    pub fn fail_over_knowing(&mut self, id: ShardId, shards: u16) {
+        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0);
+        self.fail_over(id);
+    }
+
+    pub fn tick(&mut self) {
+        self.now = self.now + TICK;
+        let mut messages = std::mem::take(&mut self.in_flight);
+        messages.retain(|(to, _)| Some(*to) != self.deaf);
+        self.random.shuffle(messages.make_contiguous());
+        for (to, input) in messages {
+            self.input(to, input);
+        }
+        for id in 0..self.servers.len() {
+            let committed = std::mem::take(&mut self.servers[id].log);
+            self.turn(ShardId(id as u16), |shard, cx| {
+                committed.iter().for_each(|entry| shard.apply(cx, entry));
+            });
+        }
+    }
+
+    pub fn pass(&mut self, span: Duration) {
+        let until = self.now + span;
+        while self.now < until {
+            self.tick();
+        }
+    }
+
+    pub fn input(&mut self, to: ShardId, input: Input) {
+        self.turn(to, |shard, cx| shard.handle(cx, input));
+    }
+
+    fn turn(&mut self, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context<'_, Output>)) {
+        let (server, mut outputs) = (&mut self.servers[usize::from(id.0)], Vec::new());
+        let mut cx = Context {
+            now: self.now,
+            wall: Timestamp {
+                seconds: self.now.0.as_secs() as i64,
+                nanos: self.now.0.subsec_nanos(),
+            },
+            is_confirmed: true,
+            is_short_of_space: false,
+            store: &mut server.store,
+            proposals: &mut server.log,
+            outputs: &mut outputs,
+        };
+        act(&mut server.shard, &mut cx);
+        server.shard.flush(&mut cx);
+        assert!(server.log.iter().all(|entry| entry.len() < FRAME_BYTES), "no follower gets that");
+        for output in outputs {
+            match output {
+                Output::Peer(to, message) => {
+                    self.peer_messages += 1;
+                    let mut chance = || usize::from(self.random.f64() < self.unreliability);
+                    for _ in 0..1 + chance() - chance() {
+                        self.in_flight.push_back((to, Input::Peer(id, message.clone())));
+                    }
+                }
+                Output::Client(_, FromShard::Reply(reply)) => {
+                    drop(self.replies.insert(reply.seq, reply))
+                }
+                Output::Client(session, FromShard::Recall(locks)) => {
+                    self.recalls.push((id, session, locks))
+                }
+                Output::RollCall => self.in_flight.push_back((id, Input::AllPresent(self.now))),
+                Output::Leading(_) | Output::Fenced(_) | Output::Silent(_) => {}
+            }
+        }
+    }
+
+    pub fn view(&self, shard: ShardId) -> View<'_> {
+        View(&self.servers[usize::from(shard.0)].store)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.servers.len() as u16).map(ShardId)
+    }
+
+    pub fn locate(&self, dir: FileId, name: &Name) -> ShardId {
+        let stripes = self.view(dir.shard()).attr(dir).map_or(Stripes::ONE, |attr| attr.stripes);
+        stripes.locate(dir, NAME_KEY.hash(name))
+    }
+
+    pub fn send(&mut self, shard: ShardId, body: Body) -> Call {
+        self.last_seq += 1;
+        let (seq, caller) = (RequestSeq(self.last_seq), self.caller.clone());
+        let request = Request { seq, caller, released: Vec::new(), body };
+        let call = Call { shard, session: self.session, request };
+        self.resend(&call);
+        call
+    }
+
+    pub fn resend(&mut self, call: &Call) {
+        self.replies.remove(&call.request.seq);
+        self.input(call.shard, Input::Client(call.session, ToShard::Request(call.request.clone())));
+    }
+
+    pub fn begin(&mut self, change: Change) -> Call {
+        let shard = match &change {
+            Change::Create { dir, name, .. }
+            | Change::Link { dir, name, .. }
+            | Change::Unlink { dir, name }
+            | Change::RemoveDir { dir, name, .. }
+            | Change::Rename { dir, name, .. } => self.locate(*dir, name),
+            Change::Commit { capability, .. } => capability.file.shard(),
+            Change::SetAttr { file, .. }
+            | Change::SetXattr { file, .. }
+            | Change::Lock { file, .. }
+            | Change::Split { dir: file, .. } => file.shard(),
+            Change::Swept(objects) => objects[0].file.shard(),
+        };
+        self.send(shard, Body::Change(Slot(self.last_seq as u16), change))
+    }
+
+    /// The final reply, if it has come.
+    pub fn poll(&mut self, call: &Call) -> Option<Reply> {
+        let reply = self.replies.get(&call.request.seq)?.clone();
+        if reply.result == Err(Refusal::NotLeader) {
+            self.resend(call);
+            return None;
+        }
+        Some(reply)
+    }
+
+    /// Waits for the reply, while all clients answer their recalls.
+    pub fn finish(&mut self, call: &Call) -> (Result<Answer, Refusal>, Option<Grant>) {
+        for _ in 0..10_000 {
+            if let Some(reply) = self.poll(call) {
+                return (reply.result, reply.grant);
+            }
+            self.answer_recalls();
+            self.tick();
+        }
+        panic!("no reply to {:?}", call.request);
+    }
+
+    pub fn answer_recalls(&mut self) {
+        for (shard, session, locks) in std::mem::take(&mut self.recalls) {
+            self.input(shard, Input::Client(session, ToShard::Release(locks)));
+        }
+    }
+
+    pub fn change(&mut self, change: Change) -> Result<Answer, Refusal> {
+        let call = self.begin(change);
+        self.finish(&call).0
+    }
+
+    pub fn query(&mut self, shard: ShardId, query: Query) -> Result<Answer, Refusal> {
+        let call = self.send(shard, Body::Query(query));
+        self.finish(&call).0
+    }
+
+    pub fn make(&mut self, dir: FileId, text: &str, kind: Kind) -> Node {
+        match self.change(create(dir, text, kind)) {
+            Ok(Answer::Found(Found { node: Some(node), .. })) => node,
+            other => panic!("{text} was not made: {other:?}"),
+        }
+    }
+
+    pub fn mkdir(&mut self, dir: FileId, text: &str) -> FileId {
+        self.make(dir, text, Kind::Directory).attr.file
+    }
+
+    pub fn split_dir(&mut self, dir: FileId, text: &str) -> FileId {
+        let dir = self.mkdir(dir, text);
+        self.change(Change::Split { dir, stripes: 0 }).unwrap();
+        dir
+    }
+
+    pub fn begin_lookup(&mut self, dir: FileId, text: &str) -> Call {
+        let query =
+            Query::Lookup { dir, name: name(text), intent: Intent::Stat, with_siblings: true };
+        self.send(self.locate(dir, &name(text)), Body::Query(query))
+    }
+
+    pub fn lookup(&mut self, dir: FileId, text: &str) -> Option<FileId> {
+        let call = self.begin_lookup(dir, text);
+        let Ok(Answer::Found(found)) = self.finish(&call).0 else { panic!("no lookup of {text}") };
+        found.entry.map(|entry| entry.file)
+    }
+
+    /// The names of a directory with less than a page on each stripe.
+    pub fn list(&mut self, dir: FileId) -> Vec<String> {
+        let first = self.query(dir.shard(), Query::List { dir, with_attrs: false });
+        let Ok(Answer::Page(Page { cut, dir: view, mut names, .. })) = first else {
+            panic!("{first:?}")
+        };
+        for shard in view.stripes.shards(dir).skip(1) {
+            let page = self.query(shard, Query::Page { dir, cut, after: None, with_attrs: false });
+            let Ok(Answer::Page(page)) = page else { panic!("{page:?}") };
+            names.extend(page.names);
+        }
+        let mut names: Vec<_> = names.iter().map(|listed| listed.name.to_string()).collect();
+        names.sort();
+        names
+    }
+
+    /// Lets all settle, then checks that the shards hold one tree and nothing else.
+    pub fn assert_sound(&mut self) {
+        self.unreliability = 0.0;
+        self.pass(Duration::from_secs(3));
+        let (mut inodes, mut names) = (HashMap::<FileId, Attr>::default(), Vec::new());
+        for shard in self.shards() {
+            let Ok(Answer::Report(report)) = self.query(shard, Query::Report) else { panic!() };
+            assert_eq!((report.pending, report.in_doubt), (0, 0));
+            assert_eq!(self.view(shard).decisions(), []);
+            for table in [Table::Inodes, Table::Names] {
+                for row in self.view(shard).rows(table, None, usize::MAX).0 {
+                    match row {
+                        Row::Inode(attr) if attr.file.shard() == shard => {
+                            inodes.insert(attr.file, attr);
+                        }
+                        Row::Inode(stripe) => {
+                            assert!(self.view(stripe.file.shard()).attr(stripe.file).is_some())
+                        }
+                        Row::Name { dir, name, entry } => {
+                            assert_eq!(self.locate(dir, &name), shard);
+                            names.push((dir, entry.file));
+                        }
+                        Row::Object(_) => unreachable!(),
+                    }
+                }
+            }
+        }
+        assert!(
+            names.iter().all(|(dir, file)| inodes.contains_key(dir) && inodes.contains_key(file))
+        );
+        for attr in inodes.values().filter(|attr| attr.file != ROOT) {
+            let dirs: Vec<_> =
+                names.iter().filter(|name| name.1 == attr.file).map(|name| name.0).collect();
+            match attr.parent {
+                None => assert_eq!(dirs.len(), attr.links as usize, "{attr:?}"),
+                Some(parent) => assert_eq!(dirs, [parent], "{attr:?}"),
+            }
+            let ancestors = std::iter::successors(attr.parent, |dir| inodes[dir].parent);
+            assert!(attr.parent.is_none() || ancestors.take(inodes.len()).any(|dir| dir == ROOT));
+        }
+    }
+}

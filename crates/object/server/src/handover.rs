@@ -1,0 +1,63 @@
+//! Drops the fragments of positions that have moved away.
+//!
+//! The map alone never deletes anything: each fragment is dropped on its new owner's word that it
+//! has it. If more servers were away than repair could do without, their return loses nothing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shoal_erasure::Failure;
+use shoal_proto::data::GroupId;
+use shoal_proto::object::{Cursor, Part, Refusal, Request};
+use tokio::time::sleep;
+
+use crate::pace::Chore;
+use crate::server::Server;
+
+const PAUSE: Duration = Duration::from_millis(250);
+const BATCH_PARTS: usize = 1024;
+
+pub async fn run(server: &Server) {
+    loop {
+        sleep(PAUSE).await;
+        for ((group, position), _) in server.strays() {
+            if let Err(error) = hand_over(server, group, position).await {
+                tracing::debug!(?group, position, %error, "the handover will be tried again");
+            }
+        }
+    }
+}
+
+async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Failure> {
+    let Some(map) = server.map() else { return Ok(()) };
+    let Some(group) = map.groups.get(id) else { return Ok(()) };
+    let is_other = |&owner: &_| owner != server.me && map.is_up(owner);
+    let Some(owner) = group.owner(position).filter(is_other) else { return Ok(()) };
+    let owner = server.peers.at(&map, owner);
+
+    let is_stray = |part: &Part| part.position() == position;
+    let parts: Vec<_> = server.store.index().parts_of(id, None).filter(is_stray).collect();
+    for parts in parts.chunks(BATCH_PARTS) {
+        let lacking = Request::Lacking { epoch: group.epoch, parts: parts.to_vec() };
+        let mut safe: BTreeSet<_> = parts.iter().copied().map(Cursor::from).collect();
+        for part in owner.list(&lacking).await?.0 {
+            if let Ok(fragment) = server.read_for(Chore::Repair, part).await {
+                owner.put(None, part, fragment).await?;
+            } else {
+                // What is left of it stays, until the owner has rebuilt it or its file is gone.
+                safe.remove(&Cursor::from(part));
+                server.duties.lock().doubt([part.into()]);
+            }
+        }
+        let deleted = {
+            let duties = server.duties.lock();
+            // The position may have come back here, and the other be about to drop its copies.
+            if duties.group_epoch(id) != Some(group.epoch) {
+                return Err(Refusal::Unsure.into());
+            }
+            server.store.delete(safe)
+        };
+        deleted.await;
+    }
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! The object server: stores immutable fragments, and with the others keeps every object whole.
+//!
+//! There is no consensus here, and nothing on the disk but fragments. The managers' map says who
+//! should hold what, and the shards say what is still wanted. `docs/data.md` has the rules.
+
+mod collect;
+mod disk;
+mod duties;
+mod handover;
+mod pace;
+mod repair;
+mod scrub;
+mod server;
+mod store;
+mod survey;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use disk::Folder;
+pub use disk::{Disk, File, MemoryDisk};
+use duties::Duties;
+use parking_lot::Mutex;
+use server::Server;
+use shoal_config::NodeConfig;
+use shoal_datadir::{ClaimError, DataDir, Stamp};
+use shoal_erasure::Servers;
+use shoal_proto::group::Incarnation;
+use shoal_proto::manager::{Orders, Report};
+use shoal_rpc::{Endpoint, Lane, ListenError};
+use shoal_session::{Edition, Gossip, Reporter};
+use store::Store;
+use tokio::task::JoinSet;
+
+/// Why an object server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] shoal_config::Error),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    Claim(#[from] ClaimError),
+    #[error("cannot read {path}: {cause}")]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+}
+
+/// Runs a server on this machine's disk and network, until the process ends.
+pub fn run(config: &NodeConfig) -> Result<(), Error> {
+    let stamp =
+        Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
+    let disk = Folder(DataDir::claim(&config.data_dir, &stamp)?);
+    // Few threads, since a machine may run one server for each of its many disks.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .max_blocking_threads(8)
+        .enable_all()
+        .build()
+        .map_err(Error::Threads)?;
+    runtime.block_on(async { serve(Endpoint::for_node(config)?, config, Arc::new(disk)).await })
+}
+
+/// Runs a server in any world. Dropping the future, which is not `Send`, is a crash.
+pub async fn serve(
+    endpoint: Endpoint,
+    config: &NodeConfig,
+    disk: Arc<dyn Disk>,
+) -> Result<(), Error> {
+    let listener = endpoint.listen(config.listen)?;
+    let opened = Store::open(disk, config.capacity_bytes).await;
+    let (store, writer) =
+        opened.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })?;
+    tracing::info!(fragments = store.index().fragments(), "serving");
+
+    let incarnation = Incarnation(endpoint.env().random() as u32);
+    let server = Arc::new(Server {
+        me: config.id,
+        key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),
+        store,
+        duties: Mutex::new(Duties::new(config.id, incarnation)),
+        pace: pace::Pace::default(),
+        peers: Servers::new(&endpoint),
+        served_bytes: 0.into(),
+    });
+
+    // So that an idle server is on the dashboard too.
+    drop(["put", "get"].map(server::latency_of));
+
+    // What others wait for has tasks of its own, so that no long survey holds it up.
+    let mut tasks = JoinSet::new();
+    let gossip = Gossip::new(&endpoint);
+    tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
+    tasks.spawn(report(server.clone(), endpoint.clone(), config.clone(), gossip));
+    let (shared, env) = (server.clone(), endpoint.env().clone());
+    tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
+    let shared = server.clone();
+    tasks.spawn(listener.open(Lane::Object).serve(move |from, request, payload| {
+        let server = shared.clone();
+        async move { server.handle(from, request, payload).await }
+    }));
+    tokio::join!(
+        biased;
+        tasks.join_all(),
+        survey::run(&server),
+        repair::run(&server),
+        handover::run(&server),
+        collect::run(&server, &endpoint, config.into()),
+        scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
+    );
+    Ok(())
+}
+
+/// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
+async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig, gossip: Gossip) {
+    let mut formation = server.store.formation().await;
+    let mut reporter = Reporter::new(&endpoint, &config, formation);
+    loop {
+        let report = Report::Object(server.report());
+        let later = match reporter.report(server.store.space(), report).await {
+            Some(Orders { seen, map, .. }) => {
+                if let (None, Some(formed)) = (formation, seen.formation) {
+                    formation = server.store.set_formation(formed).await;
+                }
+                map.map(|map| Edition { formation: seen.formation, map })
+            }
+            None => gossip.ask_around().await,
+        };
+        if let Some(later) = later {
+            server.duties.lock().learn(later.map.clone());
+            gossip.hold(later);
+        }
+        reporter.pause().await;
+    }
+}

@@ -1,0 +1,263 @@
+//! What the parts of an object server share, and its answers to requests.
+
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use metrics::{Histogram, counter, gauge, histogram};
+use parking_lot::Mutex;
+use shoal_erasure::Servers;
+use shoal_proto::data::{Fragment, GroupId, Object};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
+use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
+use shoal_rpc::Identity;
+use tokio::time::Instant;
+
+use crate::duties::Duties;
+use crate::pace::{Chore, Pace};
+use crate::store::Store;
+
+/// The most parts in an answer.
+const PAGE_PARTS: usize = 4096;
+/// The most bytes that are read for one page of an inventory.
+const PAGE_BYTES: u64 = 64 << 20;
+/// With this many fragments to see to, no more are taken from sessions.
+const MOST_WANTS: usize = 1 << 22;
+
+pub struct Server {
+    pub me: NodeId,
+    pub key: CapabilityKey,
+    pub store: Store,
+    /// Lock order: this, then the store's index.
+    pub duties: Mutex<Duties>,
+    pub pace: Pace,
+    pub peers: Servers,
+    pub served_bytes: AtomicU64,
+}
+
+pub fn latency_of(kind: &'static str) -> Histogram {
+    histogram!("shoal_request_seconds", "kind" => kind)
+}
+
+impl Server {
+    pub fn map(&self) -> Option<Arc<ClusterMap>> {
+        self.duties.lock().map().cloned()
+    }
+
+    pub fn report(&self) -> ObjectReport {
+        let strays = self.strays().into_iter().map(|(_, count)| count).sum();
+        let report = self.duties.lock().report();
+        let index = self.store.index();
+        let served_bytes = self.served_bytes.load(Relaxed);
+        counter!("shoal_served_bytes_total").absolute(served_bytes);
+        gauge!("shoal_fragments_lacking").set(report.lacking as f64);
+        gauge!("shoal_fragments_stuck").set(report.stuck as f64);
+        let (fragments, stored_bytes) = (index.fragments(), index.bytes());
+        ObjectReport { fragments, stored_bytes, served_bytes, strays, ..report }
+    }
+
+    /// The positions whose fragments should be handed over, and how many each has.
+    pub fn strays(&self) -> Vec<((GroupId, u8), u64)> {
+        let (duties, index) = (self.duties.lock(), self.store.index());
+        let held = index.positions().iter().map(|(&position, &count)| (position, count));
+        held.filter(|&((group, position), _)| duties.is_stray(group, position)).collect()
+    }
+
+    /// Stores a fragment, which is then in doubt until its shard has vouched for it.
+    pub async fn keep(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
+        self.store.put(part, fragment).await?;
+        self.duties.lock().doubt([part.into()]);
+        Ok(())
+    }
+
+    /// Reads some blocks, and has the fragment mended if they are bad.
+    async fn read(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
+        let read = self.store.get(part, blocks).await;
+        if read == Err(Refusal::Corrupt) {
+            self.duties.lock().want(part);
+        }
+        read
+    }
+
+    pub async fn read_for(&self, chore: Chore, part: Part) -> Result<Fragment, Refusal> {
+        if self.store.index().get(&part).is_none() {
+            return Err(Refusal::Missing);
+        }
+        self.pace.turn(chore, part.object.fragment_bytes().into()).await;
+        self.read(part, 0..part.object.blocks()).await
+    }
+
+    pub async fn handle(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
+        let kind = match request {
+            Request::Put { .. } => "put",
+            Request::Get { .. } => "get",
+            _ => "upkeep",
+        };
+        let (began, taken) = (Instant::now(), bytes.len());
+        let (reply, payload) = self.answer(from, request, bytes).await;
+        self.served_bytes.fetch_add((taken + payload.len()) as u64, Relaxed);
+        latency_of(kind).record(began.elapsed());
+        (reply, payload)
+    }
+
+    async fn answer(&self, from: Identity, request: Request, bytes: Bytes) -> (Reply, Bytes) {
+        let mut payload = Bytes::new();
+        let reply = match (self.check(from, &request), request) {
+            (Err(refusal), _) => Err(refusal),
+            (_, Request::Put { epoch, part, sums, .. }) => {
+                self.put(from, epoch, part, Fragment { bytes, sums }).await
+            }
+            (_, Request::Get { part, blocks, .. }) => {
+                self.get(from, part, blocks).await.map(|Fragment { bytes, sums }| {
+                    payload = bytes;
+                    Answer::Blocks { sums }
+                })
+            }
+            (_, Request::Mend { parts, .. }) => self.mend(parts),
+            (_, Request::Ping) => Ok(Answer::Done),
+            (_, Request::Survey { group, epoch, after }) => self.survey(group, epoch, after),
+            (_, Request::Delete { epoch, objects }) => self.delete(epoch, objects).await,
+            (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts),
+            (_, Request::Inventory { after, depth }) => Ok(self.inventory(after, depth).await),
+            (_, Request::Inspect { parts, depth }) => {
+                Ok(Answer::Parts { parts: self.inspect(parts, depth).await, next: None })
+            }
+        };
+        (reply, payload)
+    }
+
+    /// Whether the request makes sense, and is one that `from` may make.
+    fn check(&self, from: Identity, request: &Request) -> Result<(), Refusal> {
+        let is_server = matches!(from, Identity::Server(_));
+        let may = |shown: &Option<Capability>, part: &Part, rights| match (from, shown) {
+            (Identity::Session(session), Some(shown)) => {
+                shown.file == part.object.id.file && self.key.check(session, shown, rights).is_ok()
+            }
+            _ => is_server,
+        };
+        let (parts, is_allowed) = match request {
+            Request::Put { capability, part, .. } => {
+                let is_own = is_server || from == Identity::Session(part.object.id.session);
+                (std::slice::from_ref(part), is_own && may(capability, part, Rights::WRITE))
+            }
+            Request::Get { capability, part, .. } => {
+                (std::slice::from_ref(part), may(capability, part, Rights(0)))
+            }
+            Request::Mend { capability, parts } => {
+                (&parts[..], parts.iter().all(|part| may(capability, part, Rights(0))))
+            }
+            Request::Lacking { parts, .. } => (&parts[..], is_server),
+            Request::Survey { .. } | Request::Delete { .. } => (&[][..], is_server),
+            // These tell no more than the shards tell any client machine's root.
+            Request::Inspect { parts, .. } => (&parts[..], true),
+            Request::Ping | Request::Inventory { .. } => (&[][..], true),
+        };
+        is_allowed.then_some(()).ok_or(Refusal::Denied)?;
+        parts.iter().all(Part::is_well_formed).then_some(()).ok_or(Refusal::Invalid)
+    }
+
+    /// Invariant: a put that is acknowledged was in the index before any later epoch's survey
+    /// read it. Otherwise one who catches up could miss the object, and count as whole without it.
+    /// Hence the second look at the epoch.
+    async fn put(&self, from: Identity, epoch: u64, part: Part, fragment: Fragment) -> Reply {
+        self.duties.lock().admit(part.group(), epoch)?;
+        let job = self.take_disk(from, fragment.bytes.len()).await;
+        self.keep(part, fragment).await?;
+        drop(job);
+        self.duties.lock().admit(part.group(), epoch).map(|()| Answer::Done)
+    }
+
+    async fn get(
+        &self,
+        from: Identity,
+        part: Part,
+        blocks: Range<u32>,
+    ) -> Result<Fragment, Refusal> {
+        if blocks.is_empty() || blocks.end > part.object.blocks() {
+            return Err(Refusal::Invalid);
+        }
+        let _job = self.take_disk(from, part.object.block_bytes(&blocks).len()).await;
+        self.read(part, blocks).await.map_err(|refusal| match refusal {
+            Refusal::Missing => self.duties.lock().absence(&part),
+            other => other,
+        })
+    }
+
+    /// Only repair makes a server read or write at another.
+    async fn take_disk(&self, from: Identity, bytes: usize) -> Option<crate::pace::Job<'_>> {
+        if matches!(from, Identity::Server(_)) {
+            self.pace.turn(Chore::Repair, bytes as u64).await;
+            return None;
+        }
+        Some(self.pace.job(bytes as u64))
+    }
+
+    fn mend(&self, parts: Vec<Part>) -> Reply {
+        let mut duties = self.duties.lock();
+        if duties.wants() >= MOST_WANTS {
+            return Err(Refusal::Overloaded);
+        }
+        parts.into_iter().for_each(|part| duties.want(part));
+        Ok(Answer::Done)
+    }
+
+    fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Reply {
+        if !self.duties.lock().is_fenced(group, epoch) {
+            return Err(Refusal::Unsure);
+        }
+        let parts: Vec<_> = self.store.index().parts_of(group, after).take(PAGE_PARTS).collect();
+        let next = parts.get(PAGE_PARTS - 1).map(|&part| part.into());
+        Ok(Answer::Parts { parts, next })
+    }
+
+    async fn delete(&self, epoch: u64, objects: Vec<Object>) -> Reply {
+        let fragments = || objects.iter().flat_map(|&object| Part::all(object)).map(Cursor::from);
+        let deleted = {
+            let mut duties = self.duties.lock();
+            objects.iter().try_for_each(|object| duties.admit(object.placement.group, epoch))?;
+            fragments().for_each(|fragment| duties.forget(fragment));
+            self.store.delete(fragments())
+        };
+        deleted.await;
+        Ok(Answer::Done)
+    }
+
+    /// Two servers with different maps might each take the other for the owner, and both drop
+    /// their copies. So the epochs must be equal.
+    fn lacking(&self, epoch: u64, mut parts: Vec<Part>) -> Reply {
+        let (duties, index) = (self.duties.lock(), self.store.index());
+        if parts.iter().any(|part| duties.group_epoch(part.group()) != Some(epoch)) {
+            return Err(Refusal::Unsure);
+        }
+        parts.retain(|part| !index.has_sound(part));
+        Ok(Answer::Parts { parts, next: None })
+    }
+
+    async fn inventory(&self, after: Option<Cursor>, depth: Depth) -> Answer {
+        let (from, mut bytes) = (after.map_or(Bound::Unbounded, Bound::Excluded), 0);
+        let has_room = |part: &Part| {
+            bytes += u64::from(part.object.fragment_bytes());
+            depth == Depth::Index || bytes <= PAGE_BYTES
+        };
+        let page: Vec<_> =
+            self.store.index().parts(from).take(PAGE_PARTS).take_while(has_room).collect();
+        let next = page.last().map(|&part| part.into());
+        Answer::Parts { parts: self.inspect(page, depth).await, next }
+    }
+
+    /// Those of `parts` that are here and sound.
+    async fn inspect(&self, parts: Vec<Part>, depth: Depth) -> Vec<Part> {
+        let mut sound = Vec::new();
+        for part in parts {
+            let is_sound = match depth {
+                Depth::Index => self.store.index().has_sound(&part),
+                Depth::Bytes => self.read_for(Chore::Repair, part).await.is_ok(),
+            };
+            sound.extend(is_sound.then_some(part));
+        }
+        sound
+    }
+}

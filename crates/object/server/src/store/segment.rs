@@ -1,0 +1,208 @@
+//! The format on disk: segment files, each a run of records and then a table of contents.
+//!
+//! ```text
+//! record:  label | a checksum for each block | the fragment | zeros to the end of the page
+//! segment: record ... record | every record's part and offset | label
+//! ```
+//!
+//! A fragment is written once, where it stays. Records start on pages, so deleting one is punching
+//! a hole, and nothing is ever compacted. The contents are written when all records are synced;
+//! they only spare a restart from reading every label.
+
+use std::fmt;
+use std::io;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use shoal_proto::codec;
+use shoal_proto::data::{Fragment, MAX_FRAGMENT_BYTES};
+use shoal_proto::object::Part;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::disk::{Disk, File};
+
+const PAGE_BYTES: u64 = 4096;
+const LABEL_BYTES: u64 = 64;
+const SUM_BYTES: u64 = 8;
+/// A segment takes no more batches once it is this long.
+pub const SEGMENT_BYTES: u64 = 64 << 20;
+/// A batch takes no more records once it is this long.
+pub const BATCH_BYTES: u64 = 4 << 20;
+/// How much of a segment's end can be unsynced: one batch.
+const TAIL_BYTES: u64 = BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
+
+/// Names a segment's file. Later segments order after earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentId {
+    pub number: u64,
+    /// Seeds the checksums of labels. No client knows it, so no file's bytes can pass for a label
+    /// when a damaged segment is searched for records.
+    pub salt: u64,
+}
+
+impl SegmentId {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (number, salt) = name.strip_suffix(".segment")?.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
+    }
+
+    pub fn open(self, disk: &dyn Disk) -> io::Result<Box<dyn File>> {
+        disk.open(&self.to_string())
+    }
+
+    fn sum(self, offset: u64, bytes: &[u8]) -> u64 {
+        xxh3_64_with_seed(bytes, self.salt ^ offset)
+    }
+
+    fn write_label(self, offset: u64, label: &Label) -> Vec<u8> {
+        let mut bytes = codec::encode(label);
+        assert!(bytes.len() as u64 <= LABEL_BYTES - SUM_BYTES, "{label:?} is too long");
+        bytes.resize((LABEL_BYTES - SUM_BYTES) as usize, 0);
+        bytes.put_u64_le(self.sum(offset, &bytes));
+        bytes
+    }
+
+    fn read_label(self, file: &dyn File, offset: u64) -> Option<Label> {
+        let mut bytes = file.read(offset..offset + LABEL_BYTES).ok()?;
+        let label = bytes.split_to((LABEL_BYTES - SUM_BYTES) as usize);
+        (bytes.get_u64_le() == self.sum(offset, &label)).then(|| codec::decode(&label).ok())?
+    }
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:010}-{:016x}.segment", self.number, self.salt)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Label {
+    Record(Part),
+    Contents { start: u64, sum: u64 },
+}
+
+/// Where a fragment lies in its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub part: Part,
+    pub offset: u64,
+}
+
+impl Record {
+    /// How much disk a fragment takes.
+    pub fn bytes(part: &Part) -> u64 {
+        let sums = SUM_BYTES * u64::from(part.object.blocks());
+        (LABEL_BYTES + sums + u64::from(part.object.fragment_bytes())).next_multiple_of(PAGE_BYTES)
+    }
+
+    pub fn span(&self) -> Range<u64> {
+        self.offset..self.offset + Self::bytes(&self.part)
+    }
+
+    /// Adds the record's bytes to `pieces`, without copying the fragment.
+    pub fn encode(&self, segment: SegmentId, fragment: Fragment, pieces: &mut Vec<Bytes>) {
+        static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
+        let mut head = segment.write_label(self.offset, &Label::Record(self.part));
+        fragment.sums.iter().for_each(|&sum| head.put_u64_le(sum));
+        let padding = Self::bytes(&self.part) as usize - head.len() - fragment.bytes.len();
+        pieces.extend([head.into(), fragment.bytes, Bytes::from_static(&ZEROS[..padding])]);
+    }
+
+    /// Reads some blocks, and fails unless they match their checksums.
+    pub fn read(&self, file: &dyn File, blocks: &Range<u32>) -> io::Result<Fragment> {
+        let Part { object, index } = self.part;
+        let sum_at = |block: u32| self.offset + LABEL_BYTES + SUM_BYTES * u64::from(block);
+        let byte_at = |byte: usize| sum_at(object.blocks()) + byte as u64;
+        let wanted = object.block_bytes(blocks);
+        let (mut sums, bytes) = if blocks.start == 0 {
+            let mut sums = file.read(sum_at(0)..byte_at(wanted.end))?;
+            let bytes = sums.split_off(sums.len() - wanted.len());
+            (sums, bytes)
+        } else {
+            let sums = file.read(sum_at(blocks.start)..sum_at(blocks.end))?;
+            (sums, file.read(byte_at(wanted.start)..byte_at(wanted.end))?)
+        };
+        let fragment =
+            Fragment { bytes, sums: blocks.clone().map(|_| sums.get_u64_le()).collect() };
+        shoal_erasure::verify(&object, index, blocks, &fragment).map_err(io::Error::other)?;
+        Ok(fragment)
+    }
+}
+
+/// Ends a segment at `start` with its contents. Every one of `records` must be synced.
+pub fn seal(file: &dyn File, segment: SegmentId, start: u64, records: &[Record]) -> io::Result<()> {
+    let mut bytes = codec::encode(records);
+    let len = (bytes.len() as u64 + LABEL_BYTES).next_multiple_of(PAGE_BYTES) - LABEL_BYTES;
+    bytes.resize(len as usize, 0);
+    let label = Label::Contents { start, sum: segment.sum(start, &bytes) };
+    bytes.extend(segment.write_label(start + len, &label));
+    file.write(start, &[bytes.into()])
+}
+
+/// The records of a segment that an earlier run left, all whole and synced.
+pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<Record>> {
+    let file = &*segment.open(disk)?;
+    let size = file.size()?;
+    if let Some(listed) = read_contents(file, segment, size) {
+        let is_punched = |record: &Record| {
+            file.next_data(record.offset).is_ok_and(|data| data != Some(record.offset))
+        };
+        return Ok(listed.into_iter().filter(|record| !is_punched(record)).collect());
+    }
+    let (records, debris) = search(file, segment, size)?;
+    // A process that was killed may have left its last batch in the page cache alone.
+    file.sync()?;
+    let tidied = (debris.into_iter().try_for_each(|span| file.punch(span)))
+        .and_then(|()| seal(file, segment, size.next_multiple_of(PAGE_BYTES), &records));
+    if let Err(error) = tidied {
+        tracing::warn!(%segment, %error, "the segment will be searched again at the next start");
+    }
+    Ok(records)
+}
+
+fn read_contents(file: &dyn File, segment: SegmentId, size: u64) -> Option<Vec<Record>> {
+    let end = size.checked_sub(LABEL_BYTES)?;
+    let Label::Contents { start, sum } = segment.read_label(file, end)? else { return None };
+    let bytes = file.read(start..end).ok()?;
+    (segment.sum(start, &bytes) == sum).then(|| codec::decode(&bytes).ok())?
+}
+
+/// Finds the records by their labels, and the spans that are neither records nor holes.
+fn search(
+    file: &dyn File,
+    segment: SegmentId,
+    size: u64,
+) -> io::Result<(Vec<Record>, Vec<Range<u64>>)> {
+    let (mut records, mut debris, mut next) = (Vec::new(), Vec::new(), 0);
+    while let Some(data) = file.next_data(next)? {
+        let offset = data - data % PAGE_BYTES;
+        let Some(Label::Record(part)) = segment.read_label(file, offset) else {
+            next = offset + PAGE_BYTES;
+            debris.push(offset..next);
+            continue;
+        };
+        let record = Record { part, offset };
+        next = record.span().end;
+        // A loss of power may have kept a label of the last batch and lost what follows it.
+        if offset + TAIL_BYTES < size || record.read(file, &(0..part.object.blocks())).is_ok() {
+            records.push(record);
+        } else {
+            debris.push(record.span());
+        }
+    }
+    Ok((records, joined(debris)))
+}
+
+/// The same offsets in as few spans as can be.
+pub fn joined(mut spans: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|next, last| {
+        let touches = last.end == next.start;
+        if touches {
+            last.end = next.end;
+        }
+        touches
+    });
+    spans
+}

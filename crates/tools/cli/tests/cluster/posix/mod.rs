@@ -1,0 +1,87 @@
+//! What unmodified programs see on a mount.
+
+mod calls;
+mod coherence;
+mod locks;
+pub mod programs;
+mod queue;
+pub mod suites;
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{TestCluster, eventually, run};
+
+/// Starts programs, each with a library preloaded or without.
+#[derive(Default)]
+pub struct Launcher {
+    pub preload: Option<PathBuf>,
+}
+
+impl Launcher {
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
+        command
+    }
+}
+
+fn project() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
+}
+
+/// A file of this directory.
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix").join(name)
+}
+
+/// One name, as two clients see it.
+fn on_both(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
+    [0, 1].map(|number| cluster.mount(number).join(name))
+}
+
+/// A daemon that stops when this is dropped.
+struct Daemon(Child);
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM).unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Puts a mount with these options in the place of the cluster's first.
+fn remount(cluster: &TestCluster, options: &str) -> Daemon {
+    cluster.kill("mount0");
+    run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
+    let mut mount = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
+    let daemon = Daemon(mount.arg(cluster.mount(0)).spawn().unwrap());
+    let is_root = |attr: std::fs::Metadata| attr.ino() == 1;
+    eventually("it is mounted", Duration::from_secs(60), || {
+        cluster.mount(0).metadata().is_ok_and(is_root)
+    });
+    daemon
+}
+
+/// The errno of a call that must have failed.
+#[track_caller]
+fn errno<T>(result: io::Result<T>) -> i32 {
+    result.err().expect("the call succeeded").raw_os_error().unwrap()
+}
+
+#[test]
+fn every_test_that_the_semantics_page_names_exists() {
+    let page = std::fs::read_to_string(project().join("docs/semantics.md")).unwrap();
+    let mut search = Command::new("grep");
+    let functions = run(search.args(["-rhoE", r"fn \w+"]).arg(project().join("crates")));
+    let quoted = page.split('`').skip(1).step_by(2);
+    for test in quoted.filter(|word| word.matches('_').count() >= 4) {
+        assert!(functions.contains(&format!("fn {test}\n")), "there is no test {test}");
+    }
+}

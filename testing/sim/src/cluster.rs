@@ -1,0 +1,185 @@
+//! The servers and clients of one run.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use shoal_client::{Client, Options};
+use shoal_config::{ClusterId, Member, NodeConfig, Roster, RoutePolicy, ServerKeys};
+use shoal_proto::NodeId;
+use shoal_proto::manager::{Request, Verb};
+use shoal_proto::map::Role;
+use shoal_rpc::Endpoint;
+use shoal_session::Managers;
+
+use crate::server::{self, Drive, Strain};
+use crate::workload::{SMALL_BLOCK_BYTES, Workload};
+use crate::world::{Host, Millis, World};
+
+pub struct Cluster {
+    pub world: World,
+    pub workload: Workload,
+    pub servers: BTreeMap<Host, Server>,
+    pub clients: Vec<Host>,
+    /// How long a healthy disk takes to sync.
+    pub sync_time: Millis,
+    strain: Option<Strain>,
+    roster: Roster,
+    keys: ServerKeys,
+    shards_per_server: u16,
+}
+
+pub struct Server {
+    pub role: Role,
+    pub drive: Drive,
+}
+
+impl Cluster {
+    /// Starts the servers, in numbers that follow from the seed.
+    pub fn boot(seed: u64) -> Self {
+        let mut world = World::new(seed);
+        let rng = &mut world.rng.fork();
+        let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
+        let counts =
+            [(Role::Manager, 3), (Role::Meta, rng.usize(3..=4)), (Role::Object, rng.usize(3..=6))];
+        for (role, count) in counts {
+            for number in 0..count {
+                let host = world.add_host(format!("{role:?}{number}").to_lowercase());
+                founders.push(member(&world, host, role));
+                servers.insert(host, Server { role, drive: Drive::empty() });
+            }
+        }
+        let mut cluster = Self {
+            workload: Workload::new(rng, world.stopwatch()),
+            clients: (0..3).map(|number| world.add_host(format!("client{number}"))).collect(),
+            world,
+            servers,
+            sync_time: [1, 1, 5, 20][rng.usize(..4)],
+            roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
+            keys: ServerKeys::from_seed(seed),
+            shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
+            strain: (seed >= crate::FIRST_STRAINED_SEED).then(|| Strain::draw(rng)),
+        };
+        cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
+        cluster
+    }
+
+    /// Starts a server that the managers have not heard of.
+    pub fn add_server(&mut self, role: Role) {
+        let number = self.hosts_of(Some(role)).len();
+        let host = self.world.add_host(format!("{role:?}{number}").to_lowercase());
+        self.servers.insert(host, Server { role, drive: Drive::empty() });
+        self.start(host);
+    }
+
+    /// Has an operator say `verb` of a server, as soon as the managers listen.
+    pub fn operate(&mut self, server: Host, verb: Verb) {
+        let request = Request::Operate { server: self.world.name(server).into(), verb };
+        let (id, keys, managers) = (self.roster.cluster, self.keys.clone(), self.roster.managers());
+        let host = self.world.add_host("operator".into());
+        self.world.start(host, |env| async move {
+            let endpoint = Endpoint::server(env, id, NodeId(host.0 as u32), keys);
+            let answer = Managers::new(&endpoint, managers).call(&request).await;
+            tracing::info!(?request, ?answer, "operated");
+        });
+    }
+
+    /// The servers of one role, or of all.
+    pub fn hosts_of(&self, role: Option<Role>) -> Vec<Host> {
+        let servers = self.servers.iter().filter(|(_, it)| role.is_none_or(|role| it.role == role));
+        servers.map(|(host, _)| *host).collect()
+    }
+
+    /// Starts a server, or a client that runs the workload, unless it is running.
+    pub fn start(&mut self, host: Host) {
+        if self.world.is_running(host) {
+            return;
+        }
+        let Some(Server { drive, .. }) = self.servers.get(&host) else {
+            let (workload, rng) = (self.workload.clone(), self.world.rng.fork());
+            let hoards = self.strain.is_some();
+            return self.start_client(host, move |client| workload.run(host, client, rng, hoards));
+        };
+        drive.set_sync_time(self.sync_time);
+        let (config, keys, drive) =
+            (self.config(host), self.keys.clone(), drive.under(self.strain));
+        self.world.start(host, |env| server::serve(env, config, keys, drive));
+    }
+
+    pub fn start_client<F>(&mut self, host: Host, main: impl FnOnce(Client) -> F + 'static)
+    where
+        F: Future<Output = ()>,
+    {
+        let route =
+            [RoutePolicy::Auto, RoutePolicy::Relay, RoutePolicy::Direct][self.world.rng.usize(..3)];
+        let name = self.world.name(host).to_owned();
+        let options = Options {
+            session: shoal_session::Options { managers: self.managers(), route, name },
+            // One small block lives with the inode, and more go to the object servers.
+            data: shoal_file_data::Settings {
+                inline_bytes: SMALL_BLOCK_BYTES,
+                ..Default::default()
+            },
+            pool: None,
+        };
+        self.start_guest(host, async move |endpoint| {
+            loop {
+                if let Ok(client) = Client::start(endpoint.clone(), options.clone()).await {
+                    return main(client).await;
+                }
+            }
+        });
+    }
+
+    /// Starts a process that has the clients' key.
+    pub fn start_guest(&mut self, host: Host, main: impl AsyncFnOnce(Endpoint) + 'static) {
+        let (id, keys) = (self.roster.cluster, self.keys.client());
+        self.world.start(host, |env| main(Endpoint::guest(env, id, keys)));
+    }
+
+    pub fn managers(&self) -> Vec<String> {
+        self.roster.managers()
+    }
+
+    /// Ends a process, and with it whatever its disk had not synced.
+    pub fn kill(&mut self, host: Host) {
+        self.world.kill(host);
+        match self.servers.get_mut(&host) {
+            Some(server) => server.drive = server.drive.after_power_loss(&mut self.world.rng),
+            None => self.workload.history.borrow_mut().abandon(host),
+        }
+    }
+
+    /// Nothing passes between the two sides from now on.
+    #[cfg(test)]
+    pub fn part(&self, these: &[Host], from: &[Host]) {
+        self.set_cuts(these, from, true);
+    }
+
+    #[cfg(test)]
+    pub fn reunite(&self, these: &[Host], with: &[Host]) {
+        self.set_cuts(these, with, false);
+    }
+
+    #[cfg(test)]
+    fn set_cuts(&self, these: &[Host], from: &[Host], is_cut: bool) {
+        for (&one, &other) in
+            these.iter().flat_map(|one| from.iter().map(move |other| (one, other)))
+        {
+            self.world.network.set_cut(one, other, is_cut);
+            self.world.network.set_cut(other, one, is_cut);
+        }
+    }
+
+    fn config(&self, host: Host) -> NodeConfig {
+        let member = member(&self.world, host, self.servers[&host].role);
+        let listen = member.address.parse().expect("a host's address is numeric");
+        let plain = self.roster.node(member, listen, PathBuf::new(), PathBuf::new());
+        NodeConfig { shards_per_server: self.shards_per_server, ..plain }
+    }
+}
+
+/// Each server is a failure domain of its own.
+fn member(world: &World, host: Host, role: Role) -> Member {
+    let (id, name) = (NodeId(host.0 as u32), world.name(host).to_owned());
+    Member { id, name: name.clone(), role, address: host.address(), domain: name }
+}

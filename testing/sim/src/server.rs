@@ -1,0 +1,203 @@
+//! The shipped servers, on simulated disks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use shoal_config::{NodeConfig, ServerKeys};
+use shoal_meta::Home;
+use shoal_proto::manager::Space;
+use shoal_proto::map::Role;
+use shoal_raft::disk::Disk;
+use shoal_raft::memory::MemoryDisk;
+use shoal_raft::{GroupId, Limits, Platform, Work};
+use shoal_rpc::{Endpoint, Env};
+use shoal_session::Edition;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::world::Millis;
+
+const SPACE: Space = Space { total_bytes: 1 << 40, free_bytes: 1 << 39 };
+
+/// What a server has to bear in a checkpoint or under analysis, and the workload is too small for.
+#[derive(Clone, Copy)]
+pub struct Strain {
+    /// How many cache locks a shard has room for.
+    lock_room: usize,
+}
+
+impl Strain {
+    /// From next to no locks, up to enough that hoarders have to give theirs back.
+    pub fn draw(rng: &mut Rng) -> Self {
+        Self { lock_room: [4, 30, 1200][rng.usize(..3)] }
+    }
+}
+
+/// All that a server of any role keeps.
+#[derive(Clone)]
+pub struct Drive {
+    replicas: MemoryDisk,
+    map: Arc<Mutex<Option<Edition>>>,
+    fragments: Arc<shoal_object::MemoryDisk>,
+    sync_time: Arc<AtomicU64>,
+    is_starved: Arc<AtomicBool>,
+    strain: Option<Strain>,
+}
+
+impl Drive {
+    pub fn empty() -> Self {
+        Self {
+            replicas: MemoryDisk::default(),
+            map: Arc::default(),
+            fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
+            sync_time: Arc::default(),
+            is_starved: Arc::default(),
+            strain: None,
+        }
+    }
+
+    /// A copy that has only some of the unsynced writes.
+    pub fn after_power_loss(&self, rng: &mut Rng) -> Self {
+        let fragments = Arc::new(self.fragments.snapshot());
+        fragments.lose_power(|| rng.bool());
+        let map = Arc::new(Mutex::new(self.map.lock().clone()));
+        Self {
+            replicas: self.replicas.after_power_loss(rng),
+            map,
+            fragments,
+            sync_time: Arc::default(),
+            is_starved: Arc::default(),
+            strain: None,
+        }
+    }
+
+    pub fn under(&self, strain: Option<Strain>) -> Self {
+        Self { strain, ..self.clone() }
+    }
+
+    pub fn set_sync_time(&self, time: Millis) {
+        self.sync_time.store(time, Relaxed);
+        self.fragments.set_latency(Duration::from_millis(time));
+    }
+
+    /// Keeps its server's replicas from their turns, while the rest of that process runs.
+    #[cfg(test)]
+    pub fn starve(&self, is_starved: bool) {
+        self.is_starved.store(is_starved, Relaxed);
+    }
+
+    /// Flips a bit of some fragment.
+    pub fn rot(&self, rng: &mut Rng) {
+        self.fragments.flip(rng.u64(..1 << 32));
+    }
+
+    pub fn lose_tables(&self) {
+        self.replicas.lose_tables();
+    }
+
+    async fn keep_syncing(self) {
+        loop {
+            std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;
+            sleep(Duration::from_millis(self.sync_time.load(Relaxed))).await;
+            self.replicas.sync();
+        }
+    }
+
+    /// Has followers put off applying for most of the time, now for less than they can and now more.
+    async fn keep_bursting(self, env: Env) {
+        loop {
+            for (is_in_burst, millis) in [(true, 3000), (false, 300)] {
+                self.replicas.set_in_burst(is_in_burst);
+                sleep(env.jitter(Duration::from_millis(millis))).await;
+            }
+        }
+    }
+}
+
+impl Home for Drive {
+    fn lock_room(&self) -> usize {
+        self.strain.map_or(shoal_shard::LOCK_ROOM, |strain| strain.lock_room)
+    }
+
+    fn recall(&self) -> Option<Edition> {
+        self.map.lock().clone()
+    }
+
+    fn keep(&self, edition: Edition) {
+        *self.map.lock() = Some(edition);
+    }
+
+    fn space(&self) -> Space {
+        SPACE
+    }
+}
+
+pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive) {
+    tokio::spawn(drive.clone().keep_syncing());
+    if drive.strain.is_some() {
+        tokio::spawn(drive.clone().keep_bursting(env.clone()));
+    }
+    let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
+    let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
+    let end = match config.role {
+        Role::Manager => {
+            format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)
+        }
+        Role::Meta => {
+            format!("{:?}", shoal_meta::serve(endpoint, &config, platform, drive).await)
+        }
+        Role::Object => {
+            format!("{:?}", shoal_object::serve(endpoint, &config, drive.fragments).await)
+        }
+    };
+    panic!("{} has stopped: {end}", config.name);
+}
+
+/// Runs each replica as a task of its process.
+struct Tasks {
+    env: Env,
+    drive: Drive,
+}
+
+#[derive(Default)]
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+impl Platform for Tasks {
+    fn env(&self) -> &Env {
+        &self.env
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(self.drive.replicas.clone())
+    }
+
+    fn limits(&self) -> Limits {
+        Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10 }
+    }
+
+    fn spawn(&self, _: GroupId, mut work: Work) -> Waker {
+        let (env, bell) = (self.env.clone(), Arc::<Bell>::default());
+        let (waker, is_starved) = (Waker::from(bell.clone()), self.drive.is_starved.clone());
+        tokio::spawn(async move {
+            let waker = Waker::from(bell.clone());
+            while let Some(due) = work(&waker) {
+                let pause = (due - env.now()).max(Duration::from_millis(1));
+                let _ = timeout(pause, bell.0.notified()).await;
+                while is_starved.load(Relaxed) {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        });
+        waker
+    }
+}
