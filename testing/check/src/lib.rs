@@ -40,6 +40,8 @@ pub enum Error {
     Call(#[from] nix::errno::Errno),
     #[error("`{command}` failed: {why}")]
     Tool { command: String, why: String },
+    #[error("there is no program at {0}; build `shoal`, or name one in $SHOAL")]
+    NoProgram(std::path::PathBuf),
     #[error("{0} is not empty; a check needs a directory of its own")]
     Occupied(std::path::PathBuf),
     #[error("could not make {0}; a file system can host one check")]

@@ -52,6 +52,13 @@ pub struct Fsck {
     pub orphan_objects: u64,
 }
 
+/// The `shoal` that `$SHOAL` names, or else the one that was built beside this program.
+fn program_under_test() -> Result<PathBuf, Error> {
+    let beside = std::env::current_exe()?.with_file_name("shoal");
+    let path = std::env::var_os("SHOAL").map_or(beside, PathBuf::from);
+    path.canonicalize().map_err(|_| Error::NoProgram(path))
+}
+
 impl Rig {
     /// Plans a cluster in `dir`, and starts nothing. `launcher` gives the program that runs a node.
     pub fn plan(
@@ -63,7 +70,7 @@ impl Rig {
         if fs::read_dir(dir)?.next().is_some() {
             return Err(Error::Occupied(dir.into()));
         }
-        let (shoal, dir) = (std::env::current_exe()?, dir.canonicalize()?);
+        let (shoal, dir) = (program_under_test()?, dir.canonicalize()?);
         let cluster = Cluster::create(&launcher(&shoal, &dir)?, &dir, shape)?;
         let journal = Journal::create(&dir.join("history"), "faults", Clock::set_now())?;
         let (verdict, disturbances, flawed) = Default::default();

@@ -104,8 +104,8 @@ impl<'a> Company<'a> {
         }
         if member.demise().is_some() || member.process.lock().is_none() {
             let log = self.rig.cluster.dir().join(format!("log/actor{}.log", member.role.number));
-            let mut command = Command::new(&self.rig.shoal);
-            command.args(["check", "actor"]).stdin(Stdio::piped()).stdout(Stdio::null());
+            let mut command = Command::new(std::env::current_exe()?);
+            command.arg("actor").stdin(Stdio::piped()).stdout(Stdio::null());
             // In our group, a paused actor would be hung up on when the shell that started us left.
             command.process_group(0);
             command.stderr(File::options().create(true).append(true).open(log)?);

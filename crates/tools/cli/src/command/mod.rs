@@ -19,7 +19,6 @@ macro_rules! commands {
 }
 
 mod bench;
-mod check;
 mod completions;
 mod df;
 mod evict;
@@ -56,7 +55,6 @@ commands! {
     Server => server,
     Fsck => fsck,
     Bench => bench,
-    Check => check,
     Init => init,
     Keys => keys,
     Manager => manager,

@@ -1,23 +1,30 @@
-//! A short run of each scenario of `shoal check`. `docs/reliability.md` has the long ones.
+//! A short run of each scenario of `shoal-check`. `docs/reliability.md` has the long ones.
 
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
 use shoal_testkit::{Room, cluster, eventually, run};
 
+/// `shoal-check ARGUMENTS`, on the `shoal` of this build.
+fn shoal_check(arguments: &str) -> Command {
+    let shoal = Path::new(env!("CARGO_BIN_EXE_shoal"));
+    let program = shoal.with_file_name("shoal-check");
+    assert!(
+        program.exists(),
+        "run `cargo test --test cluster` without `-p`, which builds {program:?}"
+    );
+    let mut command = Command::new(program);
+    command.args(arguments.split_whitespace()).env("SHOAL", shoal);
+    command
+}
+
 /// Runs a scenario, which must keep every promise but those of a few seconds: this machine is busy.
 #[track_caller]
 pub fn check(scenario: &str) -> Value {
     let (_room, dir) = (Room::take(), tempfile::tempdir().unwrap());
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
-    command
-        .arg("check")
-        .args(scenario.split_whitespace())
-        .arg("--json")
-        .arg("--dir")
-        .arg(dir.path());
-    let output = command.output().unwrap();
+    let output = shoal_check(scenario).args(["--json", "--dir"]).arg(dir.path()).output().unwrap();
     let verdict: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     if !verdict["broken"].as_object().is_some_and(|broken| broken.keys().all(|it| it == "prompt")) {
         let log = String::from_utf8_lossy(&output.stderr);
@@ -100,16 +107,16 @@ fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
 #[test]
 fn clients_record_on_a_shared_clock_while_a_fault_is_inflicted_from_outside() {
     let cluster = cluster!(mounts: 1);
-    let history = format!("--history {}", cluster.scratch("history").display());
+    let history = cluster.scratch("history");
+    let target = format!("--history {} --config {}", history.display(), cluster.config().display());
     let address = format!("{}:9999", cluster.node("manager0").address.ip());
-    let mut clock = Command::new(env!("CARGO_BIN_EXE_shoal"));
-    let mut clock = clock.args(["check", "clock", &address]).spawn().unwrap();
-    run(&mut cluster.shoal(&format!("check prepare {history}")));
+    let mut clock = shoal_check(&format!("clock {address}")).spawn().unwrap();
+    run(&mut shoal_check(&format!("prepare {target}")));
 
-    let record = format!("check record {history} --clock {address} --of 2 --seconds 5");
+    let record = format!("record {target} --clock {address} --of 2 --seconds 5");
     let on_mount = format!("{record} --number 1 --mount {}", cluster.mount(0).display());
     let recorders = [format!("{record} --number 0"), on_mount];
-    let recorders = recorders.map(|recorder| cluster.shoal(&recorder).spawn().unwrap());
+    let recorders = recorders.map(|recorder| shoal_check(&recorder).spawn().unwrap());
     let is_under_way = || cluster.mount(0).join("check-logs").read_dir().unwrap().next().is_some();
     eventually("the clients work", Duration::from_secs(60), is_under_way);
     cluster.restart("meta0");
@@ -117,5 +124,6 @@ fn clients_record_on_a_shared_clock_while_a_fault_is_inflicted_from_outside() {
     clock.kill().and_then(|()| clock.wait()).unwrap();
 
     assert_eq!(ends, [true; 2]);
-    assert_at_least(&cluster.json(&format!("check judge {history}")), "calls on names", 30);
+    let verdict = run(&mut shoal_check(&format!("judge {target} --json")));
+    assert_at_least(&serde_json::from_str(&verdict).unwrap(), "calls on names", 30);
 }

@@ -1,33 +1,43 @@
-use std::io::{self, stdin};
+//! The `shoal-check` program. It is for developers, and is not installed with `shoal`.
+
+use std::io::{self, IsTerminal, stderr, stdin};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::Parser;
 use shoal_check::scenario::{self, Faults, Rush, Storm};
 use shoal_check::{Clock, Error, History, Repertoire, Role, Verdict, Way, sandbox};
+use tracing_subscriber::EnvFilter;
 
-use crate::output::Output;
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Hurt a cluster, record what its clients see, and judge that against the promises.
-#[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
-pub struct Args {
+#[derive(Parser)]
+#[command(name = "shoal-check", after_help = EXAMPLES)]
+struct Args {
     #[command(subcommand)]
     check: Check,
+    /// What to log: a level, or a filter such as "info,shoal_rpc=debug".
+    #[arg(long, global = true, env = "SHOAL_LOG", value_name = "FILTER")]
+    #[arg(default_value = "warn,shoal=info")]
+    log: String,
 }
 
 const EXAMPLES: &str = "\
-Examples, as root. Each starts a cluster of its own, in namespaces of its own:
-  shoal check faults --dir /tmp/faults --count 200 --seed 1
-  shoal check stuck-holder --dir /tmp/stuck
+Examples, as root. Each starts a cluster of its own, in namespaces of its own, of the `shoal`
+that lies beside this program, or of the one that $SHOAL names:
+  shoal-check faults --dir /tmp/faults --count 200 --seed 1
+  shoal-check stuck-holder --dir /tmp/stuck
 On a cluster of separate machines, while you inflict the faults:
-  shoal check prepare --config client.toml --history history
-  shoal check clock 0.0.0.0:7900 &
-  shoal check record --config client.toml --history history --clock login1:7900 \\
+  shoal-check prepare --config client.toml --history history
+  shoal-check clock 0.0.0.0:7900 &
+  shoal-check record --config client.toml --history history --clock login1:7900 \\
       --number 0 --of 8 --seconds 300
-  shoal check judge --config client.toml --history merged";
+  shoal-check judge --config client.toml --history merged";
 
 #[derive(clap::Subcommand)]
 enum Check {
@@ -183,7 +193,7 @@ enum Check {
         /// Work through this mount instead of the library.
         #[arg(long, value_name = "DIR")]
         mount: Option<PathBuf>,
-        /// Where `shoal check clock` listens.
+        /// Where `shoal-check clock` listens.
         #[arg(long, value_name = "HOST:PORT", value_parser = address)]
         clock: SocketAddr,
         /// Which of the clients this is, from 0.
@@ -232,11 +242,21 @@ struct Run {
     history: PathBuf,
 }
 
+#[derive(clap::Args, Clone, Copy)]
+struct Output {
+    /// Print one JSON object, and nothing else, on standard output.
+    #[arg(long)]
+    json: bool,
+}
+
 fn address(text: &str) -> anyhow::Result<SocketAddr> {
     text.to_socket_addrs()?.next().context("the name has no address")
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let logs = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&args.log));
+    logs.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
     match args.check {
         Check::Attrition { stage, seed } => stage.play(|dir| scenario::attrition(dir, seed)),
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
@@ -306,7 +326,8 @@ impl Stage {
 }
 
 fn conclude(output: Output, verdict: Verdict) -> anyhow::Result<()> {
-    output.print(&verdict)?;
+    let text = if output.json { serde_json::to_string(&verdict)? } else { verdict.to_string() };
+    println!("{}", text.trim_end());
     ensure!(verdict.broken.is_empty(), "broken: {:?}", verdict.broken.keys());
     Ok(())
 }
