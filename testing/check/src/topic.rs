@@ -1,20 +1,20 @@
 //! The workloads, each with the check of its own record. Every topic has a directory, and each
 //! name in it is a *subject* that is judged by itself.
 
-mod crowd;
-pub mod diaries;
+mod blocking_locks;
+pub mod disjoint_writes;
 mod documents;
-pub mod gates;
-mod knots;
+mod large_listings;
+pub mod live_writers;
 mod locks;
 mod logs;
 mod names;
-pub mod quilts;
-pub mod slates;
-mod stumps;
-pub mod swaps;
-pub mod tallies;
-mod turns;
+pub mod one_mount_threads;
+pub mod permissions;
+pub mod range_locks;
+mod rename_cycles;
+pub mod replaced_names;
+mod truncate_xattr;
 
 use porcupine_rs::{LinearizationInfo, Model, Operation};
 use serde::{Deserialize, Serialize};
@@ -30,9 +30,9 @@ pub enum Topic {
     /// All clients fight over a few names.
     Names,
     /// Files move within a directory too large for one page of a listing.
-    Crowd,
+    LargeListings,
     /// Directories move into each other.
-    Knots,
+    RenameCycles,
     /// Each file has one writer and many readers.
     Documents,
     /// All clients append to one file.
@@ -40,44 +40,46 @@ pub enum Topic {
     /// All clients want one `flock`.
     Locks,
     /// Each file has one owner, who truncates it and sets its extended attributes.
-    Stumps,
+    TruncateXattr,
     /// All clients raise counters under range locks.
-    Tallies,
+    RangeLocks,
     /// A user tries to get past modes and owners that change.
-    Gates,
+    Permissions,
     /// All clients use names that are replaced and exchanged.
-    Swaps,
+    ReplacedNames,
     /// All clients wait for locks on counters.
-    Turns,
+    BlockingLocks,
     /// Each file is read while its writer has it open.
-    Diaries,
+    LiveWriters,
     /// Each file is worked on by several threads of one mount.
-    Slates,
+    OneMountThreads,
     /// Each file is written by all clients at once.
-    Quilts,
+    DisjointWrites,
 }
 
 /// Which topics are played.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Repertoire {
     Basic,
-    /// Also stumps and tallies.
+    /// Also truncation, extended attributes and range locks.
     Wide,
-    /// Also gates, swaps and turns, which need mounts that are never struck.
+    /// Also permissions, replaced names and blocking locks, which need mounts that are never struck.
     System,
-    /// Also diaries, whose promise does not hold under every fault.
+    /// Also live writers, whose promise does not hold under every fault.
     Unflushed,
-    /// Also slates and quilts, which need mounts that are never struck.
+    /// Also the threads of one mount and disjoint writes, which need mounts that are never struck.
     Shared,
 }
 
 impl Repertoire {
     pub(crate) fn topics(self) -> impl Iterator<Item = Topic> {
         Topic::ALL.into_iter().filter(move |topic| match topic {
-            Topic::Stumps | Topic::Tallies => self == Self::Wide,
-            Topic::Gates | Topic::Swaps | Topic::Turns => self == Self::System,
-            Topic::Diaries => self == Self::Unflushed,
-            Topic::Slates | Topic::Quilts => self == Self::Shared,
+            Topic::TruncateXattr | Topic::RangeLocks => self == Self::Wide,
+            Topic::Permissions | Topic::ReplacedNames | Topic::BlockingLocks => {
+                self == Self::System
+            }
+            Topic::LiveWriters => self == Self::Unflushed,
+            Topic::OneMountThreads | Topic::DisjointWrites => self == Self::Shared,
             _ => true,
         })
     }
@@ -100,37 +102,37 @@ impl Subject<'_> {
 impl Topic {
     const ALL: [Self; 14] = [
         Self::Names,
-        Self::Crowd,
-        Self::Knots,
+        Self::LargeListings,
+        Self::RenameCycles,
         Self::Documents,
         Self::Logs,
         Self::Locks,
-        Self::Stumps,
-        Self::Tallies,
-        Self::Gates,
-        Self::Swaps,
-        Self::Turns,
-        Self::Diaries,
-        Self::Slates,
-        Self::Quilts,
+        Self::TruncateXattr,
+        Self::RangeLocks,
+        Self::Permissions,
+        Self::ReplacedNames,
+        Self::BlockingLocks,
+        Self::LiveWriters,
+        Self::OneMountThreads,
+        Self::DisjointWrites,
     ];
 
     pub fn directory(self) -> &'static str {
         match self {
             Self::Names => "/check-names",
-            Self::Crowd => "/check-crowd",
-            Self::Knots => "/check-knots",
+            Self::LargeListings => "/check-large-listings",
+            Self::RenameCycles => "/check-rename-cycles",
             Self::Documents => "/check-documents",
             Self::Logs => "/check-logs",
             Self::Locks => "/check-locks",
-            Self::Stumps => "/check-stumps",
-            Self::Tallies => "/check-tallies",
-            Self::Gates => "/check-gates",
-            Self::Swaps => "/check-swaps",
-            Self::Turns => "/check-turns",
-            Self::Diaries => "/check-diaries",
-            Self::Slates => "/check-slates",
-            Self::Quilts => "/check-quilts",
+            Self::TruncateXattr => "/check-truncate-xattr",
+            Self::RangeLocks => "/check-range-locks",
+            Self::Permissions => "/check-permissions",
+            Self::ReplacedNames => "/check-replaced-names",
+            Self::BlockingLocks => "/check-blocking-locks",
+            Self::LiveWriters => "/check-live-writers",
+            Self::OneMountThreads => "/check-one-mount-threads",
+            Self::DisjointWrites => "/check-disjoint-writes",
         }
     }
 
@@ -145,11 +147,11 @@ impl Topic {
     /// Makes what the actors expect to find. False if that failed, or was there already.
     pub fn set_up(self, actor: &Actor) -> bool {
         let own: &[Op] = &match self {
-            Self::Crowd => crowd::furniture(),
+            Self::LargeListings => large_listings::furniture(),
             Self::Locks => locks::furniture(),
-            Self::Tallies => tallies::furniture(),
-            Self::Swaps => swaps::furniture(),
-            Self::Turns => turns::furniture(),
+            Self::RangeLocks => range_locks::furniture(),
+            Self::ReplacedNames => replaced_names::furniture(),
+            Self::BlockingLocks => blocking_locks::furniture(),
             _ => Vec::new(),
         };
         let make = async |op: &Op| actor.door.perform(op).await;
@@ -169,38 +171,46 @@ impl Topic {
     pub fn parts(self) -> &'static [fn(&mut Player)] {
         match self {
             Self::Names => &[names::play_small, names::play_striped],
-            Self::Crowd => &[crowd::play],
-            Self::Knots => &[knots::play],
+            Self::LargeListings => &[large_listings::play],
+            Self::RenameCycles => &[rename_cycles::play],
             Self::Documents => &[documents::write, documents::read, documents::write_slowly],
             Self::Logs => &[logs::play],
             Self::Locks => &[locks::play],
-            Self::Stumps => &[stumps::change, stumps::read],
-            Self::Tallies => &[tallies::play],
-            Self::Gates => &[gates::keep, gates::knock, gates::knock],
-            Self::Swaps => &[swaps::swap, swaps::frequent, swaps::frequent],
-            Self::Turns => &[
-                |player| turns::Lock::Process.play(player),
-                |player| turns::Lock::Flock.play(player),
-                |player| turns::Lock::Flock.play(player),
-                |player| turns::Lock::OpenFile.play(player),
-                |player| turns::Lock::OpenFile.play(player),
+            Self::TruncateXattr => &[truncate_xattr::change, truncate_xattr::read],
+            Self::RangeLocks => &[range_locks::play],
+            Self::Permissions => &[permissions::keep, permissions::knock, permissions::knock],
+            Self::ReplacedNames => {
+                &[replaced_names::swap, replaced_names::frequent, replaced_names::frequent]
+            }
+            Self::BlockingLocks => &[
+                |player| blocking_locks::Lock::Process.play(player),
+                |player| blocking_locks::Lock::Flock.play(player),
+                |player| blocking_locks::Lock::Flock.play(player),
+                |player| blocking_locks::Lock::OpenFile.play(player),
+                |player| blocking_locks::Lock::OpenFile.play(player),
             ],
-            Self::Diaries => &[
-                |player| diaries::LOGS.write(player),
-                |player| diaries::LOGS.read(player),
-                |player| diaries::SHELF.write(player),
-                |player| diaries::SHELF.read(player),
-                |player| diaries::NOTES.write(player),
-                |player| diaries::NOTES.read(player),
-                |player| diaries::NEWS.write(player),
-                |player| diaries::NEWS.read(player),
+            Self::LiveWriters => &[
+                |player| live_writers::LOGS.write(player),
+                |player| live_writers::LOGS.read(player),
+                |player| live_writers::SHELF.write(player),
+                |player| live_writers::SHELF.read(player),
+                |player| live_writers::NOTES.write(player),
+                |player| live_writers::NOTES.read(player),
+                |player| live_writers::NEWS.write(player),
+                |player| live_writers::NEWS.read(player),
             ],
-            Self::Slates => &[slates::play, slates::play, slates::play, slates::play, slates::pry],
-            Self::Quilts => &[
-                |player| quilts::SHREDS.sew(player),
-                |player| quilts::RECORDS.sew(player),
-                |player| quilts::PAGES.sew(player),
-                |player| quilts::ORPHAN.sew(player),
+            Self::OneMountThreads => &[
+                one_mount_threads::play,
+                one_mount_threads::play,
+                one_mount_threads::play,
+                one_mount_threads::play,
+                one_mount_threads::force_commits,
+            ],
+            Self::DisjointWrites => &[
+                |player| disjoint_writes::SHREDS.play(player),
+                |player| disjoint_writes::RECORDS.play(player),
+                |player| disjoint_writes::PAGES.play(player),
+                |player| disjoint_writes::ORPHAN.play(player),
             ],
         }
     }
@@ -210,17 +220,17 @@ impl Topic {
         let path = subject.to_owned();
         match self {
             Self::Names => names::audit(subject),
-            Self::Crowd => vec![crowd::survey()],
-            Self::Knots => vec![Action::Walk { path }],
+            Self::LargeListings => vec![large_listings::survey()],
+            Self::RenameCycles => vec![Action::Walk { path }],
             Self::Documents | Self::Logs => vec![Action::Inspect { path }],
             Self::Locks => vec![Action::Hold { path }],
-            Self::Stumps => stumps::audit(subject),
-            Self::Tallies => tallies::audit(),
-            Self::Gates | Self::Swaps => vec![Action::Name(Op::Stat { path })],
-            Self::Turns => vec![Action::Tally { path, counter: 0 }],
-            Self::Diaries => vec![Action::Inspect { path: format!("{path}/0") }],
-            Self::Slates => slates::audit(subject),
-            Self::Quilts => quilts::audit(subject),
+            Self::TruncateXattr => truncate_xattr::audit(subject),
+            Self::RangeLocks => range_locks::audit(),
+            Self::Permissions | Self::ReplacedNames => vec![Action::Name(Op::Stat { path })],
+            Self::BlockingLocks => vec![Action::Tally { path, counter: 0 }],
+            Self::LiveWriters => vec![Action::Inspect { path: format!("{path}/0") }],
+            Self::OneMountThreads => one_mount_threads::audit(subject),
+            Self::DisjointWrites => disjoint_writes::audit(subject),
         }
     }
 
@@ -228,33 +238,35 @@ impl Topic {
     pub fn refusals(self) -> &'static [&'static str] {
         match self {
             Self::Names => names::REFUSALS,
-            Self::Knots => knots::REFUSALS,
-            Self::Crowd | Self::Documents | Self::Logs | Self::Stumps | Self::Diaries => {
-                &["ENOENT"]
-            }
-            Self::Slates | Self::Quilts => &["ENOENT"],
-            Self::Locks | Self::Tallies => &["EAGAIN"],
-            Self::Gates => &["ENOENT", "EACCES"],
-            Self::Swaps => &["ENOTEMPTY"],
-            Self::Turns => &[],
+            Self::RenameCycles => rename_cycles::REFUSALS,
+            Self::LargeListings
+            | Self::Documents
+            | Self::Logs
+            | Self::TruncateXattr
+            | Self::LiveWriters => &["ENOENT"],
+            Self::OneMountThreads | Self::DisjointWrites => &["ENOENT"],
+            Self::Locks | Self::RangeLocks => &["EAGAIN"],
+            Self::Permissions => &["ENOENT", "EACCES"],
+            Self::ReplacedNames => &["ENOTEMPTY"],
+            Self::BlockingLocks => &[],
         }
     }
 
     pub fn judge(self, subject: &Subject, verdict: &mut Verdict) {
         match self {
             Self::Names => names::judge(subject, verdict),
-            Self::Crowd => crowd::judge(subject, verdict),
-            Self::Knots => knots::judge(subject, verdict),
+            Self::LargeListings => large_listings::judge(subject, verdict),
+            Self::RenameCycles => rename_cycles::judge(subject, verdict),
             Self::Documents => documents::judge(subject, verdict),
             Self::Logs => logs::judge(subject, verdict),
             Self::Locks => locks::judge(subject, verdict),
-            Self::Stumps => stumps::judge(subject, verdict),
-            Self::Tallies | Self::Turns => tallies::judge(subject, verdict),
-            Self::Gates => gates::judge(subject, verdict),
-            Self::Swaps => swaps::judge(subject, verdict),
-            Self::Diaries => diaries::judge(subject, verdict),
-            Self::Slates => slates::judge(subject, verdict),
-            Self::Quilts => quilts::judge(subject, verdict),
+            Self::TruncateXattr => truncate_xattr::judge(subject, verdict),
+            Self::RangeLocks | Self::BlockingLocks => range_locks::judge(subject, verdict),
+            Self::Permissions => permissions::judge(subject, verdict),
+            Self::ReplacedNames => replaced_names::judge(subject, verdict),
+            Self::LiveWriters => live_writers::judge(subject, verdict),
+            Self::OneMountThreads => one_mount_threads::judge(subject, verdict),
+            Self::DisjointWrites => disjoint_writes::judge(subject, verdict),
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::history::Excuse;
 use crate::rig::Rig;
 use crate::rig::company::{Cast, Company, Preload};
 use crate::rig::network::{Cut, Direction};
-use crate::topic::diaries::LOOKS;
+use crate::topic::live_writers::LOOKS;
 use crate::{Error, Repertoire, Verdict};
 
 /// Servers and blows have no common factor, so each server gets each blow.

@@ -8,8 +8,8 @@ use shoal_local::{Role, Shape};
 use super::live_writers::stop_in_turn;
 use crate::rig::Rig;
 use crate::rig::company::{Cast, Company, Preload};
-use crate::topic::quilts::CELLS_READ;
-use crate::topic::slates::SEARCHED;
+use crate::topic::disjoint_writes::CELLS_READ;
+use crate::topic::one_mount_threads::SEARCHED;
 use crate::{Error, Repertoire, Verdict};
 
 /// An odd number of servers, so that each gets each blow.

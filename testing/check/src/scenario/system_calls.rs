@@ -9,7 +9,7 @@ use shoal_local::{Role, Shape};
 use super::live_writers::stop_in_turn;
 use crate::rig::Rig;
 use crate::rig::company::{Cast, Company, Preload};
-use crate::topic::{gates, swaps, tallies};
+use crate::topic::{permissions, range_locks, replaced_names};
 use crate::{Error, Repertoire, Verdict};
 
 const SHAPE: Shape = Shape { meta: 5, object: 3, mounts: 3 };
@@ -26,6 +26,8 @@ pub fn system_calls(
     let company = Company::start(&rig, Cast { libraries: 0, preload, repertoire, seed })?;
     stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), count)?;
     rig.judge(company)?;
-    [gates::TRIES, swaps::SWAPS, tallies::RAISES].iter().for_each(|what| rig.require_some(what));
+    [permissions::TRIES, replaced_names::SWAPS, range_locks::RAISES]
+        .iter()
+        .for_each(|what| rig.require_some(what));
     rig.finish()
 }

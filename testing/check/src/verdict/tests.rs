@@ -172,7 +172,7 @@ fn a_sound_client_may_neither_fail_nor_wait_over_a_minute() {
 
 #[test]
 fn bytes_that_a_truncation_cut_off_stay_gone_when_the_file_grows_again() {
-    let path = || String::from("/check-stumps/x");
+    let path = || String::from("/check-truncate-xattr/x");
     for (second, broken) in [(None, &[][..]), (Some(1), &[Promise::CloseToOpen])] {
         let mut story = Story::default();
         story.call(
@@ -197,7 +197,7 @@ fn a_count_under_a_lock_neither_repeats_nor_falls() {
     for (counts, is_right) in [([0, 1], true), ([0, 0], false), ([1, 0], false)] {
         let mut story = Story::default();
         for count in counts {
-            let tally = Action::Tally { path: "/check-tallies/counters".into(), counter: 0 };
+            let tally = Action::Tally { path: "/check-range-locks/counters".into(), counter: 0 };
             story.call(tally, "ok").outcome.number = Some(count);
         }
         assert_eq!(story.broken(), Vec::from_iter((!is_right).then_some(Promise::FileLocks)));
@@ -206,7 +206,7 @@ fn a_count_under_a_lock_neither_repeats_nor_falls() {
 
 #[test]
 fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
-    let diary = "/check-diaries/x";
+    let folder = "/check-live-writers/x";
     for (size, waits, broken) in [
         (512, 0, vec![]),
         (0, 0, vec![Promise::LiveWriter]),
@@ -214,10 +214,10 @@ fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
     ] {
         let mut story = Story::default();
         let writer =
-            story.call(Action::Dictate { path: diary.into(), stamp: 1, files: 2, lines: 2 }, "ok");
+            story.call(Action::Dictate { path: folder.into(), stamp: 1, files: 2, lines: 2 }, "ok");
         writer.outcome.written = vec![1, 2, 3, SECOND + 1];
         (writer.outcome.held, writer.end) = (Some((0, 4 * SECOND)), 5 * SECOND);
-        let look = story.op(Op::Stat { path: format!("{diary}/1") }, "ok");
+        let look = story.op(Op::Stat { path: format!("{folder}/1") }, "ok");
         (look.outcome.seen.got_size, look.end) = (Some(size), look.end + waits);
         assert_eq!(story.broken(), broken);
     }
@@ -228,7 +228,7 @@ fn a_dictation_stalls_if_its_opens_or_a_write_or_its_closes_do() {
     for (seconds, is_stalled) in
         [([59, 59, 59], false), ([65, 0, 0], true), ([0, 65, 0], true), ([0, 0, 65], true)]
     {
-        let (mut story, path) = (Story::default(), "/check-diaries/x".into());
+        let (mut story, path) = (Story::default(), "/check-live-writers/x".into());
         let writer = story.call(Action::Dictate { path, stamp: 1, files: 2, lines: 1 }, "ok");
         let [opens, write, closes] = seconds.map(|it| it * SECOND);
         (writer.outcome.written, writer.end) = (vec![opens, opens + write], opens + write + closes);

@@ -1,5 +1,5 @@
 //! Counters that are raised under locks which are waited for, and which end with a `close` as often
-//! as with an unlock. They are judged as [`tallies`](super::tallies) are.
+//! as with an unlock. They are judged as [`range_locks`](super::range_locks) are.
 
 use std::fs::File;
 use std::io;
@@ -32,7 +32,7 @@ pub fn furniture() -> Vec<Op> {
 
 impl Lock {
     fn file(self) -> String {
-        format!("{}/{self:?}", Topic::Turns.directory())
+        format!("{}/{self:?}", Topic::BlockingLocks.directory())
     }
 
     pub fn play(self, player: &mut Player) {

@@ -1,7 +1,7 @@
 //! All clients write one file at once, each its own cells, between those of the others. So a cell has
 //! one writer, and a read must find there no write older than the last that it was promised.
 //!
-//! Some quilts are written through mappings, and some lose their name as soon as all have them open.
+//! Some files are written through mappings, and some lose their name as soon as all have them open.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -27,7 +27,7 @@ const CELLS_A_READ: u64 = 24;
 /// Where the kernel cuts a longer read in two, depending on how its buffer is aligned.
 const CUT: Range<u64> = (1 << 20) - 4096..1 << 20;
 
-/// How one kind of quilt is made.
+/// How one kind of file is made.
 pub struct Pattern {
     name: &'static str,
     life: Duration,
@@ -64,19 +64,19 @@ impl Pattern {
         SEGMENT_BYTES / self.cell_bytes - self.cells / 4
     }
 
-    pub fn sew(&self, player: &mut Player) {
+    pub fn play(&self, player: &mut Player) {
         let actor = player.actor;
         let (own, company) = (u64::from(actor.number), u64::from(actor.company));
         while player.tick(TICK) {
             let era = player.era(self.life);
-            let path = format!("{}/{}-{era}", Topic::Quilts.directory(), self.name);
-            let quilt = Descriptor::new(actor, path.clone(), self.cell_bytes);
+            let path = format!("{}/{}-{era}", Topic::DisjointWrites.directory(), self.name);
+            let file = Descriptor::new(actor, path.clone(), self.cell_bytes);
             let is_maker = era % company == own;
-            if !quilt.call(Call::Open { creates: is_maker, truncates: false }) {
+            if !file.call(Call::Open { creates: is_maker, truncates: false }) {
                 continue;
             }
             if self.is_mapped {
-                quilt.call(Call::Map { len: self.first() + self.cells });
+                file.call(Call::Map { len: self.first() + self.cells });
             }
             let mut unlink_at = (self.loses_its_name && is_maker)
                 .then(|| actor.now() + crate::clock::nanos(UNLINK_AFTER));
@@ -87,17 +87,17 @@ impl Pattern {
                 for _ in 0..self.writes_a_tick {
                     let row = player.random.random_range(0..self.cells / company);
                     let cell = self.first() + row * company + own;
-                    quilt.call(Call::Write { cell, stamp: cells::stamp() });
+                    file.call(Call::Write { cell, stamp: cells::stamp() });
                 }
                 let first = self.first() + player.random.random_range(0..self.cells);
                 match player.random.random_range(0..10) {
-                    0 => quilt.call(Call::Sync),
-                    1..4 => quilt.call(Call::Read { first, len: CELLS_A_READ, fresh: false }),
-                    4 => quilt.call(Call::Read { first, len: CELLS_A_READ, fresh: true }),
+                    0 => file.call(Call::Sync),
+                    1..4 => file.call(Call::Read { first, len: CELLS_A_READ, fresh: false }),
+                    4 => file.call(Call::Read { first, len: CELLS_A_READ, fresh: true }),
                     _ => continue,
                 };
             }
-            quilt.call(Call::Close);
+            file.call(Call::Close);
             if player.era(self.life) == era {
                 break;
             }
@@ -122,9 +122,9 @@ struct Patch<'a> {
 }
 
 /// By cell, in order.
-fn patches<'a>(quilt: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
+fn patches<'a>(subject: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
     let (mut patches, mut flushes) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
-    for &record in quilt.records.iter().rev() {
+    for &record in subject.records.iter().rev() {
         match record.action {
             Action::Cells { call: Call::Sync | Call::Close, .. } if record.is_ok() => {
                 flushes.insert(record.client, record.end);
@@ -141,19 +141,19 @@ fn patches<'a>(quilt: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
     patches
 }
 
-pub fn judge(quilt: &Subject, verdict: &mut Verdict) {
-    let patches = patches(quilt);
-    let unlink = quilt.records.iter().find(|it| matches!(it.action, Action::Name(_)));
+pub fn judge(subject: &Subject, verdict: &mut Verdict) {
+    let patches = patches(subject);
+    let unlink = subject.records.iter().find(|it| matches!(it.action, Action::Name(_)));
     // When each client last began a call that brings others' writes.
     let mut refreshed = HashMap::new();
-    for &read in &quilt.records {
+    for &read in &subject.records {
         let Action::Cells { call: Call::Read { first, len, fresh }, cell_bytes, .. } = read.action
         else {
             continue;
         };
         let is_nameless = unlink.is_some_and(|unlink| unlink.start < read.end);
         if !read.is_ok() {
-            let was_made = quilt.records.iter().any(|it| it.is_ok() && it.end < read.start);
+            let was_made = subject.records.iter().any(|it| it.is_ok() && it.end < read.start);
             if read.outcome.result == "ENOENT" && was_made && !is_nameless {
                 verdict.contradicted(Promise::Durable, "the file is gone", [read]);
             }

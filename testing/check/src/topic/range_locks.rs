@@ -15,7 +15,7 @@ pub const RAISES: &str = "counts raised under a range lock";
 const COUNTERS: [u64; 4] = [0, 1, 2, 3];
 
 fn file() -> String {
-    format!("{}/counters", Topic::Tallies.directory())
+    format!("{}/counters", Topic::RangeLocks.directory())
 }
 
 pub fn furniture() -> Vec<Op> {

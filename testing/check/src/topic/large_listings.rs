@@ -18,7 +18,7 @@ const TOKENS: u32 = 64;
 const MOVES_TO_A_LISTING: u64 = 100;
 
 fn directory() -> String {
-    format!("{}/all", Topic::Crowd.directory())
+    format!("{}/all", Topic::LargeListings.directory())
 }
 
 fn token(owner: u32, moves: u64) -> String {
@@ -59,10 +59,10 @@ pub fn play(player: &mut Player) {
     }
 }
 
-pub fn judge(crowd: &Subject, verdict: &mut Verdict) {
+pub fn judge(subject: &Subject, verdict: &mut Verdict) {
     // For each token, its renames in order, each with the count that it leads to.
     let mut renames = BTreeMap::<u32, Vec<(u64, &Record)>>::new();
-    for &record in &crowd.records {
+    for &record in &subject.records {
         let Action::Name(Op::Rename { to, .. }) = &record.action else { continue };
         let Some((owner, moves)) = parse(to) else { continue };
         let earlier = renames.entry(owner).or_default();
@@ -77,7 +77,7 @@ pub fn judge(crowd: &Subject, verdict: &mut Verdict) {
         }
         earlier.push((moves, record));
     }
-    for &listing in &crowd.records {
+    for &listing in &subject.records {
         if !matches!(listing.action, Action::Survey { .. }) || !listing.is_ok() {
             continue;
         }

@@ -38,7 +38,7 @@ fn admits(values: &[u64], creates: bool) -> bool {
 }
 
 fn gate(keeper: u32, era: u64) -> String {
-    format!("{}/{keeper}-{era}", Topic::Gates.directory())
+    format!("{}/{keeper}-{era}", Topic::Permissions.directory())
 }
 
 pub fn keep(player: &mut Player) {

@@ -18,7 +18,7 @@ const REPLACED: [&str; 2] = ["dir", "link"];
 const EXCHANGED: [&str; 2] = ["left", "stage/right"];
 
 fn at(name: &str) -> String {
-    format!("{}/{name}", Topic::Swaps.directory())
+    format!("{}/{name}", Topic::ReplacedNames.directory())
 }
 
 pub fn furniture() -> Vec<Op> {

@@ -16,16 +16,16 @@ use crate::history::{History, Record};
 use crate::verdict::{Promise, Verdict};
 
 pub const LOOKS: &str = "looks at files that a writer had open";
-const DIARY_LIFE: Duration = Duration::from_secs(7);
+const FOLDER_LIFE: Duration = Duration::from_secs(7);
 const GLANCE_PERIOD: Duration = Duration::from_millis(50);
 
-/// How one kind of diary, a directory of files, is written and read.
+/// How one kind of folder of files is written and read.
 pub struct Habit {
     name: &'static str,
     files: u64,
     lines: u64,
     between_looks: Duration,
-    /// Whose diary a client reads, given its own number and the era. It wraps around the company.
+    /// Whose folder a client reads, given its own number and the era. It wraps around the company.
     followed: fn(u64, u64) -> u64,
 }
 
@@ -62,13 +62,13 @@ fn next(reader: u64, _era: u64) -> u64 {
 }
 
 impl Habit {
-    fn diary(&self, owner: u32, era: u64) -> String {
-        format!("{}/{}-{owner}-{era}", Topic::Diaries.directory(), self.name)
+    fn folder(&self, owner: u32, era: u64) -> String {
+        format!("{}/{}-{owner}-{era}", Topic::LiveWriters.directory(), self.name)
     }
 
     pub fn write(&self, player: &mut Player) {
-        while player.tick(DIARY_LIFE) {
-            let path = self.diary(player.actor.number, player.era(DIARY_LIFE));
+        while player.tick(FOLDER_LIFE) {
+            let path = self.folder(player.actor.number, player.era(FOLDER_LIFE));
             let (stamp, files, lines) = (rand::random(), self.files, self.lines);
             player.actor.op(Op::Mkdir { path: path.clone() });
             player.actor.act(Action::Dictate { path, stamp, files, lines });
@@ -77,18 +77,18 @@ impl Habit {
 
     pub fn read(&self, player: &mut Player) {
         let (actor, last) = (player.actor, self.files - 1);
-        while player.tick(DIARY_LIFE) {
-            let era = player.era(DIARY_LIFE);
+        while player.tick(FOLDER_LIFE) {
+            let era = player.era(FOLDER_LIFE);
             let owner = (self.followed)(actor.number.into(), era) % u64::from(actor.company);
-            let diary = self.diary(owner as u32, era);
-            let glance = || actor.op(Op::Stat { path: format!("{diary}/{last}") });
+            let folder = self.folder(owner as u32, era);
+            let glance = || actor.op(Op::Stat { path: format!("{folder}/{last}") });
             let is_begun = || glance().seen.got_size > Some(0);
-            while player.tick(GLANCE_PERIOD) && player.era(DIARY_LIFE) == era && !is_begun() {}
+            while player.tick(GLANCE_PERIOD) && player.era(FOLDER_LIFE) == era && !is_begun() {}
             for file in (0..self.lines).flat_map(|_| 0..=last) {
-                if player.era(DIARY_LIFE) != era {
+                if player.era(FOLDER_LIFE) != era {
                     break;
                 }
-                let path = format!("{diary}/{file}");
+                let path = format!("{folder}/{file}");
                 actor.act(match player.chance(0.7) {
                     true => Action::Name(Op::Stat { path }),
                     false => Action::Inspect { path },
@@ -99,15 +99,15 @@ impl Habit {
     }
 }
 
-pub fn judge(diary: &Subject, verdict: &mut Verdict) {
-    let dictation = diary.records.iter().find_map(|&record| match record.action {
+pub fn judge(folder: &Subject, verdict: &mut Verdict) {
+    let dictation = folder.records.iter().find_map(|&record| match record.action {
         Action::Dictate { stamp, files, .. } if record.is_ok() => Some((record, stamp, files)),
         _ => None,
     });
     let Some((writer, stamp, files)) = dictation else { return };
     let (written, closing) = (&writer.outcome.written, writer.outcome.held.map(|held| held.1));
-    for &look in diary.records.iter().filter(|it| it.is_ok() || it.outcome.result == "ENOENT") {
-        let file = look.action.path()[diary.path.len()..].trim_start_matches('/');
+    for &look in folder.records.iter().filter(|it| it.is_ok() || it.outcome.result == "ENOENT") {
+        let file = look.action.path()[folder.path.len()..].trim_start_matches('/');
         let Ok(file) = file.parse::<u64>() else { continue };
         let runs = &look.outcome.runs[..];
         let lines = match runs {
@@ -125,7 +125,7 @@ pub fn judge(diary: &Subject, verdict: &mut Verdict) {
         verdict.count(LOOKS, (is_open && due > 0).into());
         let why = format!("{due} blocks had been written, and it found {lines}");
         if lines < due && is_open {
-            let is_late = was_anybody_kept_waiting(diary.history, look);
+            let is_late = was_anybody_kept_waiting(folder.history, look);
             let promise = if is_late { Promise::Prompt } else { Promise::LiveWriter };
             verdict.contradicted(promise, &why, [look]);
         } else if lines < due && writer.end < look.start {

@@ -13,26 +13,26 @@ use crate::verdict::{Promise, Verdict};
 /// Paths here go stale as they are walked, and the kernel has its own words for that.
 pub const REFUSALS: &[&str] = &["ENOENT", "EINVAL", "ESTALE", "ELOOP"];
 
-const KNOT_LIFE: Duration = Duration::from_secs(10);
+const TREE_LIFE: Duration = Duration::from_secs(10);
 
 pub fn play(player: &mut Player) {
     let (actor, mut entered) = (player.actor, None);
     while player.tick(Duration::from_millis(250)) {
-        let era = player.era(KNOT_LIFE);
-        let knot = format!("{}/{era}", Topic::Knots.directory());
+        let era = player.era(TREE_LIFE);
+        let tree = format!("{}/{era}", Topic::RenameCycles.directory());
         let is_ours =
             entered.replace(era) != Some(era) && era as u32 % actor.company == actor.number;
         // An actor that was killed and is back must not make a second of what has since moved.
-        if is_ours && actor.op(Op::Mkdir { path: knot.clone() }).result == "ok" {
+        if is_ours && actor.op(Op::Mkdir { path: tree.clone() }).result == "ok" {
             for name in ["k0", "k1", "k2", "k3"] {
-                actor.op(Op::Mkdir { path: format!("{knot}/{name}") });
+                actor.op(Op::Mkdir { path: format!("{tree}/{name}") });
             }
         }
-        let walked = actor.act(Action::Walk { path: knot.clone() });
+        let walked = actor.act(Action::Walk { path: tree.clone() });
         let paths: Vec<_> = walked.names().iter().collect();
         if !paths.is_empty() && player.tick(Duration::from_millis(50)) {
             let path = player.any_of(&paths);
-            let parent = if player.chance(0.4) { &knot } else { player.any_of(&paths) };
+            let parent = if player.chance(0.4) { &tree } else { player.any_of(&paths) };
             actor
                 .op(Op::Rename { path: path.clone(), to: format!("{parent}/{}", last_name(path)) });
         }
@@ -43,13 +43,13 @@ fn last_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
-pub fn judge(knot: &Subject, verdict: &mut Verdict) {
+pub fn judge(tree: &Subject, verdict: &mut Verdict) {
     // Only the audit's walk meets a tree at rest.
-    let Some(audit) = knot.audit() else { return };
-    for &record in knot.records.iter().filter(|record| record.is_ok()) {
+    let Some(audit) = tree.audit() else { return };
+    for &record in tree.records.iter().filter(|record| record.is_ok()) {
         match &record.action {
             Action::Name(Op::Rename { .. }) => verdict.count("moves of nested directories", 1),
-            Action::Name(Op::Mkdir { path }) if path != knot.path => {
+            Action::Name(Op::Mkdir { path }) if path != tree.path => {
                 let found =
                     audit.outcome.names().iter().filter(|it| last_name(it) == last_name(path));
                 if found.count() != 1 {

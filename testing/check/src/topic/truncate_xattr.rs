@@ -18,7 +18,7 @@ const FILE_LIFE: Duration = Duration::from_secs(5);
 const SIZES_IN_BLOCKS: [u64; 5] = [1, 8, 100, 300, 3000];
 
 fn file(owner: u32, era: u64) -> String {
-    format!("{}/{owner}-{era}", Topic::Stumps.directory())
+    format!("{}/{owner}-{era}", Topic::TruncateXattr.directory())
 }
 
 pub fn change(player: &mut Player) {
@@ -53,15 +53,15 @@ pub fn audit(path: &str) -> Vec<Action> {
 }
 
 #[derive(Default)]
-struct Stump {
+struct FileState {
     /// The write that each block is of. `None` in a hole.
     blocks: Vec<Option<Stamp>>,
     label: Option<Stamp>,
 }
 
-fn apply(file: &mut Option<Stump>, change: &Action) {
+fn apply(file: &mut Option<FileState>, change: &Action) {
     if let Action::Save { manner: Manner::Replace, .. } = change {
-        *file = Some(Stump::default());
+        *file = Some(FileState::default());
     }
     match (file, change) {
         (Some(file), &Action::Save { stamp, blocks, .. }) => {
@@ -76,7 +76,7 @@ fn apply(file: &mut Option<Stump>, change: &Action) {
     }
 }
 
-fn explains(file: Option<&Stump>, read: &Record) -> bool {
+fn explains(file: Option<&FileState>, read: &Record) -> bool {
     let Some(file) = file.filter(|_| read.is_ok()) else { return file.is_none() && !read.is_ok() };
     if let Action::ReadLabel { .. } = read.action {
         return read.outcome.number == file.label;

@@ -21,18 +21,18 @@ use crate::history::{NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
 pub const SEARCHED: &str = "files of many threads searched by Porcupine";
-const SLATE_LIFE: Duration = Duration::from_secs(1);
+const FILE_LIFE: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(10);
 const SEARCH_LIMIT: Duration = Duration::from_secs(60);
 /// Always inline, at times, and seldom. One request of the kernel's reads all cells of the largest.
 const CELL_BYTES: [u64; 3] = [100, 13_000, 70_001];
 const CELLS: u64 = 8;
 
-fn slate(owner: u32, era: u64) -> String {
-    format!("{}/{owner}-{era}", Topic::Slates.directory())
+fn file_of(owner: u32, era: u64) -> String {
+    format!("{}/{owner}-{era}", Topic::OneMountThreads.directory())
 }
 
-/// The size of a slate's cells, and the first that is used. Some lie across the end of a segment.
+/// The size of a file's cells, and the first that is used. Some lie across the end of a segment.
 fn shape(path: &str) -> (u64, u64) {
     let draw = path.bytes().fold(0, |draw, byte| pattern::word(draw, byte.into()));
     let cell_bytes = CELL_BYTES[draw as usize % CELL_BYTES.len()];
@@ -41,7 +41,7 @@ fn shape(path: &str) -> (u64, u64) {
 
 pub fn play(player: &mut Player) {
     while player.tick(TICK) {
-        let path = slate(player.actor.number, player.era(SLATE_LIFE));
+        let path = file_of(player.actor.number, player.era(FILE_LIFE));
         let (cell_bytes, first) = shape(&path);
         let descriptor = Descriptor::new(player.actor, path, cell_bytes);
         if !descriptor.call(Call::Open { creates: true, truncates: player.chance(0.2) }) {
@@ -63,12 +63,12 @@ pub fn play(player: &mut Player) {
     }
 }
 
-pub fn pry(player: &mut Player) {
+pub fn force_commits(player: &mut Player) {
     while player.tick(TICK) {
         let owner = (player.actor.number + 1) % player.actor.company;
-        let era = player.era(SLATE_LIFE);
+        let era = player.era(FILE_LIFE);
         if era.is_multiple_of(2) {
-            player.actor.op(Op::Stat { path: slate(owner, era) });
+            player.actor.op(Op::Stat { path: file_of(owner, era) });
         }
     }
 }
@@ -81,12 +81,12 @@ pub fn audit(path: &str) -> Vec<Action> {
 
 /// A file in one machine's memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Slate {
+struct LocalFile {
     len: u64,
     cells: BTreeMap<u64, Stamp>,
 }
 
-impl Slate {
+impl LocalFile {
     fn write(&mut self, cell: u64, stamp: Stamp) {
         self.cells.insert(cell, stamp);
         self.len = self.len.max(cell + 1);
@@ -98,7 +98,7 @@ impl Slate {
     }
 }
 
-impl Model for Slate {
+impl Model for LocalFile {
     type State = Self;
     type Op = Record;
     type Metadata = ();
@@ -107,59 +107,59 @@ impl Model for Slate {
         Self::default()
     }
 
-    fn step(slate: &Self, record: &Record) -> (bool, Self) {
-        let (mut slate, mut is_legal) = (slate.clone(), true);
-        let Action::Cells { cell_bytes, call, .. } = record.action else { return (true, slate) };
+    fn step(file: &Self, record: &Record) -> (bool, Self) {
+        let (mut file, mut is_legal) = (file.clone(), true);
+        let Action::Cells { cell_bytes, call, .. } = record.action else { return (true, file) };
         match call {
-            Call::Open { truncates: true, .. } => slate.truncate(0),
-            Call::Truncate { len } => slate.truncate(len),
-            Call::Write { cell, stamp } => slate.write(cell, stamp),
-            Call::Append { stamp } => slate.write(slate.len, stamp),
-            Call::Punch { cell } => drop(slate.cells.remove(&cell)),
-            Call::Size => is_legal = record.outcome.seen.got_size == Some(slate.len * cell_bytes),
+            Call::Open { truncates: true, .. } => file.truncate(0),
+            Call::Truncate { len } => file.truncate(len),
+            Call::Write { cell, stamp } => file.write(cell, stamp),
+            Call::Append { stamp } => file.write(file.len, stamp),
+            Call::Punch { cell } => drop(file.cells.remove(&cell)),
+            Call::Size => is_legal = record.outcome.seen.got_size == Some(file.len * cell_bytes),
             Call::Read { first, len, .. } => {
-                let cells = first..slate.len.min(first + len);
-                let due = cells.map(|cell| slate.cells.get(&cell).unwrap_or(&HOLE));
+                let cells = first..file.len.min(first + len);
+                let due = cells.map(|cell| file.cells.get(&cell).unwrap_or(&HOLE));
                 is_legal = due.eq(&record.outcome.cells);
             }
             Call::Open { .. } | Call::Close | Call::Map { .. } | Call::Sync => {}
         }
-        (is_legal, slate)
+        (is_legal, file)
     }
 }
 
 /// The earliest moment that a call may tell of. While a truncation makes a file longer, Linux tells
 /// the size that it had before, whatever it is told.
-fn since(slate: &Subject, call: &Record) -> Nanos {
+fn since(subject: &Subject, call: &Record) -> Nanos {
     let Some(size) = call.outcome.seen.got_size else { return call.start };
     let is_longer = |it: &&&Record| match it.action {
         Action::Cells { call: Call::Truncate { len }, cell_bytes, .. } => size < len * cell_bytes,
         _ => false,
     };
-    let earlier = slate.records.iter().take_while(|it| it.start < call.start);
+    let earlier = subject.records.iter().take_while(|it| it.start < call.start);
     earlier.filter(|it| it.end > call.start).find(is_longer).map_or(call.start, |it| it.start)
 }
 
-pub fn judge(slate: &Subject, verdict: &mut Verdict) {
+pub fn judge(subject: &Subject, verdict: &mut Verdict) {
     let bears_on_it = |record: &&&Record| match record.action {
         Action::Cells { call: Call::Size | Call::Read { .. }, .. } => record.is_ok(),
         Action::Cells { call: Call::Open { truncates, .. }, .. } => truncates,
         Action::Cells { call, .. } => !matches!(call, Call::Close | Call::Sync),
         _ => false,
     };
-    let step = |&record: &&Record| Operation::<Slate> {
+    let step = |&record: &&Record| Operation::<LocalFile> {
         client_id: None,
-        call_time: since(slate, record),
+        call_time: since(subject, record),
         return_time: if record.is_ok() { record.end } else { NEVER },
         op: record.clone(),
         metadata: None,
     };
-    let steps = Vec::from_iter(slate.records.iter().filter(bears_on_it).map(step));
+    let steps = Vec::from_iter(subject.records.iter().filter(bears_on_it).map(step));
     verdict.count(SEARCHED, 1);
     match check_operations_info_timeout(&steps, SEARCH_LIMIT) {
         (CheckResult::Ok, _) => {}
         (CheckResult::Unknown, _) => {
-            verdict.broken(Promise::OneMount, format!("{}: the search gave up", slate.path));
+            verdict.broken(Promise::OneMount, format!("{}: the search gave up", subject.path));
         }
         (CheckResult::Illegal, search) => {
             let why = super::first_unexplained(&steps, &search);
