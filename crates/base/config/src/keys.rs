@@ -78,6 +78,7 @@ impl ServerKeys {
     }
 
     /// Keys that anyone can guess, for simulations.
+    #[cfg(feature = "fakes")]
     pub fn from_seed(seed: u64) -> Self {
         let seal = Key(blake3::hash(&seed.to_le_bytes()).into());
         Self { generations: vec![seal.derive("shoal 1 simulation")], seal }

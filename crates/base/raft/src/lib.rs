@@ -15,6 +15,7 @@ pub mod disk;
 mod group;
 mod host;
 mod inputs;
+#[cfg(feature = "fakes")]
 pub mod memory;
 mod message;
 mod native;

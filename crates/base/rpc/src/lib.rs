@@ -17,6 +17,7 @@ mod keyring;
 mod link;
 mod listener;
 mod liveness;
+#[cfg(feature = "fakes")]
 mod memory;
 mod outbox;
 mod pulse;
@@ -36,5 +37,6 @@ pub use handshake::{DialError, Rejection, lead_in};
 pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};
 pub use liveness::PATIENCE;
+#[cfg(feature = "fakes")]
 pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};

@@ -4,10 +4,14 @@
 //! It reads no clock, opens no socket and never waits, so the same code runs on a server and in the
 //! simulator. Its host runs Raft, and owns the disk.
 
+#[cfg(feature = "fakes")]
+mod memory;
 mod store;
 
+#[cfg(feature = "fakes")]
+pub use memory::MemoryStore;
 use shoal_proto::{Term, Time, Timestamp};
-pub use store::{BULK, MemoryStore, Read, Store, Visitor};
+pub use store::{BULK, Empty, Read, Store, Visitor};
 
 /// One replica of one Raft group's state, and the leader's duties on top of it.
 ///

@@ -1,11 +1,7 @@
 //! A machine's ordered keys and values.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow};
-use std::sync::Arc;
-
-use bytes::Bytes;
+use std::ops::ControlFlow;
 
 /// The first byte of the keys whose values are bulk, such as file data.
 pub const BULK: u8 = b's';
@@ -33,33 +29,13 @@ pub trait Store: Read {
     fn snapshot(&mut self) -> Box<dyn Read + Send>;
 }
 
-/// A store for tests and simulations. Cloning is cheap until the next write.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct MemoryStore(Arc<BTreeMap<Vec<u8>, Bytes>>);
+/// What a machine reads before its first entry.
+pub struct Empty;
 
-impl Read for MemoryStore {
-    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
-        self.0.get(key).map(|value| Cow::Borrowed(&value[..]))
+impl Read for Empty {
+    fn get(&self, _key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        None
     }
 
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
-        if from < until {
-            let mut rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until)));
-            let _ = rows.try_for_each(|(key, value)| visit(key, value));
-        }
-    }
-}
-
-impl Store for MemoryStore {
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        Arc::make_mut(&mut self.0).insert(key.to_vec(), Bytes::copy_from_slice(value));
-    }
-
-    fn delete(&mut self, key: &[u8]) {
-        Arc::make_mut(&mut self.0).remove(key);
-    }
-
-    fn snapshot(&mut self) -> Box<dyn Read + Send> {
-        Box::new(self.clone())
-    }
+    fn scan(&self, _from: &[u8], _until: &[u8], _visit: &mut Visitor<'_>) {}
 }

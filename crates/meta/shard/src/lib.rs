@@ -37,7 +37,7 @@ use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
 use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
-use shoal_state_machine::{Context, Machine, MemoryStore, Read, Succession};
+use shoal_state_machine::{Context, Empty, Machine, Read, Succession};
 
 use crate::leader::{Leader, Turn};
 
@@ -96,7 +96,7 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(config: Config) -> Self {
-        let namespace = Namespace::load(config.id, config.name_key, &MemoryStore::default());
+        let namespace = Namespace::load(config.id, config.name_key, &Empty);
         Self { config, namespace, leader: None }
     }
 

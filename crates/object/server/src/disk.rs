@@ -1,6 +1,7 @@
 //! The little that an object server asks of its disk, so that a simulator can stand in for it.
 
 mod folder;
+#[cfg(feature = "fakes")]
 mod memory;
 
 use std::io;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use folder::Folder;
 use futures_util::future::BoxFuture;
+#[cfg(feature = "fakes")]
 pub use memory::MemoryDisk;
 use shoal_proto::manager::Space;
 use tokio::sync::oneshot;

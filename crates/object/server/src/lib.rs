@@ -20,7 +20,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Folder;
-pub use disk::{Disk, File, MemoryDisk};
+#[cfg(feature = "fakes")]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, File};
 use duties::Duties;
 use parking_lot::Mutex;
 use server::Server;
