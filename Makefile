@@ -25,7 +25,7 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb demo test lint rocksdb test-tools
+.PHONY: build deb demo test quick lint rocksdb test-tools
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
@@ -45,6 +45,17 @@ demo: build
 # The tests mount file systems and act as other users, so they need root.
 test: lint test-tools
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
+
+# For work in progress: all but the clusters of real processes and the long searches.
+quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+	cargo fmt --all --check
+	$(ROCKSDB_ONCE) cargo test --workspace --exclude shoal-sim --locked --lib --bins \
+		--test layers --test stories --test routing --test data
+	$(ROCKSDB_ONCE) cargo test --workspace --locked --test groups -- stories:: moves::
+	$(ROCKSDB_ONCE) cargo test --workspace --locked --test seeds -- replays once_failed
+
+$(TARGET)/rocksdb:
+	$(MAKE) rocksdb
 
 lint: rocksdb
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 \
