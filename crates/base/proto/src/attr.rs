@@ -40,7 +40,7 @@ pub struct Attr {
     pub links: u32,
     /// For a directory, its number of entries.
     pub size: u64,
-    /// Bytes that are not holes.
+    /// Bytes that are not holes. After a very large truncation or hole it takes a moment to fall.
     pub stored: u64,
     pub device: u32,
     /// How many extended attributes it has, which spares `ls -l` a request for each name.

@@ -2,7 +2,7 @@
 //!
 //! It is not self-describing, so any change to an encoded type is a change of format.
 
-use postcard::ser_flavors::Flavor;
+use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};
 
 /// Bytes that are not an encoding of the expected type.
@@ -20,6 +20,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(buffer)).expect("our types all have an encoding");
+}
+
+/// The length of the encoding of `value`, without making it.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("our types all have an encoding")
 }
 
 /// Postcard's own sinks call `memcpy` for every number, most of which are a byte or two.

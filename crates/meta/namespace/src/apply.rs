@@ -1,17 +1,18 @@
 //! Applying the log: the only code that writes to a shard's store.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, SEGMENT_BYTES};
+use shoal_proto::data::{Extent, SEGMENT_BYTES};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Commit, CommitMode, Committed, SetTime};
+use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered, SetTime};
 use shoal_proto::{
     Access, Attr, Entry, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
 };
 use shoal_state_machine::{Read, Store};
 
-use crate::content::{self, Editor};
+use crate::content::{self, Budget, Editor};
 use crate::replies::Replies;
 use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
@@ -36,13 +37,8 @@ pub struct Namespace {
 impl Namespace {
     pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
         let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
-        Self {
-            shard,
-            name_key,
-            header: HEADER.get(store, &()),
-            fences,
-            replies: Replies::load(store),
-        }
+        let replies = Replies::load(store, &fences);
+        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -81,9 +77,11 @@ impl Namespace {
         records: Vec<Record>,
     ) -> (Vec<Applied>, Discards) {
         let header = self.header.unwrap_or_default();
-        let mut writer = Writer { shard: self, store, now, header, discards: Discards::default() };
+        let (discards, budget) = (Discards::default(), Budget::FULL);
+        let mut writer = Writer { shard: self, store, now, header, discards, budget };
         let applied = records.into_iter().map(|record| writer.apply(record)).collect();
         let Writer { header, discards, .. } = writer;
+        self.replies.delete_forgotten(store);
         if self.header.replace(header) != Some(header) {
             HEADER.put(store, &(), &header);
         }
@@ -97,6 +95,7 @@ struct Writer<'a> {
     now: Timestamp,
     header: Header,
     discards: Discards,
+    budget: Budget,
 }
 
 impl Writer<'_> {
@@ -191,7 +190,7 @@ impl Writer<'_> {
         let mut merged = Fences::clone(&self.shard.fences);
         for settled in fences.settled.iter() {
             for new in merged.settled.gaps(settled) {
-                self.shard.replies.forget(self.store, SessionId(new.start)..SessionId(new.end));
+                self.shard.replies.forget(SessionId(new.start)..SessionId(new.end));
             }
         }
         merged.version = fences.version;
@@ -258,6 +257,7 @@ impl Writer<'_> {
             }
             Step::RemoveStripe(dir) => self.remove(self.existing(dir)),
             Step::Swept(objects) => objects.iter().for_each(|id| GARBAGE.delete(self.store, id)),
+            Step::Reclaim(file) => self.reclaim(file),
         }
         None
     }
@@ -307,16 +307,16 @@ impl Writer<'_> {
     }
 
     fn update(&mut self, file: FileId, update: Update) -> Attr {
-        self.edit(file, |writer, Inode { attr, .. }| {
+        self.edit(file, |writer, inode| {
+            let attr = &mut inode.attr;
             let time = |set| if let SetTime::To(time) = set { time } else { writer.now };
             (attr.access, attr.layout) = (update.access, update.layout);
             attr.accessed = update.accessed.map_or(attr.accessed, time);
             attr.modified = update.modified.map_or(attr.modified, time);
             if let Some(size) = update.size {
+                let cut = size..attr.size;
                 (attr.size, attr.version) = (size, attr.version + 1);
-                let mut editor = Editor::new(writer.store, attr);
-                editor.punch(size..MAX_FILE_BYTES);
-                editor.finish(&mut writer.discards.overwritten);
+                writer.edit_content(inode, |editor| editor.punch(cut));
             }
         })
     }
@@ -329,7 +329,7 @@ impl Writer<'_> {
         keeps_privileges: bool,
     ) -> Committed {
         let mut inode = self.existing(file);
-        let Inode { attr, has_extras, .. } = &mut inode;
+        let attr = &mut inode.attr;
         let (old_size, base) = (attr.size, content::base(attr, &commit));
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
         let alters =
@@ -343,17 +343,16 @@ impl Writer<'_> {
         }
         attr.version += u64::from(alters);
 
-        let is_in_head =
-            |extent: &Extent| extent.is_inline() && base + extent.end() <= SEGMENT_BYTES;
-        *has_extras |= commit.abandon_below > 0 || !commit.extents.iter().all(is_in_head);
-        let mut editor = Editor::new(self.store, attr);
-        for hole in commit.holes {
-            editor.punch(hole.start.saturating_add(base)..hole.end.saturating_add(base));
-        }
-        for extent in commit.extents {
-            editor.lay(&Extent { offset: base + extent.offset, ..extent });
-        }
-        let scattered = editor.finish(&mut self.discards.overwritten);
+        inode.has_extras |= commit.abandon_below > 0;
+        let scattered = self.edit_content(&mut inode, |editor| {
+            for hole in commit.holes {
+                let end = hole.end.saturating_add(base).min(old_size);
+                editor.punch(hole.start.saturating_add(base)..end);
+            }
+            for extent in commit.extents {
+                editor.lay(&Extent { offset: base + extent.offset, ..extent });
+            }
+        });
 
         let key = (file, session);
         if commit.abandon_below > 0 && ABANDONED.get(self.store, &key) < Some(commit.abandon_below)
@@ -364,6 +363,44 @@ impl Writer<'_> {
         Committed { attr: inode.attr, old_size, scattered }
     }
 
+    /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.
+    fn edit_content(
+        &mut self,
+        inode: &mut Inode,
+        edit: impl FnOnce(&mut Editor<'_>),
+    ) -> Vec<Scattered> {
+        let (file, had_backlog) = (inode.attr.file, !inode.dropped.is_empty());
+        let mut editor = Editor::new(self.store, inode, &mut self.budget);
+        edit(&mut editor);
+        let scattered = editor.finish(&mut self.discards.overwritten);
+        if !inode.dropped.is_empty() {
+            self.defer(file, &Backlog::Dropped);
+        } else if had_backlog {
+            BACKLOGS.delete(self.store, &file);
+        }
+        scattered
+    }
+
+    fn defer(&mut self, file: FileId, backlog: &Backlog) {
+        BACKLOGS.put(self.store, &file, backlog);
+        self.discards.backlogs.push(file);
+    }
+
+    /// The leader has one of these under way at a time. It gets a budget of its own, or a stream of
+    /// other work could keep it from ever finishing.
+    fn reclaim(&mut self, file: FileId) {
+        self.budget = Budget::FULL;
+        match BACKLOGS.get(self.store, &file) {
+            Some(Backlog::Dropped) => {
+                let mut inode = self.existing(file);
+                self.edit_content(&mut inode, |editor| editor.reclaim());
+                INODES.put(self.store, &file, &inode);
+            }
+            Some(Backlog::Reaped(inode, session)) => self.dismantle(*inode, session),
+            None => {}
+        }
+    }
+
     fn reap(&mut self, file: FileId) {
         if let Some(inode) = self.view().inode(file) {
             assert_eq!(inode.attr.links, 0, "inode {file} was reaped while it had a name");
@@ -372,22 +409,43 @@ impl Writer<'_> {
         }
     }
 
-    fn remove(&mut self, Inode { attr, has_extras, .. }: Inode) {
-        let (file, next) = (attr.file, FileId(attr.file.0 + 1));
+    fn remove(&mut self, mut inode: Inode) {
+        let Attr { file, size, stored, version, .. } = inode.attr;
         self.header.inodes -= 1;
         INODES.delete(self.store, &file);
-        if has_extras {
+        if inode.has_extras {
             XATTRS.delete(self.store, &file);
             FILE_LOCKS.delete(self.store, &file);
-            SEGMENTS.delete_range(self.store, &file, &next);
-            ABANDONED.delete_range(self.store, &file, &next);
-            for (object @ Object { id, .. }, _) in OBJECTS.all(self.store, &file) {
-                OBJECTS.delete(self.store, &id);
-                GARBAGE.put(self.store, &id, &object);
-                self.discards.reaped.push(object);
-            }
-        } else if attr.stored > 0 {
+            inode.dropped.insert(0..size / SEGMENT_BYTES + 1, version + 1);
+            self.dismantle(inode, SessionId(0));
+        } else if stored > 0 {
             SEGMENTS.delete(self.store, &(file, 0));
+        }
+    }
+
+    /// Deletes the rows of a removed inode, and leaves as its backlog what the budget does not cover.
+    fn dismantle(&mut self, mut inode: Inode, from: SessionId) {
+        let file = inode.attr.file;
+        let mut editor = Editor::new(self.store, &mut inode, &mut self.budget);
+        editor.reclaim();
+        editor.finish(&mut self.discards.reaped);
+
+        let (mut writers, mut next) = (Vec::new(), None);
+        ABANDONED.scan(self.store, &file, &from, |key, _| {
+            let session = SessionId(number(key));
+            if !self.budget.spend(0) {
+                next = Some(session);
+                return ControlFlow::Break(());
+            }
+            writers.push(session);
+            ControlFlow::Continue(())
+        });
+        writers.into_iter().for_each(|session| ABANDONED.delete(self.store, &(file, session)));
+
+        if next.is_none() && inode.attr.stored == 0 {
+            BACKLOGS.delete(self.store, &file);
+        } else {
+            self.defer(file, &Backlog::Reaped(Box::new(inode), next.unwrap_or(from)));
         }
     }
 }

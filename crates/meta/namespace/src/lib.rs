@@ -12,6 +12,7 @@ mod file_locks;
 pub mod plan;
 mod record;
 mod replies;
+mod segment;
 mod step;
 mod tables;
 mod view;
@@ -23,4 +24,4 @@ pub use record::{
     Ticket, TxnId,
 };
 pub use step::{Inode, Step, Update};
-pub use view::View;
+pub use view::{Leftovers, View};

@@ -151,4 +151,6 @@ pub struct Discards {
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.
     pub reaped: Vec<Object>,
+    /// Files that need a [`Step::Reclaim`], or another.
+    pub backlogs: Vec<FileId>,
 }

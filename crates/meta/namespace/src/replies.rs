@@ -1,8 +1,10 @@
 //! Exactly once: the last change in each slot of each session, and what came of it.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
+use shoal_proto::map::Fences;
 use shoal_proto::{HashMap, RequestSeq, SessionId, Slot};
 use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
@@ -10,15 +12,25 @@ use smallvec::SmallVec;
 use crate::tables::REPLIES;
 use crate::{Applied, Outcome, RequestId};
 
-/// The sequence numbers of the stored replies. Nearly every request is new, and this lets it be
-/// known for new without a read.
-pub struct Replies(HashMap<SessionId, SmallVec<[(Slot, RequestSeq); 2]>>);
+/// About how many forgotten replies one log entry deletes. A whole job's sessions may end at once.
+const DELETED_AT_ONCE: usize = 8192;
+
+#[derive(Default)]
+pub struct Replies {
+    /// The sequence numbers of the stored replies. Nearly every request is new, and this lets it be
+    /// known for new without a read.
+    stored: HashMap<SessionId, SmallVec<[(Slot, RequestSeq); 2]>>,
+    /// The sessions of `stored` that have settled. So it follows from the store, and all replicas
+    /// delete the same rows with the same entry.
+    forgotten: BTreeSet<SessionId>,
+}
 
 impl Replies {
-    pub fn load(store: &dyn Read) -> Self {
-        let mut replies = Self(HashMap::default());
+    pub fn load(store: &dyn Read, fences: &Fences) -> Self {
+        let mut replies = Self::default();
         REPLIES.scan(store, &(), &(), |_, (request, _)| {
             replies.note(request);
+            replies.forgotten.extend(Some(request.session).filter(|it| fences.has_settled(*it)));
             ControlFlow::Continue(())
         });
         replies
@@ -26,7 +38,7 @@ impl Replies {
 
     pub fn recall(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
         let RequestId { session, slot, seq } = request;
-        let (_, last) = self.0.get(&session)?.iter().find(|(used, _)| *used == slot)?;
+        let (_, last) = self.stored.get(&session)?.iter().find(|(used, _)| *used == slot)?;
         match seq.cmp(last) {
             Ordering::Greater => None,
             Ordering::Equal => {
@@ -43,16 +55,26 @@ impl Replies {
     }
 
     /// Only for sessions that are fenced, whose repeats are refused for good.
-    pub fn forget(&mut self, store: &mut dyn Store, sessions: Range<SessionId>) {
-        for session in (sessions.start.0..sessions.end.0).map(SessionId) {
-            for (slot, _) in self.0.remove(&session).into_iter().flatten() {
+    pub fn forget(&mut self, sessions: Range<SessionId>) {
+        let sessions = (sessions.start.0..sessions.end.0).map(SessionId);
+        self.forgotten.extend(sessions.filter(|session| self.stored.contains_key(session)));
+    }
+
+    /// Deletes some of the replies that are forgotten.
+    pub fn delete_forgotten(&mut self, store: &mut dyn Store) {
+        let mut deleted = 0;
+        while deleted < DELETED_AT_ONCE
+            && let Some(session) = self.forgotten.pop_first()
+        {
+            for (slot, _) in self.stored.remove(&session).into_iter().flatten() {
                 REPLIES.delete(store, &(session, slot));
+                deleted += 1;
             }
         }
     }
 
     fn note(&mut self, RequestId { session, slot, seq }: RequestId) {
-        let slots = self.0.entry(session).or_default();
+        let slots = self.stored.entry(session).or_default();
         match slots.iter_mut().find(|(used, _)| *used == slot) {
             Some((_, last)) => *last = seq,
             None => slots.push((slot, seq)),

@@ -1,6 +1,7 @@
 //! The few things that can be done to a shard. Every change is a list of them.
 
 use bytes::Bytes;
+use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{HeldLock, LockKey, LockMode};
@@ -9,6 +10,7 @@ use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
 use crate::file_locks::{self, MAX_LOCKS};
+use crate::segment::Root;
 use crate::{Fact, Probe, View, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
@@ -23,6 +25,9 @@ pub struct Inode {
     /// It may have rows beyond one segment: objects, extended attributes or file locks. Most
     /// inodes never do, and are deleted without searching for any.
     pub(crate) has_extras: bool,
+    /// Segments, by index, that a truncation or a hole took away at this version of the file, and
+    /// whose rows may still be stored. `attr.stored` counts their bytes until they are reclaimed.
+    pub(crate) dropped: RangeMap<u64, u64>,
 }
 
 /// One part of a change, on one shard.
@@ -77,6 +82,8 @@ pub enum Step {
     /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
     Pin(FileId),
     Swept(Vec<ObjectId>),
+    /// Deletes some more of the rows that a truncation, a hole or reaping has left of this file.
+    Reclaim(FileId),
 }
 
 /// Attributes to set, already judged.
@@ -105,7 +112,12 @@ impl From<Errno> for Obstacle {
 
 impl Inode {
     pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
-        Self { attr, target, has_extras: false }
+        Self { attr, target, has_extras: false, dropped: RangeMap::new() }
+    }
+
+    /// Whether this stored segment is no longer part of the file.
+    pub(crate) fn has_dropped(&self, root: &Root) -> bool {
+        self.dropped.get(&root.index).is_some_and(|version| root.version < *version)
     }
 }
 
@@ -127,7 +139,7 @@ impl Step {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
             }
             Self::Commit { file, session, commit, .. } => {
-                Ok(content::check(view, &existing(file)?, *session, commit)?)
+                content::check(view, &view.inode(*file).ok_or(Errno::Stale)?, *session, commit)
             }
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
@@ -153,7 +165,8 @@ impl Step {
             | Self::RemoveStripe(_)
             | Self::Inherit(_)
             | Self::Pin(_)
-            | Self::Swept(_) => Ok(()),
+            | Self::Swept(_)
+            | Self::Reclaim(_) => Ok(()),
         }
     }
 }

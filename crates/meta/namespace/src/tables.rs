@@ -7,13 +7,14 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_proto::data::{Object, ObjectId, Segment};
+use shoal_proto::data::{Extent, Object, ObjectId};
 use shoal_proto::lock::HeldLock;
 use shoal_proto::map::Fences;
 use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
+use crate::segment::Root;
 use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
 
 pub const HEADER: Table<(), Header> = Table::new(b'h');
@@ -27,7 +28,12 @@ pub const FILE_LOCKS: Table<FileId, Vec<HeldLock>> = Table::new(b'l');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
 
-pub const SEGMENTS: Table<(FileId, u64), Segment> = Table::new(BULK);
+/// By index.
+pub const SEGMENTS: Table<(FileId, u64), Root> = Table::bulk(b'r');
+/// The extents of segments that have many, by the offset of the first.
+pub const PAGES: Table<(FileId, u64), Vec<Extent>> = Table::bulk(b'p');
+/// Files with rows that one log entry had not the time to reclaim.
+pub const BACKLOGS: Table<FileId, Backlog> = Table::new(b'b');
 /// Each object that extents refer to, and how many of its bytes they do.
 pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
 /// The serial below which a session may commit no more objects to a file.
@@ -49,6 +55,15 @@ pub struct Header {
     pub last_serial: u64,
     pub last_ticket: u64,
     pub inodes: u64,
+}
+
+/// What is left to reclaim of a file.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Backlog {
+    /// The segments that its inode has dropped.
+    Dropped,
+    /// It has been reaped: this inode's segments, and its rows in `ABANDONED` from this session on.
+    Reaped(Box<Inode>, SessionId),
 }
 
 type KeyBytes = SmallVec<[u8; 64]>;
@@ -103,21 +118,23 @@ impl<A: Key, B: Key> Key for (A, B) {
 
 pub struct Table<K, V> {
     tag: u8,
+    /// Its keys begin with [`BULK`], and then the tag.
+    is_bulk: bool,
     row: PhantomData<(K, V)>,
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     const fn new(tag: u8) -> Self {
-        Self { tag, row: PhantomData }
+        assert!(tag != BULK);
+        Self { tag, is_bulk: false, row: PhantomData }
+    }
+
+    const fn bulk(tag: u8) -> Self {
+        Self { tag, is_bulk: true, row: PhantomData }
     }
 
     pub fn get(&self, store: &dyn Read, key: &K) -> Option<V> {
         store.get(&self.encode(key)).map(|value| self.decode(&value))
-    }
-
-    /// The length of a row as it is stored, or zero.
-    pub fn bytes(&self, store: &dyn Read, key: &K) -> usize {
-        store.get(&self.encode(key)).map_or(0, |value| value.len())
     }
 
     pub fn put(&self, store: &mut dyn Store, key: &K, value: &V) {
@@ -155,18 +172,20 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         values
     }
 
-    /// Deletes the rows from `from` up to, but without, those that begin with `until`.
-    pub fn delete_range(&self, store: &mut dyn Store, from: &impl Key, until: &impl Key) {
-        let mut keys = Vec::new();
-        store.scan(&self.encode(from), &self.encode(until), &mut |key, _| {
-            keys.push(KeyBytes::from_slice(key));
-            ControlFlow::Continue(())
-        });
-        keys.iter().for_each(|key| store.delete(key));
+    /// Visits the rows from `from` up to, but without, those that begin with `until`.
+    pub fn scan_range(
+        &self,
+        store: &dyn Read,
+        from: &impl Key,
+        until: &impl Key,
+        mut visit: impl FnMut(V) -> ControlFlow<()>,
+    ) {
+        let (from, until) = (self.encode(from), self.encode(until));
+        store.scan(&from, &until, &mut |_, value| visit(self.decode(value)));
     }
 
     fn encode(&self, key: &impl Key) -> KeyBytes {
-        let mut bytes = KeyBytes::from_slice(&[self.tag]);
+        let mut bytes = KeyBytes::from_slice(&[BULK, self.tag][usize::from(!self.is_bulk)..]);
         key.append_to(&mut bytes);
         bytes
     }
@@ -175,6 +194,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         codec::decode(value)
             .unwrap_or_else(|error| panic!("table {:?} holds a {error}", char::from(self.tag)))
     }
+}
+
+/// The number that the rest of a key stands for.
+pub fn number(key: &[u8]) -> u64 {
+    u64::from_be_bytes(key.try_into().expect("the key ends in a number"))
 }
 
 /// The least key after all that begin with `prefix`.

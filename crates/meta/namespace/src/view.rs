@@ -4,19 +4,34 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use shoal_proto::data::{Object, ObjectId, Segment, Verdict};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
 use shoal_proto::lock::{FileLock, HeldLock};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Row, Table};
+use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
 use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 use shoal_state_machine::Read;
 
-use crate::tables::*;
-use crate::{Decision, Inode, Prepared, TxnId, content, file_locks};
+use crate::segment::Root;
+use crate::tables::{self, *};
+use crate::{Decision, Discards, Inode, Prepared, TxnId, file_locks};
+
+/// What a segment's row costs a reader, beside the bytes of its extents.
+const SEGMENT_WEIGHT: u64 = 256;
 
 /// Typed reads of a shard's rows.
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub &'a dyn Read);
+
+/// How far [`View::leftovers`] has come: for each table the key to go on from, or `None` at its end.
+pub struct Leftovers([Option<Vec<u8>>; 3]);
+
+impl Default for Leftovers {
+    fn default() -> Self {
+        Self([const { Some(Vec::new()) }; 3])
+    }
+}
 
 impl View<'_> {
     pub fn inode(self, file: FileId) -> Option<Inode> {
@@ -47,25 +62,32 @@ impl View<'_> {
     }
 
     /// The segment at the start of a file, unless it takes more than `budget` bytes to send.
-    pub fn head(self, attr: &Attr, budget: u64) -> Option<Segment> {
-        let stored = (attr.stored > 0).then(|| SEGMENTS.get(self.0, &(attr.file, 0))).flatten();
-        Some(stored.unwrap_or_default()).filter(|head| content::weight(head) <= budget)
+    pub fn head(self, inode: &Inode, budget: u64) -> Option<Segment> {
+        let root = self.root(inode, 0).unwrap_or_default();
+        (root.totals.bytes <= budget).then(|| root.read(self.0, inode.attr.file))
     }
 
     /// The segments from index `first` up to `end`, and the index that they reach up to. That
-    /// falls short of `end` once they take more than `budget` bytes to send.
-    pub fn segments(self, file: FileId, first: u64, end: u64, budget: u64) -> (Vec<Segment>, u64) {
-        let (mut segments, mut next, mut weight) = (Vec::new(), end, 0);
-        SEGMENTS.scan(self.0, &file, &first, |_, segment| {
-            if segment.index >= end || weight > budget {
-                next = end.min(segment.index);
+    /// falls short of `end` once they take more than `budget` bytes to read.
+    pub fn segments(self, inode: &Inode, first: u64, end: u64, budget: u64) -> (Vec<Segment>, u64) {
+        let (file, mut roots, mut next, mut weight) = (inode.attr.file, Vec::new(), end, 0);
+        let stored_end = end.min(inode.attr.size.div_ceil(SEGMENT_BYTES));
+        SEGMENTS.scan_range(self.0, &(file, first), &(file, stored_end), |root| {
+            if weight > budget {
+                next = root.index;
                 return ControlFlow::Break(());
             }
-            weight += content::weight(&segment);
-            segments.push(segment);
+            weight += SEGMENT_WEIGHT + root.totals.bytes;
+            roots.extend((!inode.has_dropped(&root)).then_some(root));
             ControlFlow::Continue(())
         });
-        (segments, next)
+        (roots.into_iter().map(|root| root.read(self.0, file)).collect(), next)
+    }
+
+    pub(crate) fn root(self, inode: &Inode, index: u64) -> Option<Root> {
+        let Attr { file, stored, .. } = inode.attr;
+        let root = (stored > 0).then(|| SEGMENTS.get(self.0, &(file, index)))?;
+        root.filter(|root| !inode.has_dropped(root))
     }
 
     /// The first lock of another owner that stands in the way of `lock`.
@@ -120,8 +142,31 @@ impl View<'_> {
         PREPARED.all(self.0, &())
     }
 
-    pub fn unlinked(self) -> Vec<FileId> {
-        UNLINKED.all(self.0, &())
+    /// The next page of what earlier leaders had yet to clear away.
+    pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
+        Discards {
+            unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
+            overwritten: self.page(&GARBAGE, garbage, |_, object| object),
+            reaped: Vec::new(),
+            backlogs: self.page(&BACKLOGS, backlogs, |key, _| FileId(number(key))),
+        }
+    }
+
+    fn page<K: Key, V: Serialize + DeserializeOwned, T>(
+        self,
+        table: &tables::Table<K, V>,
+        from: &mut Option<Vec<u8>>,
+        item: impl Fn(&[u8], V) -> T,
+    ) -> Vec<T> {
+        let mut items = Vec::new();
+        if let Some(first) = from.take() {
+            table.scan(self.0, &(), &&first[..], |key, value| {
+                items.push(item(key, value));
+                *from = (items.len() >= PAGE_ITEMS).then(|| just_after(key));
+                until(from.is_some())
+            });
+        }
+        items
     }
 
     pub fn garbage(self) -> Vec<Object> {

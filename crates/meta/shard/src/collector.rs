@@ -3,9 +3,9 @@
 //! Opening a file is not logged, so nothing here is either: a new leader starts every grace
 //! period afresh.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
-use shoal_namespace::Discards;
+use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::time::READER_GRACE;
@@ -21,10 +21,23 @@ pub struct Collector {
     /// Objects that may be deleted.
     ripe: BTreeMap<ObjectId, Object>,
     last_offered: Option<ObjectId>,
+    /// Files with rows to reclaim, but for the one whose step is under way.
+    backlogs: BTreeSet<FileId>,
+    is_reclaiming: bool,
+    leftovers: Leftovers,
 }
 
 impl Collector {
-    pub fn add(&mut self, now: Time, Discards { unlinked, overwritten, reaped }: Discards) {
+    /// Takes in some of what earlier leaders left. It may meet what this one has added meanwhile,
+    /// which is then reaped or offered twice, to no effect.
+    pub fn load_page(&mut self, now: Time, view: View<'_>) {
+        let discards = view.leftovers(&mut self.leftovers);
+        self.add(now, discards);
+    }
+
+    pub fn add(&mut self, now: Time, discards: Discards) {
+        let Discards { unlinked, overwritten, reaped, backlogs } = discards;
+        self.backlogs.extend(backlogs);
         let due = now + READER_GRACE;
         self.unlinked.extend(unlinked.iter().map(|file| (*file, due)));
         self.reaping.extend(unlinked.into_iter().map(|file| (due, file)));
@@ -54,12 +67,22 @@ impl Collector {
         files
     }
 
+    /// A file to take one step for. Steps follow one another, so other work gets in between.
+    pub fn begin_reclaiming(&mut self) -> Option<FileId> {
+        let file = (!self.is_reclaiming).then(|| self.backlogs.pop_first())??;
+        self.is_reclaiming = true;
+        Some(file)
+    }
+
+    pub fn end_reclaiming(&mut self) {
+        self.is_reclaiming = false;
+    }
+
     /// Some objects that may be deleted. Offers go round, so that objects on a dead server do not
     /// keep the rest waiting.
     pub fn offer(&mut self, now: Time) -> Vec<Object> {
-        while let Some((_, object)) = self.ripening.pop_front_if(|(due, _)| *due <= now) {
-            self.ripe.insert(object.id, object);
-        }
+        let ripened = std::iter::from_fn(|| self.ripening.pop_front_if(|(due, _)| *due <= now));
+        self.ripe.extend(ripened.take(PAGE_ITEMS).map(|(_, object)| (object.id, object)));
         let offered: Vec<Object> = match self.last_offered {
             Some(last) => self.ripe.range(last..).chain(self.ripe.range(..last)),
             None => self.ripe.range(..).chain(btree_map::Range::default()),

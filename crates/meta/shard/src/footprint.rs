@@ -78,6 +78,8 @@ impl Footprint {
                 self.spoils.push(Scope::NamesIn(dir));
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
+            // The count of stored bytes falls, on which no plan rests.
+            Step::Reclaim(file) => self.spoil([Inode(file)]),
             Step::Inherit(_) | Step::Swept(_) => {}
         }
     }

@@ -15,7 +15,7 @@ use shoal_proto::time::LEASE_WITH_DRIFT;
 use shoal_proto::{Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time};
 use shoal_state_machine::{Context, Succession};
 
-use crate::change::{ChangeOp, Deliveries, Lines};
+use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::heat::Heat;
@@ -159,9 +159,6 @@ impl Turn<'_, '_> {
         for decision in self.view().decisions() {
             self.deliver(decision);
         }
-        let (unlinked, overwritten) = (self.view().unlinked(), self.view().garbage());
-        let discards = Discards { unlinked, overwritten, reaped: Vec::new() };
-        self.leader.collector.add(self.cx.now, discards);
     }
 
     pub fn on_client(&mut self, session: SessionId, message: ToShard) {
@@ -264,9 +261,13 @@ impl Turn<'_, '_> {
         if let Some(readings) = leader.readings.take_due(self.cx.now) {
             leader.log.note(Record::Accessed(readings));
         }
+        leader.collector.load_page(self.cx.now, View(self.cx.store));
         let files = leader.collector.reap(self.cx.now);
         if !files.is_empty() {
             leader.log.note(Record::Reap(files));
+        }
+        if let Some(file) = leader.collector.begin_reclaiming() {
+            self.start(Task::Reclaim(file), self.cx.now);
         }
     }
 

@@ -123,10 +123,10 @@ impl Turn<'_, '_> {
             Query::Inode { file, intent } => Answer::Node(self.node(id, reader, file, intent)?),
             Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
             Query::Segments { ref capability, first, count } => {
-                let Inode { attr, .. } = self.opened(id, reader, capability, Rights(0))?;
+                let inode = self.opened(id, reader, capability, Rights(0))?;
                 let end = first.saturating_add(count.into());
-                let (segments, next) = self.view().segments(attr.file, first, end, SEGMENTS_BYTES);
-                Answer::Segments { attr, segments, next }
+                let (segments, next) = self.view().segments(&inode, first, end, SEGMENTS_BYTES);
+                Answer::Segments { attr: inode.attr, segments, next }
             }
             Query::Write(ref capability) => {
                 self.opened(id, reader, capability, Rights::WRITE)?;
@@ -229,7 +229,8 @@ impl Turn<'_, '_> {
         intent: Intent,
     ) -> Answering<Node> {
         let session = reader.asker.session;
-        let Inode { mut attr, target, .. } = self.settled(id, reader, file)?;
+        let inode = self.settled(id, reader, file)?;
+        let (mut attr, target) = (inode.attr.clone(), inode.target.clone());
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
             if attr.kind == Kind::Directory && rights.contains(Rights::WRITE) {
@@ -256,7 +257,7 @@ impl Turn<'_, '_> {
             self.leader.collector.keep(self.cx.now, file);
             let head = (rights != Rights::WRITE).then(|| {
                 self.leader.readings.note(&mut attr, self.cx.wall);
-                self.view().head(&attr, HEAD_BYTES)
+                self.view().head(&inode, HEAD_BYTES)
             });
             Opened {
                 capability: self.config.capability_key.issue(session, file, rights),

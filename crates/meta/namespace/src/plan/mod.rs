@@ -95,6 +95,11 @@ impl Setting<'_> {
         self.plan(&Caller::root(), |planner| planner.cut(dir))
     }
 
+    /// Goes on with a file's backlog.
+    pub fn reclaim(&self, file: FileId) -> Result<Plan, Halt> {
+        self.plan(&Caller::root(), |planner| planner.here(Step::Reclaim(file)))
+    }
+
     fn plan(
         &self,
         caller: &Caller,

@@ -51,6 +51,8 @@ pub enum Task {
     Split(FileId),
     /// A snapshot for listings.
     Cut(FileId),
+    /// One step through a file's backlog.
+    Reclaim(FileId),
 }
 
 pub struct ChangeOp {
@@ -266,6 +268,7 @@ impl Turn<'_, '_> {
             }
             Task::Split(dir) => setting.split(*dir),
             Task::Cut(dir) => setting.cut(*dir),
+            Task::Reclaim(file) => setting.reclaim(*file),
         }
     }
 

@@ -26,6 +26,7 @@ impl Turn<'_, '_> {
                 let txn = txn.unwrap_or_else(|| self.new_txn());
                 self.on_cut(dir, if is_done { Ok(txn.into()) } else { Err(Errno::NotFound) });
             }
+            Task::Reclaim(_) => self.leader.collector.end_reclaiming(),
             Task::Request { change: Change::Lock { file, .. }, .. } if is_done => {
                 self.leader.waits.signal(Event::Relocked(file));
             }

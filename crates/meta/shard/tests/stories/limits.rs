@@ -134,7 +134,8 @@ fn a_compaction_outlives_appends_but_no_write_among_what_it_read() {
         let (mut world, file) = world_with_file();
         write_block(&mut world, file, 0).unwrap();
         write_block(&mut world, file, 2).unwrap();
-        let version = world.view(SHARD).segments(file.file, 0, 1, u64::MAX).0[0].version;
+        let inode = world.view(SHARD).inode(file.file).unwrap();
+        let version = world.view(SHARD).segments(&inode, 0, 1, u64::MAX).0[0].version;
         write_block(&mut world, file, block).unwrap();
 
         let (mode, extents) =
