@@ -9,6 +9,8 @@ mod audit;
 mod cluster;
 #[cfg(test)]
 mod crowd;
+#[cfg(test)]
+mod eviction;
 mod faults;
 mod history;
 mod linearize;

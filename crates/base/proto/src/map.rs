@@ -94,8 +94,9 @@ pub struct Fences {
     pub version: u64,
     /// Closed or evicted. A shard that has logged this refuses their requests.
     pub ended: RangeSet<u64>,
-    /// Those of `ended` that *every* shard has logged. Only now may their file locks be freed and
-    /// their objects collected: before, another shard might still have taken a commit.
+    /// Those of `ended` that every shard with a leader has logged. Only now are their file locks
+    /// freed, since a lock may guard files on any shard. A shard that had no leader logs the fences
+    /// before anything else when it gets one.
     pub settled: RangeSet<u64>,
 }
 

@@ -264,8 +264,8 @@ impl<Ticket> Lead<Ticket> {
                 cluster.map_mut().groups = groups;
             }
         }
-        let logged = cluster.numbered().take(born).map(|(shard, _)| survey.fences(shard)).min();
-        self.settle_fences(state, logged, record);
+        let in_force = review::fences_in_force(cluster, &survey);
+        self.settle_fences(state, in_force, record);
     }
 
     fn evict_the_silent(
@@ -290,12 +290,11 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    /// `logged` is the earliest version of the fences that any shard has logged.
-    fn settle_fences(&mut self, state: &State, logged: Option<u64>, record: &mut Record) {
+    fn settle_fences(&mut self, state: &State, in_force: u64, record: &mut Record) {
         let fences = &state.ledger.fences;
         if fences.settled != fences.ended {
             let version = self.settling.get_or_insert_with(|| fences.clone()).version;
-            if logged.is_none_or(|logged| logged >= version) {
+            if in_force >= version {
                 record.logged = self.settling.take();
             }
         }

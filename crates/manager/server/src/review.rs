@@ -2,7 +2,7 @@
 
 use shoal_proto::manager::Heartbeat;
 use shoal_proto::map::Role;
-use shoal_proto::{Position, ShardId, Time};
+use shoal_proto::{NodeId, Position, ShardId, Time};
 
 use crate::cluster::Cluster;
 use crate::survey::Survey;
@@ -69,6 +69,24 @@ pub fn count_born(cluster: &Cluster, survey: &Survey<'_>, settled_version: u64) 
         survey.shard(shard).leader().is_some() && survey.fences(shard) >= settled_version
     });
     if is_ready { cluster.shards.len() } else { cluster.born() }
+}
+
+/// The latest version of the fences after which no shard takes a change of an ended session.
+///
+/// A shard without a leader can log nothing, and must not hold up the others. It is enough that its
+/// servers have the fences, as its next leader logs them first. One that is down gets them with its
+/// first heartbeat.
+pub fn fences_in_force(cluster: &Cluster, survey: &Survey<'_>) -> u64 {
+    let is_up = |server: &NodeId| cluster.map.nodes.get(server).is_some_and(|node| node.up);
+    let seen = |server| survey.servers.get(&server).map_or(0, |beat| beat.seen.fences);
+    let in_force = cluster.numbered().take(cluster.born()).flat_map(|(shard, seats)| match survey
+        .shard(shard)
+        .leader()
+    {
+        Some(_) => Some(survey.fences(shard)),
+        None => seats.holders().filter(is_up).map(seen).min(),
+    });
+    in_force.min().unwrap_or(u64::MAX)
 }
 
 /// Logs what an operator would want to find later.

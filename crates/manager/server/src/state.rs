@@ -24,7 +24,7 @@ pub struct Record {
     /// New sessions, which take the next ids in this order.
     pub opened: Vec<Application>,
     pub ended: Vec<SessionId>,
-    /// Every shard has logged these fences.
+    /// These fences are in force on every shard.
     pub logged: Option<Arc<Fences>>,
 }
 
@@ -51,7 +51,7 @@ pub struct Ledger {
     pub last_opened: SessionId,
     pub fences: Arc<Fences>,
     /// The version of the fences whose `ended` is now `settled`. A shard must have logged it
-    /// before it is born, or "every shard has logged them" would cease to be true.
+    /// before it is born, or they would cease to be in force everywhere.
     pub settled_version: u64,
 }
 

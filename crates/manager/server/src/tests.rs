@@ -42,6 +42,8 @@ struct World {
     silent: BTreeSet<u32>,
     /// Shards that have no leader, and so log nothing.
     stalled: BTreeSet<usize>,
+    /// Shards whose leaders have yet to log any fences.
+    lagging: BTreeSet<usize>,
 }
 
 fn profile(id: u32) -> Profile {
@@ -79,6 +81,7 @@ impl World {
             servers: (0..servers).map(|id| (id, Server::default())).collect(),
             silent: BTreeSet::new(),
             stalled: BTreeSet::new(),
+            lagging: BTreeSet::new(),
         };
         world.fail_over();
         world
@@ -146,7 +149,7 @@ impl World {
                 _ if self.stalled.contains(&shard) => (ReplicaState::Behind, 0),
                 Some(leader) if leader.0 == id => (
                     ReplicaState::Leading { term: Term(1), membership, lagging },
-                    server.seen.fences,
+                    if self.lagging.contains(&shard) { 0 } else { server.seen.fences },
                 ),
                 _ => (ReplicaState::Following, 0),
             };
@@ -284,11 +287,11 @@ fn a_follower_names_the_deputies_that_are_up() {
 }
 
 #[test]
-fn a_silent_session_is_evicted_and_settles_only_when_every_shard_has_logged_it() {
+fn a_silent_session_is_evicted_and_settles_only_when_every_leader_has_logged_it() {
     let mut world = World::formed(3);
     let (relayed, direct, silent) = (world.open(), world.open(), world.open());
     world.servers.get_mut(&1).unwrap().sessions.push(relayed);
-    world.stalled.insert(5);
+    world.lagging.insert(5);
     world.run(29);
     assert!(world.fences().ended.is_empty());
     world.ask(Identity::Session(direct), Request::KeepAlive).unwrap();
@@ -304,9 +307,22 @@ fn a_silent_session_is_evicted_and_settles_only_when_every_shard_has_logged_it()
     );
     assert!(!world.fences().has_settled(silent));
 
-    world.stalled.clear();
+    world.lagging.clear();
     world.run(1);
     assert!(world.fences().has_settled(silent));
+}
+
+#[test]
+fn a_leaderless_shard_delays_a_fence_only_until_its_live_servers_have_it() {
+    let mut world = World::formed(3);
+    let session = world.open();
+    world.stalled = (0..6).collect();
+    world.silent.insert(2);
+    world.ask(OPERATOR, Request::EndSession(session)).unwrap();
+    world.run(2);
+    assert!(world.fences().has_ended(session) && !world.fences().has_settled(session));
+    world.run(2);
+    assert!(world.fences().has_settled(session));
 }
 
 #[test]

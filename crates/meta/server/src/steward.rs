@@ -170,7 +170,7 @@ impl<'a, H: Home> Steward<'a, H> {
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Priority::Urgent, input));
             brief(Input::Shards(self.shards));
-            if status.is_leading && self.host.fenced(shard_of(status.group)) < self.fences.version {
+            if self.host.fenced(shard_of(status.group)) < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));
             }
         }

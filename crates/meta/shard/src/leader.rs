@@ -149,10 +149,11 @@ pub struct Turn<'a, 'cx> {
 /// Events.
 impl Turn<'_, '_> {
     /// Picks up what the last leader left in the store.
-    pub fn take_over(&mut self) {
+    pub fn take_over(&mut self, fences: Arc<Fences>) {
         if !self.namespace.is_formatted() {
             self.leader.log.note(Record::Format);
         }
+        self.on_fences(fences);
         for prepared in self.view().prepared() {
             self.resume_part(prepared);
         }

@@ -57,7 +57,7 @@ pub struct Config {
     pub seed: u64,
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Shards`.
+/// What happens to a shard. A replica that does not lead heeds only `Shards` and `Fences`.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -92,16 +92,19 @@ pub struct Shard {
     config: Config,
     namespace: Namespace,
     leader: Option<Leader>,
+    /// The latest that this replica has heard. They may have settled while the shard had no leader,
+    /// so they must be in the log before any change that this replica takes as leader.
+    fences: Arc<Fences>,
 }
 
 impl Shard {
     pub fn new(config: Config) -> Self {
         let namespace = Namespace::load(config.id, config.name_key, &Empty);
-        Self { config, namespace, leader: None }
+        Self { config, namespace, leader: None, fences: Arc::default() }
     }
 
     fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
-        let Self { config, namespace, leader } = self;
+        let Self { config, namespace, leader, .. } = self;
         leader.as_mut().map(|leader| Turn { config, namespace, leader, cx })
     }
 }
@@ -124,7 +127,8 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, succession: Succession) {
         self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession, cx.now));
-        self.turn(cx).expect("just now").take_over();
+        let fences = self.fences.clone();
+        self.turn(cx).expect("just now").take_over(fences);
         cx.outputs.push(Output::Leading(term));
     }
 
@@ -139,7 +143,12 @@ impl Machine for Shard {
             (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
-            (Input::Fences(fences), Some(mut turn)) => turn.on_fences(fences),
+            (Input::Fences(fences), turn) => {
+                if let Some(mut turn) = turn {
+                    turn.on_fences(fences.clone());
+                }
+                self.fences = fences;
+            }
             (Input::AllPresent(called), Some(turn)) => {
                 turn.leader.locks.all_relays_answered(called)
             }

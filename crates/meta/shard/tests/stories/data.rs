@@ -86,6 +86,17 @@ fn an_object_that_is_judged_dead_can_never_be_committed() {
 }
 
 #[test]
+fn a_session_that_ended_while_the_shard_had_no_leader_commits_nothing_under_the_next() {
+    let (mut world, file) = world_with_file();
+    world.depose(SHARD);
+    let evicted = || std::iter::once(1..2).collect();
+    let fences = Fences { version: 1, ended: evicted(), settled: evicted() };
+    world.input(SHARD, Input::Fences(Arc::new(fences)));
+    world.fail_over(SHARD);
+    assert_eq!(world.change(write(file, object(file, 0), 0, 1000)), Err(Refusal::Evicted));
+}
+
+#[test]
 fn an_unlinked_file_stays_while_it_is_reported_open() {
     let (mut world, file) = world_with_file();
     let data = object(file, 0);

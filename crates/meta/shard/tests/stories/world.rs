@@ -116,6 +116,11 @@ impl World {
         });
     }
 
+    /// The shard has no leader until the next [`Self::fail_over`].
+    pub fn depose(&mut self, id: ShardId) {
+        self.turn(id, |shard, cx| shard.follow(cx));
+    }
+
     /// The shard gets a leader that has heard of only so many shards.
     pub fn fail_over_knowing(&mut self, id: ShardId, shards: u16) {
         self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0);
