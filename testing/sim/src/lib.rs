@@ -38,6 +38,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use cluster::Cluster;
 pub use faults::Fault;
 use faults::Nemesis;
+use shoal_proto::marks::{self, Mark};
 use world::Millis;
 
 /// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
@@ -83,6 +84,8 @@ pub struct Summary {
     /// The calls whose client died or was evicted.
     pub unknown: u64,
     pub faults: BTreeMap<Fault, u64>,
+    /// In how many runs each mark was reached.
+    pub marks: BTreeMap<Mark, u64>,
     /// Of every byte that crossed the network.
     pub digest: u64,
 }
@@ -97,13 +100,20 @@ impl Summary {
             .faults
             .iter()
             .for_each(|(fault, count)| *self.faults.entry(*fault).or_default() += count);
+        other.marks.iter().for_each(|(mark, runs)| *self.marks.entry(*mark).or_default() += runs);
         self.digest ^= other.digest;
+    }
+
+    pub fn unreached_marks(&self) -> Vec<Mark> {
+        marks::all().filter(|mark| !self.marks.contains_key(mark)).collect()
     }
 }
 
 /// Plays one seed. The same seed always plays the same.
 pub fn run(seed: u64) -> Result<Summary, Failure> {
-    panics::catch(|| simulate(seed)).map_err(Failure::Panic)?
+    marks::take();
+    let summary = panics::catch(|| simulate(seed)).map_err(Failure::Panic)??;
+    Ok(Summary { marks: marks::take().into_keys().map(|mark| (mark, 1)).collect(), ..summary })
 }
 
 /// Runs seeds side by side, until `report` returns false.
@@ -149,6 +159,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         changes: count(history::Call::has_changed),
         unknown: count(|call| call.outcome.is_none()),
         faults: nemesis.counts,
+        marks: BTreeMap::new(),
         digest: cluster.world.network.digest(),
     })
 }

@@ -22,10 +22,13 @@ struct Args {
     /// Stop at the first failure.
     #[arg(long)]
     fail_fast: bool,
+    /// Say in how many seeds each mark was reached, and fail if one never was.
+    #[arg(long)]
+    marks: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first_seed, count, threads, fail_fast } = Args::parse();
+    let Args { first_seed, count, threads, fail_fast, marks } = Args::parse();
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
@@ -46,7 +49,12 @@ fn main() -> ExitCode {
         }
         *failed == 0 || !fail_fast
     });
-    let (passed, failed, total) = tally.into_inner();
+    let (passed, failed, mut total) = tally.into_inner();
+    let unreached = if marks { total.unreached_marks() } else { Vec::new() };
+    let reached = std::mem::take(&mut total.marks).into_iter().filter(|_| marks);
+    for (mark, seeds) in reached.chain(unreached.iter().map(|mark| (*mark, 0))) {
+        println!("{seeds:>8}  {}", mark.0);
+    }
     println!("{passed} seeds passed and {failed} failed. Those that passed: {total:?}");
-    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if failed == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

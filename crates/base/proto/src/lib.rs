@@ -12,6 +12,7 @@ mod id;
 pub mod lock;
 pub mod manager;
 pub mod map;
+pub mod marks;
 mod membership;
 pub mod meta;
 mod name;
