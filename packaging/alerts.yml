@@ -34,6 +34,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.server }} cannot rebuild {{ $value }} fragments" }
 
+      - alert: ShoalDiskFailed
+        expr: shoal_disk_failed > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.server }} has failed" }
+
       - alert: ShoalDiskFilling
         expr: shoal_disk_free_bytes / shoal_disk_total_bytes < 0.1
         for: 5m

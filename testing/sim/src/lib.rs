@@ -15,6 +15,8 @@ mod faults;
 mod history;
 mod linearize;
 mod model;
+#[cfg(test)]
+mod outages;
 mod panics;
 #[cfg(test)]
 mod patience;

@@ -90,6 +90,17 @@ impl Drive {
         self.is_starved.store(is_starved, Relaxed);
     }
 
+    /// Breaks or mends an object server's disk. A fault outlasts its server's restarts.
+    #[cfg(test)]
+    pub fn set_fragments_fault(&self, fault: Option<shoal_object::DiskFault>) {
+        self.fragments.set_fault(fault);
+    }
+
+    #[cfg(test)]
+    pub fn fragment_bytes(&self) -> u64 {
+        self.fragments.used_bytes()
+    }
+
     /// Flips a bit of some fragment.
     pub fn rot(&self, rng: &mut Rng) {
         self.fragments.flip(rng.u64(..1 << 32));

@@ -42,8 +42,12 @@ pub struct Group {
     pub owners: SmallVec<[NodeId; MAX_WIDTH]>,
     /// The positions whose owners may lack fragments, as a bit mask. They take puts all the same.
     pub catching_up: u16,
-    /// The earlier owners of positions that are still catching up.
+    /// The earlier owners of positions. Invariant: each is listed, and so read from, until the
+    /// present owner is whole: it has caught up, and the group awaits no audit.
     pub former: Vec<(u8, NodeId)>,
+    /// The epoch since which the group awaits an [`Audit`](crate::object::Audit). Owners catch up
+    /// from each other, which cannot reveal an object that all of them have lost.
+    pub unaudited_since: Option<u64>,
 }
 
 /// What the managers know of an object server, beyond its [`Node`](crate::map::Node).

@@ -129,6 +129,13 @@ pub struct Heartbeat {
     pub report: Report,
 }
 
+impl Heartbeat {
+    pub fn disk_fault(&self) -> Option<&str> {
+        let Report::Object(report) = &self.report else { return None };
+        report.disk_fault.as_deref()
+    }
+}
+
 /// What a server's configuration says of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
@@ -271,6 +278,8 @@ pub struct ServerStatus {
     pub has_answered: bool,
     /// As last reported.
     pub space: Space,
+    /// Why an object server's disk does not work, as last reported.
+    pub disk_fault: Option<String>,
     /// How many shard replicas or placement groups it has a part in.
     pub holds: u64,
     /// An object server's traffic since it started.

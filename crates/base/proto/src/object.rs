@@ -2,13 +2,14 @@
 //!
 //! `docs/data.md` gives the rules that make these safe.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::data::{GroupId, Object, ObjectId};
-use crate::group::Incarnation;
-use crate::{Capability, FileId, SessionId};
+use crate::group::{Group, Incarnation};
+use crate::{Capability, FileId, SessionId, ShardId};
 
 /// Names one fragment of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,7 +70,7 @@ pub enum Request {
     Lacking { epoch: u64, parts: Vec<Part> },
     /// Lists all that the server holds, for `fsck`. Answer: `Parts`.
     Inventory { after: Option<Cursor>, depth: Depth },
-    /// Looks for these, for `fsck`. Answer: `Parts`, those that the server has.
+    /// Looks for these, for `fsck` or an audit. Answer: `Parts`, those that the server has.
     Inspect { parts: Vec<Part>, depth: Depth },
 }
 
@@ -139,6 +140,7 @@ pub enum Refusal {
     Unsure,
     #[error("the fragment does not match its checksums")]
     Corrupt,
+    /// It says nothing of the fragment: the disk may work again.
     #[error("the server's disk failed")]
     Io,
     #[error("no capability for this was shown")]
@@ -165,4 +167,25 @@ pub struct ObjectReport {
     pub stuck: u64,
     /// Fragments of positions that it no longer owns.
     pub strays: u64,
+    /// Its latest of each shard that it has audited.
+    pub audits: Vec<Audit>,
+    /// Why its disk does not work. Such a server counts as down.
+    pub disk_fault: Option<String>,
+}
+
+/// The objects that one shard's files refer to, compared with what their owners hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub shard: ShardId,
+    /// It began under the map of this epoch, and covered the groups that awaited an audit there.
+    pub epoch: u64,
+    /// Those in which an owner lacked a fragment, or did not answer.
+    pub failed: BTreeSet<GroupId>,
+}
+
+impl Audit {
+    /// Whether the group needs no further audit of this shard.
+    pub fn clears(&self, id: GroupId, group: &Group) -> bool {
+        group.unaudited_since <= Some(self.epoch) && !self.failed.contains(&id)
+    }
 }

@@ -44,6 +44,13 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             say(&format!("is handing over {} fragments", report.strays));
         }
     }
+    let unaudited = map.groups.list.iter().filter(|group| group.unaudited_since.is_some()).count();
+    if unaudited > 0 {
+        problems.push(format!(
+            "{unaudited} placement groups had several object servers out at once, and are not yet \
+             known to have every object that files refer to"
+        ));
+    }
     problems
 }
 

@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 pub use health::{holds, problems};
 use seating::Seating;
 use shoal_proto::NodeId;
-use shoal_proto::group::{Groups, Standing};
+use shoal_proto::data::GroupId;
+use shoal_proto::group::{Group, Groups, Standing};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
-use shoal_proto::object::ObjectReport;
+use shoal_proto::object::{Audit, ObjectReport};
 
 /// The last word from each object server that has been heard from.
 pub type Reports = BTreeMap<NodeId, (Space, ObjectReport)>;
@@ -42,7 +43,9 @@ pub fn has_news(map: &ClusterMap, reports: &Reports) -> bool {
 fn as_reported(map: &ClusterMap, reports: &Reports) -> Groups {
     let mut groups = map.groups.clone();
     note_standings(map, reports, &mut groups);
-    note_caught_up(reports, &mut groups);
+    note_caught_up(map, reports, &mut groups);
+    note_audits(map, reports, &mut groups);
+    release_former_owners(&mut groups);
     groups
 }
 
@@ -88,18 +91,48 @@ fn is_full(space: Space, was_full: bool) -> bool {
     space.free_bytes < if was_full { 2 * margin } else { margin }
 }
 
-fn note_caught_up(reports: &Reports, groups: &mut Groups) {
-    for (id, group) in groups.list.iter_mut().enumerate() {
+/// An owner catches up from the group's other owners. That makes it whole if all of them were whole
+/// and it could rebuild all that they listed. In any other case, only an audit can tell.
+fn note_caught_up(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
+    for (id, group) in (0..).map(GroupId).zip(&mut groups.list) {
         for position in group.positions() {
-            let has_caught_up = |(_, report): &(Space, ObjectReport)| {
-                report.epoch >= group.epoch
-                    && report.unsettled.iter().all(|unsettled| unsettled.0 as usize != id)
-            };
-            let owner = group.owners[usize::from(position)];
-            if group.is_catching_up(position) && reports.get(&owner).is_some_and(has_caught_up) {
+            let report = || reports.get(&group.owners[usize::from(position)]).map(|(_, it)| it);
+            if group.is_catching_up(position)
+                && let Some(report) = report()
+                && report.epoch >= group.epoch
+                && !report.unsettled.contains(&id)
+            {
                 group.catching_up &= !(1 << position);
-                group.former.retain(|&(held, _)| held != position);
+                if report.stuck > 0 || !has_witnesses(map, group) {
+                    group.unaudited_since = Some(map.epoch + 1);
+                }
             }
         }
+    }
+}
+
+fn has_witnesses(map: &ClusterMap, group: &Group) -> bool {
+    group.owners.len() > 1
+        && group.catching_up == 0
+        && group.owners.iter().all(|&owner| map.is_up(owner))
+}
+
+fn note_audits(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
+    let mut by_shard = vec![Vec::<&Audit>::new(); map.shards.len()];
+    for audit in reports.values().flat_map(|(_, report)| &report.audits) {
+        by_shard.get_mut(usize::from(audit.shard.0)).into_iter().for_each(|all| all.push(audit));
+    }
+    for (id, group) in (0..).map(GroupId).zip(&mut groups.list) {
+        let is_cleared = |audits: &Vec<&Audit>| audits.iter().any(|it| it.clears(id, group));
+        if group.unaudited_since.is_some() && by_shard.iter().all(is_cleared) {
+            group.unaudited_since = None;
+        }
+    }
+}
+
+fn release_former_owners(groups: &mut Groups) {
+    for group in groups.list.iter_mut().filter(|group| group.unaudited_since.is_none()) {
+        let catching_up = group.catching_up;
+        group.former.retain(|&(position, _)| catching_up & (1 << position) != 0);
     }
 }

@@ -20,17 +20,24 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             node: node.clone(),
             has_answered: fresh.servers.contains_key(&id),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
+            disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
             holds: cluster.holds(id),
             served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
         })
         .collect();
 
     // A server that holds nothing any more is missed by nobody.
-    let is_missed =
-        |server: &&ServerStatus| !server.has_answered && (server.holds > 0 || server.node.stays());
+    let is_missed = |server: &&ServerStatus| {
+        let is_out = !server.has_answered || server.disk_fault.is_some();
+        is_out && (server.holds > 0 || server.node.stays())
+    };
     let mut problems: Vec<_> = (servers.iter().filter(is_missed))
-        .map(|ServerStatus { node, .. }| {
-            let trouble = if node.up { "does not answer" } else { "is down" };
+        .map(|ServerStatus { node, disk_fault, .. }| {
+            let trouble = match disk_fault {
+                Some(fault) => &format!("has a failed disk: {fault}"),
+                None if node.up => "does not answer",
+                None => "is down",
+            };
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();

@@ -76,8 +76,11 @@ impl Watch {
         );
     }
 
+    /// The heartbeat of a server whose disk has failed is no sign of life: it can do no work.
     pub fn hear_server(&mut self, now: Time, heartbeat: Heartbeat) {
-        self.servers.insert(heartbeat.id, (now, heartbeat));
+        let last_sign = self.servers.get(&heartbeat.id).map(|(at, _)| *at).unwrap_or_default();
+        let at = if heartbeat.disk_fault().is_some() { last_sign } else { now };
+        self.servers.insert(heartbeat.id, (at, heartbeat));
     }
 
     pub fn hear_session(&mut self, now: Time, session: SessionId) {

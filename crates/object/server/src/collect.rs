@@ -13,8 +13,7 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, PAGE_ITEMS, Query};
 use shoal_proto::object::{Cursor, Part, Request};
 use shoal_proto::{Caller, NodeId, ShardId};
-use shoal_rpc::Endpoint;
-use shoal_session::{Options, Session};
+use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
 use crate::server::Server;
@@ -22,34 +21,30 @@ use crate::server::Server;
 const JUDGE_PAUSE: Duration = Duration::from_secs(3);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// A shard that is silent for this long is left until the next round, lest it hold up the others.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
-pub async fn run(server: &Server, endpoint: &Endpoint, options: Options) {
-    loop {
-        sleep(endpoint.env().jitter(SWEEP_PAUSE)).await;
-        let session = match Session::open(endpoint, options.clone()).await {
-            Ok((session, _recalls)) => session,
-            Err(error) => {
-                tracing::debug!(%error, "no session, so nothing is collected for now");
-                continue;
-            }
-        };
-        let collector = Collector { server, session: &session };
-        // Rounds are never cut short, or the doubts that one had taken would be forgotten.
-        let judging = async {
-            while !session.is_ended() {
-                collector.judge().await;
-                sleep(JUDGE_PAUSE).await;
-            }
-        };
-        let sweeping = async {
-            while !session.is_ended() {
-                collector.sweep().await;
-                sleep(SWEEP_PAUSE).await;
-            }
-        };
-        tokio::join!(biased; judging, sweeping);
-    }
+/// Returns when the session has ended.
+pub async fn run(server: &Server, session: &Session) {
+    let collector = Collector { server, session };
+    // Rounds are never cut short, or the doubts that one had taken would be forgotten.
+    let judging = async {
+        while !session.is_ended() {
+            collector.judge().await;
+            sleep(JUDGE_PAUSE).await;
+        }
+    };
+    let sweeping = async {
+        while !session.is_ended() {
+            collector.sweep().await;
+            sleep(SWEEP_PAUSE).await;
+        }
+    };
+    tokio::join!(biased; judging, sweeping);
+}
+
+pub async fn ask(session: &Session, shard: ShardId, query: Query) -> Option<Answer> {
+    let outcome = session.query(shard, Caller::root(), Vec::new(), query);
+    timeout(PATIENCE, outcome).await.ok()?.result.ok()
 }
 
 struct Collector<'a> {
@@ -58,11 +53,6 @@ struct Collector<'a> {
 }
 
 impl Collector<'_> {
-    async fn ask(&self, shard: ShardId, query: Query) -> Option<Answer> {
-        let outcome = self.session.query(shard, Caller::root(), Vec::new(), query);
-        timeout(PATIENCE, outcome).await.ok()?.result.ok()
-    }
-
     async fn judge(&self) {
         let duties = &self.server.duties;
         let doubts = duties.lock().take_doubts();
@@ -100,7 +90,7 @@ impl Collector<'_> {
             let mut verdicts = Vec::new();
             for page in fragments.chunks(PAGE_ITEMS) {
                 let judge = Query::Judge(page.iter().map(|fragment| fragment.object).collect());
-                match self.ask(shard, judge).await {
+                match ask(self.session, shard, judge).await {
                     Some(Answer::Verdicts(said)) if said.len() == page.len() => {
                         verdicts.extend(said.into_iter().map(Some));
                     }
@@ -113,18 +103,16 @@ impl Collector<'_> {
         join_all(judged).await.into_iter().flatten().collect()
     }
 
-    /// The servers that are up share out the shards. Two that sweep the same one do no harm.
     async fn sweep(&self) {
-        let Some(map) = self.server.map() else { return };
-        let sweepers = map.groups.servers.keys().filter(|&&server| map.is_up(server));
-        let shards = (0..map.shards.len() as u16).map(ShardId).zip(sweepers.cycle());
-        let own = shards.filter(|&(_, &sweeper)| sweeper == self.server.me);
-        join_all(own.map(async |(shard, _)| while self.sweep_page(shard).await.is_some() {})).await;
+        let shards = self.server.duties.lock().shards().into_iter();
+        join_all(shards.map(async |shard| while self.sweep_page(shard).await.is_some() {})).await;
     }
 
     /// Returns `None` once the shard has no more garbage that can be deleted now.
     async fn sweep_page(&self, shard: ShardId) -> Option<()> {
-        let Answer::Objects(garbage) = self.ask(shard, Query::Garbage).await? else { return None };
+        let Answer::Objects(garbage) = ask(self.session, shard, Query::Garbage).await? else {
+            return None;
+        };
         let swept = self.delete(&*self.server.map()?, garbage).await;
         let swept = (!swept.is_empty()).then_some(Change::Swept(swept))?;
         let outcome = self.session.change(shard, Caller::root(), Vec::new(), swept);

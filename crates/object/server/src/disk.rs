@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use folder::Folder;
 use futures_util::future::BoxFuture;
 #[cfg(feature = "fakes")]
-pub use memory::MemoryDisk;
+pub use memory::{DiskFault, MemoryDisk};
 use shoal_proto::manager::Space;
 use tokio::sync::oneshot;
 

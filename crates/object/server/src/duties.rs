@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use shoal_proto::NodeId;
 use shoal_proto::data::GroupId;
 use shoal_proto::group::Incarnation;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::object::{Cursor, ObjectReport, Part, Refusal};
+use shoal_proto::object::{Audit, Cursor, ObjectReport, Part, Refusal};
+use shoal_proto::{NodeId, ShardId};
 
 /// How an attempt to see to a fragment ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct Duties {
     /// which `fresh` then becomes, so that most are committed by the time they are asked about.
     fresh: BTreeSet<Cursor>,
     ripe: BTreeSet<Cursor>,
+    audits: BTreeMap<ShardId, Audit>,
 }
 
 impl Duties {
@@ -50,11 +51,15 @@ impl Duties {
             stuck: BTreeMap::new(),
             fresh: BTreeSet::new(),
             ripe: BTreeSet::new(),
+            audits: BTreeMap::new(),
         }
     }
 
     pub fn learn(&mut self, map: Arc<ClusterMap>) {
         if self.map.as_ref().is_none_or(|known| known.epoch < map.epoch) {
+            if map.groups.list.iter().all(|group| group.unaudited_since.is_none()) {
+                self.audits.clear();
+            }
             self.map = Some(map);
         }
     }
@@ -124,6 +129,29 @@ impl Duties {
         self.surveyed.insert(group, epoch);
     }
 
+    /// The shards that this server sweeps and audits. The servers that are up share them out, and
+    /// two that take the same one do no harm.
+    pub fn shards(&self) -> Vec<ShardId> {
+        let Some(map) = self.map() else { return Vec::new() };
+        let servers = map.groups.servers.keys().filter(|&&server| map.is_up(server));
+        let shards = (0..map.shards.len() as u16).map(ShardId).zip(servers.cycle());
+        shards.filter(|&(_, &server)| server == self.me).map(|(shard, _)| shard).collect()
+    }
+
+    pub fn due_audits(&self) -> Vec<ShardId> {
+        let is_due = |shard: &ShardId| {
+            let (last, groups) = (self.audits.get(shard), self.map().map(|map| map.groups.iter()));
+            groups.into_iter().flatten().any(|(id, group)| {
+                group.unaudited_since.is_some() && !last.is_some_and(|it| it.clears(id, group))
+            })
+        };
+        self.shards().into_iter().filter(is_due).collect()
+    }
+
+    pub fn note_audit(&mut self, audit: Audit) {
+        self.audits.insert(audit.shard, audit);
+    }
+
     pub fn note_vetted(&mut self) {
         self.is_vetting = false;
     }
@@ -135,7 +163,7 @@ impl Duties {
     }
 
     pub fn wants(&self) -> usize {
-        self.wanted.len()
+        self.wanted.len() + self.stuck.len()
     }
 
     pub fn wanted(&self, after: Option<Cursor>) -> impl Iterator<Item = Part> {
@@ -192,6 +220,7 @@ impl Duties {
             unsettled: self.behind().filter(is_unsettled).map(|(group, _)| group).collect(),
             lacking: (self.wanted.len() + self.stuck.len()) as u64,
             stuck: self.stuck.len() as u64,
+            audits: self.audits.values().cloned().collect(),
             ..ObjectReport::default()
         }
     }
@@ -224,7 +253,7 @@ mod tests {
     }
 
     fn group(epoch: u64, owner: NodeId, catching_up: u16) -> Group {
-        Group { epoch, owners: [owner].into_iter().collect(), catching_up, former: Vec::new() }
+        Group { epoch, owners: [owner].into_iter().collect(), catching_up, ..Group::default() }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! There is no consensus here, and nothing on the disk but fragments. The managers' map says who
 //! should hold what, and the shards say what is still wanted. `docs/data.md` has the rules.
 
+mod audit;
 mod collect;
 mod disk;
 mod duties;
@@ -20,9 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Folder;
-#[cfg(feature = "fakes")]
-pub use disk::MemoryDisk;
 pub use disk::{Disk, File};
+#[cfg(feature = "fakes")]
+pub use disk::{DiskFault, MemoryDisk};
 use duties::Duties;
 use parking_lot::Mutex;
 use server::Server;
@@ -30,11 +31,15 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
-use shoal_proto::manager::{Orders, Report};
+use shoal_proto::manager::{Orders, Report, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
-use shoal_session::{Edition, Gossip, Reporter};
+use shoal_session::{Edition, Gossip, Options, Reporter, Session};
 use store::Store;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// About how long a server waits before it opens a session, so that thousands do not at once.
+const SESSION_PAUSE: Duration = Duration::from_secs(2);
 
 /// Why an object server could not start.
 #[derive(Debug, thiserror::Error)]
@@ -110,19 +115,35 @@ pub async fn serve(
         survey::run(&server),
         repair::run(&server),
         handover::run(&server),
-        collect::run(&server, &endpoint, config.into()),
+        consult_shards(&server, &endpoint, config.into()),
+        server.store.watch_disk(),
         scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
     );
     Ok(())
+}
+
+/// Does the work that takes a session, and opens another whenever that has ended.
+async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) {
+    loop {
+        sleep(endpoint.env().jitter(SESSION_PAUSE)).await;
+        match Session::open(endpoint, options.clone()).await {
+            Ok((session, _recalls)) => {
+                tokio::join!(biased; collect::run(server, &session), audit::run(server, &session));
+            }
+            Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
+        }
+    }
 }
 
 /// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
 async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig, gossip: Gossip) {
     let mut formation = server.store.formation().await;
     let mut reporter = Reporter::new(&endpoint, &config, formation);
+    let mut space = Space::default();
     loop {
-        let report = Report::Object(server.report());
-        let later = match reporter.report(server.store.space(), report).await {
+        // A disk that has just died must not seem to have shrunk.
+        space = server.store.space().unwrap_or(space);
+        let later = match reporter.report(space, Report::Object(server.report())).await {
             Some(Orders { seen, map, .. }) => {
                 if let (None, Some(formed)) = (formation, seen.formation) {
                     formation = server.store.set_formation(formed).await;

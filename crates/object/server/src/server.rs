@@ -56,7 +56,9 @@ impl Server {
         gauge!("shoal_fragments_lacking").set(report.lacking as f64);
         gauge!("shoal_fragments_stuck").set(report.stuck as f64);
         let (fragments, stored_bytes) = (index.fragments(), index.bytes());
-        ObjectReport { fragments, stored_bytes, served_bytes, strays, ..report }
+        let disk_fault = self.store.disk_fault();
+        gauge!("shoal_disk_failed").set(u8::from(disk_fault.is_some()));
+        ObjectReport { fragments, stored_bytes, served_bytes, strays, disk_fault, ..report }
     }
 
     /// The positions whose fragments should be handed over, and how many each has.

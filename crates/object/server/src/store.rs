@@ -1,6 +1,7 @@
 //! One server's fragments on its disk. It knows nothing of other servers.
 
 mod index;
+mod probe;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,14 @@ use std::sync::Arc;
 
 use index::{Freed, Index};
 use parking_lot::{Mutex, MutexGuard};
+use probe::Probe;
 use rustix::io::Errno;
 use segment::{Record, SegmentId};
 use shoal_proto::data::Fragment;
 use shoal_proto::manager::Space;
 use shoal_proto::object::{Cursor, Part, Refusal};
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::sleep;
 use writer::Put;
 pub use writer::Writer;
 
@@ -39,6 +42,7 @@ pub struct Store {
     puts: mpsc::UnboundedSender<Put>,
     queue_room: Arc<Semaphore>,
     readers: Semaphore,
+    probe: Probe,
 }
 
 impl Store {
@@ -56,6 +60,7 @@ impl Store {
             puts,
             queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             readers: Semaphore::new(READS_AT_ONCE),
+            probe: Probe::default(),
         };
         store.release(freed).await;
         Ok((store, Writer { puts: queued, next_number }))
@@ -79,12 +84,30 @@ impl Store {
     }
 
     /// What puts may use. A little of the disk is left, for punching holes and for its other users.
-    pub fn space(&self) -> Space {
-        let disk = self.disk.space().unwrap_or_default();
+    pub fn space(&self) -> io::Result<Space> {
+        let disk = self.disk.space()?;
         let reserve = (disk.total_bytes / 50).min(1 << 30);
         let total_bytes = disk.total_bytes.min(self.capacity_bytes.unwrap_or(u64::MAX));
         let unused = total_bytes.saturating_sub(self.index().bytes());
-        Space { total_bytes, free_bytes: unused.min(disk.free_bytes.saturating_sub(reserve)) }
+        Ok(Space { total_bytes, free_bytes: unused.min(disk.free_bytes.saturating_sub(reserve)) })
+    }
+
+    /// Keeps [`Store::disk_fault`] up to date, with or without traffic.
+    pub async fn watch_disk(&self) {
+        loop {
+            self.probe.run(&self.disk).await;
+            sleep(probe::PERIOD).await;
+        }
+    }
+
+    pub fn disk_fault(&self) -> Option<String> {
+        self.probe.fault()
+    }
+
+    /// Whether a read failed for the sake of the whole disk, and not of what it read.
+    async fn is_disk_at_fault(&self, error: &io::Error) -> bool {
+        self.disk_fault().is_some()
+            || (error.raw_os_error().is_some() && !self.probe.run(&self.disk).await)
     }
 
     /// Returns once the fragment is synced. One that is here and sound is never replaced.
@@ -103,7 +126,7 @@ impl Store {
         stored.await.unwrap_or(Err(Refusal::Io))
     }
 
-    /// Fails with `Corrupt` whatever kept the disk from giving the right bytes.
+    /// Fails with `Corrupt` whatever kept a working disk from giving the right bytes.
     pub async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let _turn = self.readers.acquire().await;
         loop {
@@ -119,6 +142,7 @@ impl Store {
                     return Ok(fragment);
                 }
                 Err(error) if is_shortage(&error) => return Err(Refusal::Overloaded),
+                Err(error) if self.is_disk_at_fault(&error).await => return Err(Refusal::Io),
                 Err(error) if self.index().set_damaged(&entry, true) => {
                     if !entry.is_damaged {
                         tracing::warn!(?part, segment = %entry.segment, %error, "damaged fragment");
@@ -167,6 +191,10 @@ impl Store {
 /// Whether the process ran out of something, which says nothing of the disk.
 fn is_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The index, what it has no use for, and the number of the last segment.

@@ -161,14 +161,14 @@ impl Objects {
     ) -> Result<Progress, Errno> {
         let (part, len) = (row.part(index), row.object.block_bytes(&row.blocks).len() as u64);
         let mut verdict = None;
-        for server in map.groups.holders(part) {
+        // One that is down may keep its caller waiting, so it comes last.
+        let (up, down): (Vec<_>, Vec<_>) = map.groups.holders(part).partition(|&it| map.is_up(it));
+        for server in up.into_iter().chain(down) {
             let get =
                 || self.servers.at(map, server).get(Some(capability), part, row.blocks.clone());
             let progress = match self.call(server, len, get).await {
                 Ok(fragment) => return Ok(Progress::Got(fragment.bytes)),
-                Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt | Refusal::Io)) => {
-                    Progress::Bad
-                }
+                Err(Failure::Refused(Refusal::Missing | Refusal::Corrupt)) => Progress::Bad,
                 Err(Failure::Refused(Refusal::Denied)) => return Err(Errno::Io),
                 _ => Progress::Unknown,
             };

@@ -1,4 +1,4 @@
-//! A disk for tests and simulations, which can lose power, fill up, rot and be rolled back.
+//! A disk for tests and simulations, which can lose power, fill up, rot, die and be rolled back.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -9,8 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
 use shoal_proto::manager::Space;
+use tokio::time::sleep;
 
 use super::{Disk, File};
 
@@ -20,12 +22,22 @@ const PAGE: u64 = 4096;
 #[derive(Clone)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
+/// How a disk dies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Every call fails with `EIO`.
+    Errors,
+    /// No call returns.
+    Hang,
+}
+
 #[derive(Clone)]
 struct State {
     files: BTreeMap<String, Contents>,
     total_bytes: u64,
     latency: Duration,
     syncs: u64,
+    fault: Option<DiskFault>,
 }
 
 #[derive(Clone, Default)]
@@ -54,7 +66,8 @@ impl Contents {
 impl MemoryDisk {
     pub fn new(total_bytes: u64) -> Self {
         let latency = Duration::from_millis(1);
-        Self(Arc::new(Mutex::new(State { files: BTreeMap::new(), total_bytes, latency, syncs: 0 })))
+        let state = State { files: BTreeMap::new(), total_bytes, latency, syncs: 0, fault: None };
+        Self(Arc::new(Mutex::new(state)))
     }
 
     pub fn snapshot(&self) -> Self {
@@ -64,6 +77,10 @@ impl MemoryDisk {
     /// How long each job waits before it runs.
     pub fn set_latency(&self, latency: Duration) {
         self.0.lock().latency = latency;
+    }
+
+    pub fn set_fault(&self, fault: Option<DiskFault>) {
+        self.0.lock().fault = fault;
     }
 
     pub fn set_total_bytes(&self, total_bytes: u64) {
@@ -99,20 +116,32 @@ impl MemoryDisk {
     pub fn syncs(&self) -> u64 {
         self.0.lock().syncs
     }
+
+    fn working(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.0.lock();
+        if state.fault == Some(DiskFault::Errors) { Err(Errno::IO.into()) } else { Ok(state) }
+    }
 }
 
 impl Disk for MemoryDisk {
     fn execute(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
         let latency = self.0.lock().latency;
-        tokio::time::sleep(latency).map(|()| job()).boxed()
+        async move {
+            sleep(latency).await;
+            while self.0.lock().fault == Some(DiskFault::Hang) {
+                sleep(Duration::from_millis(100)).await;
+            }
+            job();
+        }
+        .boxed()
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.lock().files.keys().cloned().collect())
+        Ok(self.working()?.files.keys().cloned().collect())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.0.lock().files.insert(name.into(), Contents::default());
+        self.working()?.files.insert(name.into(), Contents::default());
         self.open(name)
     }
 
@@ -123,11 +152,11 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.lock().files.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+        self.working()?.files.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
     }
 
     fn space(&self) -> io::Result<Space> {
-        let total_bytes = self.0.lock().total_bytes;
+        let total_bytes = self.working()?.total_bytes;
         Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(self.used_bytes()) })
     }
 }
@@ -139,7 +168,7 @@ struct MemoryFile {
 
 impl MemoryFile {
     fn with<T>(&self, act: impl FnOnce(&mut Contents) -> T) -> io::Result<T> {
-        self.disk.0.lock().files.get_mut(&self.name).map(act).ok_or(ErrorKind::NotFound.into())
+        self.disk.working()?.files.get_mut(&self.name).map(act).ok_or(ErrorKind::NotFound.into())
     }
 }
 

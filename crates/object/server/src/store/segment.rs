@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{Disk, File};
 
-const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 const LABEL_BYTES: u64 = 64;
 const SUM_BYTES: u64 = 8;
 /// A segment takes no more batches once it is this long.

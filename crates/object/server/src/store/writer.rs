@@ -6,9 +6,9 @@ use shoal_proto::data::Fragment;
 use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::Store;
 use super::index::Freed;
 use super::segment::{self, BATCH_BYTES, Record, SEGMENT_BYTES, SegmentId};
+use super::{Store, is_full};
 use crate::disk::on_disk;
 
 pub(super) struct Put {
@@ -57,10 +57,7 @@ impl Writer {
             let id = head.id;
             let result = append(store, &mut head, &batch, &mut freed).await.map_err(|error| {
                 tracing::error!(segment = %id, %error, "cannot store fragments");
-                match error.kind() {
-                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::NoSpace,
-                    _ => Refusal::Io,
-                }
+                if is_full(&error) { Refusal::NoSpace } else { Refusal::Io }
             });
             batch.into_iter().for_each(|put| _ = put.done.send(result));
             // After a failed sync nobody can say what the file holds, so it is left for good.
@@ -76,7 +73,8 @@ impl Writer {
 
     /// The next batch. Puts for which there is no room are refused here.
     fn gather(&mut self, store: &Store, first: Put) -> Vec<Put> {
-        let room = store.space().free_bytes;
+        // A disk that cannot tell is not full: the write will find out what it is.
+        let room = store.space().map_or(u64::MAX, |space| space.free_bytes);
         let (mut batch, mut bytes) = (Vec::new(), 0);
         for put in [first].into_iter().chain(std::iter::from_fn(|| self.puts.try_recv().ok())) {
             if bytes + Record::bytes(&put.part) > room {
@@ -121,6 +119,7 @@ async fn append(
         Err(error) => Err(error),
     };
     if synced.is_ok() {
+        store.probe.note_write();
         let mut index = store.index.lock();
         head.records[earlier..].iter().for_each(|&record| index.insert(id, record, freed));
     } else {

@@ -132,16 +132,17 @@ impl Verdict {
     fn new(status: Status, blockers: Vec<Blocker>) -> Self {
         let name = |&id: &NodeId| status.name(id);
         let Status { sessions, servers, shards, problems, .. } = status.clone();
-        let server = |ServerStatus { id, node, has_answered, space, holds, .. }| Server {
-            state: state(&node, has_answered, holds),
-            name: node.name,
-            role: node.role,
-            address: node.address,
-            domain: node.domain,
-            leads: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
-            holds,
-            free_bytes: space.free_bytes,
-        };
+        let server =
+            |ServerStatus { id, node, has_answered, space, disk_fault, holds, .. }| Server {
+                state: disk_fault.map_or(state(&node, has_answered, holds), |_| "disk failed"),
+                name: node.name,
+                role: node.role,
+                address: node.address,
+                domain: node.domain,
+                leads: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
+                holds,
+                free_bytes: space.free_bytes,
+            };
         let servers = servers.into_iter().map(server).collect();
         let shards = (0..).zip(&shards).map(|(number, shard)| Shard {
             shard: ShardId(number),

@@ -126,11 +126,13 @@ fn servers_that_were_written_off_together_bring_their_data_back() {
         eventually("written off", PATIENCE, is_taken);
     }
     eventually("the heirs have all positions, and report the loss", PATIENCE, || {
-        let status = outcome(&cluster, "status").0;
-        let mut servers = status["servers"].as_array().unwrap().iter();
-        servers.all(|it| !away.iter().any(|&away| it["name"] == away) || it["holds"] == 0)
-            && status["problems"].to_string().contains("cannot rebuild")
+        let map = User::of(&cluster).client.map();
+        let is_heir = |owner| !away.contains(&&*map.nodes[owner].name);
+        map.groups.list.iter().all(|it| it.catching_up == 0 && it.owners.iter().all(is_heir))
+            && outcome(&cluster, "status").0["problems"].to_string().contains("cannot rebuild")
     });
+    let forgotten = cluster.shoal("server forget object0").output().unwrap();
+    assert!(!forgotten.status.success(), "its copies have no replacement");
     cluster.up();
     assert_whole_once_healthy(&cluster);
     check_files(&cluster, 0..18);

@@ -1,0 +1,106 @@
+//! Finds the objects of which no owner knows any more, by asking the shards what files refer to.
+//!
+//! A survey compares owners with each other, so it is blind to an object that was only on servers
+//! which are all away, emptied or rolled back. The managers call for an audit where that may be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use shoal_erasure::Failure;
+use shoal_proto::data::{GroupId, Object};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::{Answer, Query, Row, Table};
+use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
+use shoal_proto::{NodeId, ShardId};
+use shoal_session::Session;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::collect::{PATIENCE, ask};
+use crate::server::Server;
+
+const PAUSE: Duration = Duration::from_millis(250);
+/// An audit is repeated while an object is lost. It rests this many times as long as it took, so
+/// that it does not keep the shards busy.
+const REST_FACTOR: u32 = 4;
+/// Enough that each of thousands of owners is asked about many at a time.
+const BATCH_OBJECTS: usize = 1 << 16;
+const REQUEST_PARTS: usize = 1024;
+const OWNERS_AT_ONCE: usize = 64;
+
+/// Returns when the session has ended.
+pub async fn run(server: &Server, session: &Session) {
+    while !session.is_ended() {
+        let (began, due) = (Instant::now(), server.duties.lock().due_audits());
+        for shard in due {
+            if let Some(audit) = audit(server, session, shard).await {
+                server.duties.lock().note_audit(audit);
+            }
+        }
+        sleep(PAUSE + began.elapsed() * REST_FACTOR).await;
+    }
+}
+
+/// Returns `None` if the shard does not answer.
+async fn audit(server: &Server, session: &Session, shard: ShardId) -> Option<Audit> {
+    let map = server.map()?;
+    let is_in_doubt = |object: &Object| {
+        let group = map.groups.get(object.placement.group);
+        object.is_well_formed() && group.is_some_and(|group| group.unaudited_since.is_some())
+    };
+    let (mut batch, mut failed, mut after) = (Vec::new(), BTreeSet::new(), None);
+    loop {
+        let scan = Query::Scan { table: Table::Objects, after };
+        let Answer::Rows { rows, next } = ask(session, shard, scan).await? else { return None };
+        batch.extend(rows.into_iter().filter_map(|row| match row {
+            Row::Object(object) if is_in_doubt(&object) => Some(object),
+            _ => None,
+        }));
+        if next.is_none() || batch.len() >= BATCH_OBJECTS {
+            failed.extend(incomplete_groups(server, &map, std::mem::take(&mut batch)).await);
+        }
+        if next.is_none() {
+            return Some(Audit { shard, epoch: map.epoch, failed });
+        }
+        after = next;
+    }
+}
+
+async fn incomplete_groups(
+    server: &Server,
+    map: &ClusterMap,
+    objects: Vec<Object>,
+) -> BTreeSet<GroupId> {
+    let mut by_owner = BTreeMap::<Option<NodeId>, Vec<Part>>::new();
+    for part in objects.into_iter().flat_map(Part::all) {
+        by_owner.entry(map.groups.owner(part).filter(|&it| map.is_up(it))).or_default().push(part);
+    }
+    let unconfirmed = stream::iter(by_owner).map(async |(owner, parts)| {
+        let Some(owner) = owner.map(|owner| server.peers.at(map, owner)) else { return parts };
+        let mut lacking = Vec::new();
+        for some in parts.chunks(REQUEST_PARTS) {
+            let Ok(Ok(more)) = timeout(PATIENCE, mend_lacking(owner, some)).await else {
+                return parts;
+            };
+            lacking.extend(more);
+        }
+        lacking
+    });
+    let unconfirmed = unconfirmed.buffer_unordered(OWNERS_AT_ONCE).flat_map(stream::iter);
+    unconfirmed.map(|part| part.group()).collect().await
+}
+
+/// Returns those of `parts` that their owner lacks, and has now been told to rebuild.
+async fn mend_lacking(
+    owner: shoal_erasure::Server<'_>,
+    parts: &[Part],
+) -> Result<Vec<Part>, Failure> {
+    let inspect = Request::Inspect { parts: parts.to_vec(), depth: Depth::Index };
+    let held: BTreeSet<_> = owner.list(&inspect).await?.0.into_iter().map(Cursor::from).collect();
+    let lacking: Vec<_> =
+        parts.iter().copied().filter(|&part| !held.contains(&part.into())).collect();
+    if !lacking.is_empty() {
+        owner.tell(&Request::Mend { capability: None, parts: lacking.clone() }).await?;
+    }
+    Ok(lacking)
+}

@@ -1,0 +1,215 @@
+//! More object servers fail than the redundancy covers, or a disk dies under a running server.
+
+use shoal_client::{Client, OpenFlags};
+use shoal_object::DiskFault;
+use shoal_proto::Caller;
+use shoal_proto::manager::Status;
+use shoal_proto::map::Role;
+
+use crate::cluster::Cluster;
+use crate::panics;
+use crate::server::Drive;
+use crate::user::User;
+use crate::world::{Host, Millis};
+
+const SERVERS: usize = 8;
+const FILES: u8 = 24;
+/// Long enough for the managers to give a silent server's positions to others.
+const WRITTEN_OFF: Millis = 80_000;
+
+/// Every other file is stored as copies, which a few servers can take with them without a trace.
+fn contents(number: u8) -> Vec<u8> {
+    vec![number; if number.is_multiple_of(2) { 70_000 } else { 600_000 }]
+}
+
+/// Tells `story` of clusters whose files are spread over all their object servers. The first three
+/// of those have all the copies of the first file.
+fn tell(story: impl Fn(&mut Cluster, &[Host])) {
+    for seed in 0..2 {
+        let outcome = panics::catch(|| {
+            let mut cluster = Cluster::boot(seed);
+            while cluster.hosts_of(Some(Role::Object)).len() < SERVERS {
+                cluster.add_server(Role::Object);
+            }
+            await_health(&mut cluster, 60_000);
+            as_new_client(&mut cluster, async |client| save(client, 0).await);
+            let mut servers = cluster.hosts_of(Some(Role::Object));
+            servers.sort_by_key(|host| cluster.servers[host].drive.fragment_bytes() < 70_000);
+            for number in 1..FILES {
+                as_new_client(&mut cluster, async move |client| save(client, number).await);
+            }
+            story(&mut cluster, &servers);
+        });
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+}
+
+/// Each session starts in another placement group, and has nothing cached.
+#[track_caller]
+fn as_new_client<T: 'static>(
+    cluster: &mut Cluster,
+    errand: impl AsyncFnOnce(&Client) -> T + 'static,
+) -> T {
+    let host = cluster.clients[0];
+    let result = User::start(cluster, host).run(cluster, errand);
+    cluster.kill(host);
+    result
+}
+
+async fn save(client: &Client, number: u8) {
+    let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
+    let file = client.paths(&root).open(format!("/{number}"), flags).await.unwrap();
+    file.write(0, &contents(number)).await.unwrap();
+    file.close().await.unwrap();
+}
+
+async fn read_all(client: &Client) {
+    let root = Caller::root();
+    let reads = (0..FILES).map(async |number| {
+        let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
+        let bytes = contents(number);
+        assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
+    });
+    futures_util::future::join_all(reads).await;
+}
+
+fn status(cluster: &mut Cluster) -> Status {
+    as_new_client(cluster, async |client| client.session().managers().status().await.unwrap())
+}
+
+#[track_caller]
+fn await_health(cluster: &mut Cluster, limit: Millis) {
+    let deadline = cluster.world.now() + limit;
+    while let [problem, ..] = &status(cluster).problems[..] {
+        assert!(cluster.world.now() < deadline, "{problem}");
+        cluster.world.run_for(500);
+    }
+}
+
+#[track_caller]
+fn assert_unhealthy_for(cluster: &mut Cluster, span: Millis) {
+    let end = cluster.world.now() + span;
+    while cluster.world.now() < end {
+        assert_ne!(status(cluster).problems, [""; 0]);
+        cluster.world.run_for(500);
+    }
+}
+
+/// Every file can be read without these servers.
+#[track_caller]
+fn assert_survives(cluster: &mut Cluster, lost: &[Host]) {
+    lost.iter().for_each(|&host| cluster.kill(host));
+    as_new_client(cluster, read_all);
+}
+
+fn restart_on(cluster: &mut Cluster, host: Host, drive: Drive) {
+    cluster.kill(host);
+    cluster.servers.get_mut(&host).unwrap().drive = drive;
+    cluster.start(host);
+}
+
+/// Three servers die, and others take all their positions.
+fn write_off(cluster: &mut Cluster, rack: &[Host]) {
+    rack.iter().for_each(|&host| cluster.kill(host));
+    cluster.world.run_for(10_000);
+    rack.iter().for_each(|_| cluster.add_server(Role::Object));
+    cluster.world.run_for(WRITTEN_OFF);
+}
+
+#[test]
+fn a_rack_that_was_written_off_is_read_from_as_soon_as_it_is_back() {
+    tell(|cluster, servers| {
+        let rack = &servers[..3];
+        write_off(cluster, rack);
+        // So that it cannot hand anything over yet.
+        let mut others = cluster.hosts_of(Some(Role::Object));
+        others.retain(|host| !rack.contains(host));
+        cluster.part(rack, &others);
+        rack.iter().for_each(|&host| cluster.start(host));
+        as_new_client(cluster, read_all);
+
+        cluster.reunite(rack, &others);
+        await_health(cluster, 60_000);
+        assert_survives(cluster, &servers[3..5]);
+    });
+}
+
+#[test]
+fn the_one_server_of_a_rack_that_returns_makes_every_object_whole() {
+    tell(|cluster, servers| {
+        write_off(cluster, &servers[..3]);
+        assert_unhealthy_for(cluster, 5000);
+        cluster.start(servers[0]);
+        await_health(cluster, 60_000);
+        assert_survives(cluster, &[servers[0], servers[3]]);
+    });
+}
+
+#[test]
+fn emptied_servers_are_not_healthy_until_the_lost_files_are_deleted() {
+    tell(|cluster, servers| {
+        servers.iter().for_each(|&host| restart_on(cluster, host, Drive::empty()));
+        assert_unhealthy_for(cluster, 20_000);
+        // Nor does a rolling restart make them forget.
+        for &host in servers {
+            restart_on(cluster, host, Drive::empty());
+            assert_unhealthy_for(cluster, 3000);
+        }
+        as_new_client(cluster, async |client| {
+            for number in 0..FILES {
+                client.paths(&Caller::root()).unlink(format!("/{number}")).await.unwrap();
+            }
+        });
+        await_health(cluster, 120_000);
+    });
+}
+
+#[test]
+fn servers_that_are_all_on_old_disks_are_not_healthy() {
+    tell(|cluster, servers| {
+        let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
+        let old: Vec<_> = servers.iter().map(copy).collect();
+        as_new_client(cluster, async |client| save(client, FILES).await);
+        servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
+        assert_unhealthy_for(cluster, 20_000);
+    });
+}
+
+fn an_idle_disk_is_named_and_rebuilt_elsewhere(fault: DiskFault) {
+    tell(|cluster, servers| {
+        cluster.servers[&servers[0]].drive.set_fragments_fault(Some(fault));
+        cluster.world.run_for(50_000);
+        let problems = status(cluster).problems.join("; ");
+        let name = cluster.world.name(servers[0]);
+        assert!(problems.contains(name) && problems.contains("failed disk"), "{problems}");
+        await_health(cluster, 120_000);
+        assert_survives(cluster, &servers[..3]);
+    });
+}
+
+#[test]
+fn an_idle_disk_that_gives_errors_is_named_and_rebuilt_elsewhere() {
+    an_idle_disk_is_named_and_rebuilt_elsewhere(DiskFault::Errors);
+}
+
+#[test]
+fn an_idle_disk_that_hangs_is_named_and_rebuilt_elsewhere() {
+    an_idle_disk_is_named_and_rebuilt_elsewhere(DiskFault::Hang);
+}
+
+#[test]
+fn reads_wait_for_disks_whose_errors_pass() {
+    tell(|cluster, servers| {
+        let set_fault = |cluster: &Cluster, fault| {
+            servers.iter().for_each(|it| cluster.servers[it].drive.set_fragments_fault(fault));
+        };
+        let host = cluster.clients[1];
+        let reader = User::start(cluster, host);
+        set_fault(cluster, Some(DiskFault::Errors));
+        let mut reading = reader.begin(read_all);
+        cluster.world.run_for(20_000);
+        set_fault(cluster, None);
+        assert!(cluster.world.run_until(15_000, || reading.try_recv().is_ok()), "it has stalled");
+        await_health(cluster, 60_000);
+    });
+}
