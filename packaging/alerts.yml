@@ -40,6 +40,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.server }} has failed" }
 
+      - alert: ShoalCorruptFrames
+        expr: increase(shoal_corrupt_frames_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.server }} receives corrupted messages" }
+
       - alert: ShoalDiskFilling
         expr: shoal_disk_free_bytes / shoal_disk_total_bytes < 0.1
         for: 5m

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use shoal_config::{ClusterId, NodeConfig, ServerKeys};
 use shoal_object::{Disk, MemoryDisk};
 use shoal_proto::meta::Refusal;
@@ -66,10 +66,8 @@ pub fn port(input: &[u8]) {
             bytes.extend(input);
         } else {
             for frame in input.chunks(usize::from(*shape)) {
-                bytes.put_u32_le(frame.len() as u32);
                 // Most of them are then of a kind that exists.
-                bytes.put_u8(frame[0] % 7);
-                bytes.extend(&frame[1..]);
+                bytes.extend(shoal_rpc::framed(&[&[frame[0] % 7], &frame[1..]].concat()));
             }
         }
         for piece in bytes.chunks(usize::from(*door) + 1) {

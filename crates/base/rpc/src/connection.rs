@@ -15,11 +15,11 @@ use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::env::Counted;
-use crate::frame::{ALIVE, Inbox, PING};
+use crate::frame::{ALIVE, Corrupt, Header, Inbox, PING};
 use crate::liveness::{self, Activity, Liveness, TICK, Verdict};
 use crate::seats::Seat;
 use crate::{
-    DialError, Endpoint, Frames, Identity, Lane, Outbox, Rejection, Stream, Target, handshake,
+    DialError, Endpoint, Frames, Identity, Lane, Outbox, Rejection, Stream, Target, handshake, tls,
 };
 
 /// The most pieces handed to one write.
@@ -29,7 +29,9 @@ const WRITE_CHUNKS: usize = 128;
 #[derive(Debug, thiserror::Error)]
 pub enum Closed {
     #[error("the connection broke: {0}")]
-    Io(#[from] io::Error),
+    Io(#[source] io::Error),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
     #[error("the peer has fallen silent")]
     Silent,
     #[error("the peer announced a frame of {0} bytes")]
@@ -38,6 +40,12 @@ pub enum Closed {
     Malformed(#[from] Malformed),
     #[error("the connection was no longer needed")]
     Dismissed,
+}
+
+impl From<io::Error> for Closed {
+    fn from(error: io::Error) -> Self {
+        if tls::is_corruption(&error) { Corrupt::found().into() } else { Self::Io(error) }
+    }
 }
 
 /// Nothing is written, and no sign of life given, except while [`Self::receive`] or
@@ -308,7 +316,8 @@ impl Wire {
     /// Bytes that are already on their way say as much as any signal.
     fn signal(&mut self, signal: u32) {
         if self.writing.is_empty() {
-            self.writing.push_back(Bytes::copy_from_slice(&signal.to_le_bytes()));
+            let header = Header { length: signal, checksum: 0 };
+            self.writing.push_back(Bytes::copy_from_slice(&header.encode()));
         }
     }
 

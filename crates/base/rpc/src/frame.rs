@@ -1,7 +1,10 @@
 //! Cutting a stream of bytes into frames.
 //!
-//! A frame is its length, as four little-endian bytes, then a head and a payload. Two lengths are
-//! signals with nothing behind them: [`ALIVE`] and [`PING`].
+//! A frame is a [`Header`], then a head and a payload. Two lengths in a header are signals with
+//! nothing behind them: [`ALIVE`] and [`PING`].
+//!
+//! No byte is acted on before its CRC-32 is checked. A mismatch ends the connection, which every
+//! sender must be ready for anyway, so corruption needs no recovery of its own.
 
 use std::cell::RefCell;
 use std::io;
@@ -19,7 +22,7 @@ use crate::{BoxFuture, Closed, Stream};
 
 /// Room for a payload of 16 MiB, with plenty to spare for what describes it.
 pub const MAX_FRAME_BYTES: usize = 20 << 20;
-pub(crate) const LENGTH_BYTES: usize = 4;
+pub(crate) const HEADER_BYTES: usize = 12;
 /// Says only that its sender is there.
 pub(crate) const ALIVE: u32 = 0;
 /// Asks for an [`ALIVE`].
@@ -30,6 +33,55 @@ const SCRATCH_BYTES: usize = 64 << 10;
 thread_local! {
     /// Shared by all the connections of a thread, so that an idle one holds no buffer.
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]);
+}
+
+/// Three little-endian words: these two, and their own checksum. With only one checksum, at the end,
+/// a corrupt length would have the reader wait for bytes that never come.
+pub(crate) struct Header {
+    pub length: u32,
+    /// Of the head and the payload.
+    pub checksum: u32,
+}
+
+impl Header {
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let fields = [self.length, self.checksum].map(u32::to_le_bytes);
+        let words = [fields[0], fields[1], crc32fast::hash(fields.as_flattened()).to_le_bytes()];
+        words.as_flattened().try_into().expect("a header is three words")
+    }
+
+    fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Self, Corrupt> {
+        let mut words = &bytes[..];
+        let header = Self { length: words.get_u32_le(), checksum: words.get_u32_le() };
+        if header.encode() == *bytes { Ok(header) } else { Err(Corrupt::found()) }
+    }
+
+    fn verify(&self, body: &[u8]) -> Result<(), Corrupt> {
+        if crc32fast::hash(body) == self.checksum { Ok(()) } else { Err(Corrupt::found()) }
+    }
+}
+
+/// Bytes have changed between their sender and here. Trying again is all that it takes.
+#[derive(Debug, thiserror::Error)]
+#[error("a message was corrupted on its way")]
+pub struct Corrupt(());
+
+impl Corrupt {
+    /// The only way to make one, so that each is counted.
+    pub(crate) fn found() -> Self {
+        Self::counter().increment(1);
+        Self(())
+    }
+
+    pub(crate) fn counter() -> metrics::Counter {
+        metrics::counter!("shoal_corrupt_frames_total")
+    }
+}
+
+/// `body` as it travels, for tests that write to a socket themselves.
+pub fn framed(body: &[u8]) -> Vec<u8> {
+    let header = Header { length: body.len() as u32, checksum: crc32fast::hash(body) };
+    [&header.encode(), body].concat()
 }
 
 /// One message, not yet decoded.
@@ -44,7 +96,7 @@ impl Frame {
     }
 }
 
-/// The whole frames that one read brought.
+/// The whole frames that one read brought, all verified.
 pub struct Frames {
     bytes: Bytes,
     pub(crate) has_ping: bool,
@@ -57,7 +109,9 @@ impl Iterator for Frames {
 
     fn next(&mut self) -> Option<Frame> {
         loop {
-            match self.bytes.try_get_u32_le().ok()? {
+            let length = self.bytes.try_get_u32_le().ok()?;
+            self.bytes.advance(HEADER_BYTES - size_of_val(&length));
+            match length {
                 ALIVE | PING => {}
                 length => return Some(Frame(self.bytes.split_to(length as usize))),
             }
@@ -112,6 +166,8 @@ impl Inbox {
             if read < missing {
                 return Poll::Ready(Ok(None));
             }
+            let (header, body) = self.partial.split_first_chunk().expect("its header came first");
+            Header::decode(header)?.verify(body)?;
             let (bytes, permit) = (std::mem::take(&mut self.partial).into(), permit.take());
             self.state = State::Small;
             return Poll::Ready(Ok(Some(Frames { bytes, has_ping: false, permit })));
@@ -128,20 +184,21 @@ impl Inbox {
     fn cut(&mut self, read: &[u8]) -> Result<Option<Frames>, Closed> {
         self.partial.extend_from_slice(read);
         let (mut whole, mut has_ping) = (0, false);
-        while let Some(length) = self.partial[whole..].first_chunk() {
-            let length = u32::from_le_bytes(*length);
-            has_ping |= length == PING;
-            let length = if length == PING { 0 } else { length as usize };
+        while let Some((header, rest)) = self.partial[whole..].split_first_chunk() {
+            let header = Header::decode(header)?;
+            has_ping |= header.length == PING;
+            let length = if header.length == PING { 0 } else { header.length as usize };
             if length > MAX_FRAME_BYTES {
                 return Err(Closed::Oversized(length));
             }
-            let end = LENGTH_BYTES + length;
-            if whole + end > self.partial.len() {
+            let end = HEADER_BYTES + length;
+            let Some(body) = rest.get(..length) else {
                 if length > SCRATCH_BYTES {
                     self.expect_large(end);
                 }
                 break;
-            }
+            };
+            header.verify(body)?;
             whole += end;
         }
         if whole == 0 {

@@ -7,7 +7,8 @@
 //!
 //! A proof is a keyed hash of all that was said and of which end gives it, so none can be replayed
 //! or reflected. Each message starts with the protocol's name and version, in a form that is fixed
-//! for good.
+//! for good, and ends with a checksum. The proofs would catch corruption too, but would take it for a
+//! wrong key, and a dialer does not try again after that.
 
 use std::io;
 
@@ -20,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::keyring::Keys;
 use crate::tls::{self, Binding};
 use crate::turnstile::Turnstile;
-use crate::{Endpoint, Identity, Lane, Stream};
+use crate::{Corrupt, Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
 /// Of all that is sent on any lane. It rises whenever an encoded type changes.
@@ -30,7 +31,9 @@ const VERSION: u16 = 8;
 #[derive(Debug, thiserror::Error)]
 pub enum DialError {
     #[error("{0}")]
-    Io(#[from] io::Error),
+    Io(#[source] io::Error),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
     #[error("it does not answer")]
     Silent,
     #[error("it does not speak Shoal's protocol")]
@@ -43,10 +46,19 @@ pub enum DialError {
     Unproven,
 }
 
+impl From<io::Error> for DialError {
+    fn from(error: io::Error) -> Self {
+        if tls::is_corruption(&error) { Corrupt::found().into() } else { Self::Io(error) }
+    }
+}
+
 impl DialError {
     /// Whether only an operator can put it right.
     pub fn is_misconfiguration(&self) -> bool {
-        !matches!(self, Self::Io(_) | Self::Silent | Self::Rejected(Rejection::NotServed))
+        !matches!(
+            self,
+            Self::Io(_) | Self::Corrupt(_) | Self::Silent | Self::Rejected(Rejection::NotServed)
+        )
     }
 }
 
@@ -252,7 +264,8 @@ pub fn lead_in() -> Vec<u8> {
 
 /// A length of one byte bounds what a stranger can make us hold.
 pub(crate) async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
-    let body = codec::encode(message);
+    let mut body = codec::encode(message);
+    body.extend(checksum(&body));
     let length = u8::try_from(body.len()).expect("handshake messages are short");
     stream.write_all(&[lead_in(), vec![length], body].concat()).await?;
     stream.flush().await
@@ -262,13 +275,25 @@ pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Res
     let mut preamble = [0; 8];
     stream.read_exact(&mut preamble).await?;
     let [magic @ .., low, high, length] = preamble;
-    if magic != MAGIC {
-        return Err(DialError::Garbled);
+    match magic.iter().zip(&MAGIC).filter(|(theirs, ours)| theirs != ours).count() {
+        0 => {}
+        // Another protocol would not come so close.
+        1 => return Err(Corrupt::found().into()),
+        _ => return Err(DialError::Garbled),
     }
     let mut body = vec![0; length.into()];
     stream.read_exact(&mut body).await?;
-    match u16::from_le_bytes([low, high]) {
-        VERSION => codec::decode(&body).map_err(|_| DialError::Garbled),
-        other => Err(DialError::Version(other)),
+    let verified = body.split_last_chunk().filter(|(message, sum)| checksum(message) == **sum);
+    match (u16::from_le_bytes([low, high]), verified) {
+        (VERSION, Some((message, _))) => codec::decode(message).map_err(|_| DialError::Garbled),
+        (VERSION, None) | (_, Some(_)) => Err(Corrupt::found().into()),
+        (other, None) => Err(DialError::Version(other)),
     }
+}
+
+/// It depends on our version, so it tells a peer of another from a version that was corrupted.
+fn checksum(message: &[u8]) -> [u8; 4] {
+    let mut checksum = crc32fast::Hasher::new_with_initial(VERSION.into());
+    checksum.update(message);
+    checksum.finalize().to_le_bytes()
 }

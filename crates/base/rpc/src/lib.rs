@@ -32,7 +32,7 @@ pub use call::{CallError, Remote};
 pub use connection::{Closed, Connection};
 pub use endpoint::{Endpoint, Identity, Lane, Target};
 pub use env::{Accept, Backoff, BoxFuture, Clock, Env, Net, Stream};
-pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
+pub use frame::{Corrupt, Frame, Frames, MAX_FRAME_BYTES, framed};
 pub use handshake::{DialError, Rejection, lead_in};
 pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};

@@ -15,7 +15,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::env::Counted;
-use crate::frame::Inbox;
+use crate::frame::{Corrupt, Inbox};
 use crate::handshake::Admitted;
 use crate::seats::{SWEEP_PERIOD, Seat, Seats};
 use crate::turnstile::Turnstile;
@@ -54,6 +54,8 @@ impl Endpoint {
     pub fn listen(&self, address: SocketAddr) -> Result<Listener, ListenError> {
         let socket = self.env().net().listen(address);
         let socket = socket.map_err(|cause| ListenError { address, cause })?;
+        // A series that begins with its first event shows no increase to alert on.
+        Corrupt::counter().increment(0);
         let lanes = Lanes::default();
         let task = tokio::spawn(accept(self.clone(), socket, lanes.clone()));
         Ok(Listener { lanes, _task: AbortOnDropHandle::new(task) })
@@ -153,7 +155,8 @@ impl Incoming {
                     let Some(connection) = connection else { return };
                     let (peer, work) = (connection.peer(), Box::pin(attend(connection)));
                     tasks.spawn(async move {
-                        if let Err(error @ (Closed::Malformed(_) | Closed::Oversized(_))) = work.await {
+                        use Closed::{Corrupt, Malformed, Oversized};
+                        if let Err(error @ (Corrupt(_) | Malformed(_) | Oversized(_))) = work.await {
                             tracing::warn!(?peer, %error, "closed a connection");
                         }
                     });

@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::{mem, slice};
 
 use bytes::Bytes;
+use crc32fast::Hasher;
 use parking_lot::Mutex;
 use serde::Serialize;
 use shoal_proto::codec;
@@ -13,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::connection::Wire;
-use crate::frame::{LENGTH_BYTES, MAX_FRAME_BYTES};
+use crate::frame::{HEADER_BYTES, Header, MAX_FRAME_BYTES};
 
 /// A payload up to this long is cheaper to copy than to pass to the kernel apart.
 const COPIED_BYTES: usize = 2048;
@@ -56,6 +57,20 @@ struct Queue {
     wire: Weak<Mutex<Wire>>,
 }
 
+/// A payload and its checksum, which is too much work to do under the queue's lock.
+struct Payload<'a> {
+    parts: &'a [Bytes],
+    checksum: Hasher,
+}
+
+impl<'a> Payload<'a> {
+    fn new(parts: &'a [Bytes]) -> Self {
+        let mut checksum = Hasher::new();
+        parts.iter().for_each(|part| checksum.update(part));
+        Self { parts, checksum }
+    }
+}
+
 impl Queue {
     fn seal_tail(&mut self) {
         if !self.tail.is_empty() {
@@ -63,7 +78,7 @@ impl Queue {
         }
     }
 
-    fn append(&mut self, head: &impl Serialize, payload: &[Bytes]) -> Result<(), Unsent> {
+    fn append(&mut self, head: &impl Serialize, payload: &Payload<'_>) -> Result<(), Unsent> {
         if self.is_closed {
             return Err(Unsent::Closed);
         }
@@ -72,18 +87,23 @@ impl Queue {
         }
         let start = self.tail.len();
         self.tail.reserve(128);
-        self.tail.extend([0; LENGTH_BYTES]);
+        self.tail.extend([0; HEADER_BYTES]);
         codec::encode_into(head, &mut self.tail);
-        let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
-        let length = self.tail.len() - start - LENGTH_BYTES + payload_bytes;
+        let payload_bytes: usize = payload.parts.iter().map(Bytes::len).sum();
+        let length = self.tail.len() - start - HEADER_BYTES + payload_bytes;
         assert!(length > 0, "an empty frame would be taken for a sign of life");
         if length > MAX_FRAME_BYTES {
             self.tail.truncate(start);
             return Err(Unsent::TooLarge);
         }
-        self.tail[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-        self.bytes += LENGTH_BYTES + length;
-        for part in payload {
+        let (room, head) = self.tail[start..].split_at_mut(HEADER_BYTES);
+        let mut checksum = Hasher::new();
+        checksum.update(head);
+        checksum.combine(&payload.checksum);
+        let header = Header { length: length as u32, checksum: checksum.finalize() };
+        room.copy_from_slice(&header.encode());
+        self.bytes += HEADER_BYTES + length;
+        for part in payload.parts {
             if part.len() <= COPIED_BYTES {
                 self.tail.extend_from_slice(part);
             } else {
@@ -120,6 +140,10 @@ impl Outbox {
 
     /// As [`Self::send`], for a payload that is in several places. It arrives as one.
     pub fn send_parts(&self, head: &impl Serialize, payload: &[Bytes]) -> Result<(), Unsent> {
+        self.send_payload(head, &Payload::new(payload))
+    }
+
+    fn send_payload(&self, head: &impl Serialize, payload: &Payload<'_>) -> Result<(), Unsent> {
         self.0.queue.lock().append(head, payload)?;
         self.flush();
         Ok(())
@@ -131,8 +155,9 @@ impl Outbox {
         head: &impl Serialize,
         payload: &Bytes,
     ) -> Result<(), Unsent> {
+        let payload = Payload::new(slice::from_ref(payload));
         loop {
-            match self.send(head, payload) {
+            match self.send_payload(head, &payload) {
                 Err(Unsent::Full) => self.ready().await,
                 done => return done,
             }
@@ -141,7 +166,8 @@ impl Outbox {
 
     /// Queues a frame that stays until the next [`Self::flush`] or [`Self::send`].
     pub fn hold(&self, head: &impl Serialize, payload: &Bytes) -> Result<(), Unsent> {
-        self.0.queue.lock().append(head, slice::from_ref(payload))
+        let payload = Payload::new(slice::from_ref(payload));
+        self.0.queue.lock().append(head, &payload)
     }
 
     pub fn flush(&self) {

@@ -79,6 +79,13 @@ impl Stream for TlsStream<Box<dyn Stream>> {
     }
 }
 
+/// Whether TLS has refused a record, and so kept it from the frames' own checksums.
+pub fn is_corruption(error: &io::Error) -> bool {
+    use rustls::Error::{DecryptError, InvalidMessage};
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(DecryptError | InvalidMessage(_)))
+}
+
 fn binding<Side>(session: &ConnectionCommon<Side>) -> io::Result<Binding> {
     session
         .export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)

@@ -3,14 +3,15 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use super::*;
+use crate::frame::Header;
 use crate::handshake::{self, Challenge, End, Greeting, Hello, Transcript};
 use crate::keyring::{Keyring, Keys};
 use crate::tls;
 
 const ATTACKER: u8 = 66;
 const VICTIM: u8 = 2;
-/// A whole frame: call 0, with no delay and no payload.
-const CALL: &[u8] = &[3, 0, 0, 0, 0, 0, 0];
+/// Call 0, with no delay and no payload.
+const CALL: &[u8] = &[0, 0, 0];
 
 async fn connect(world: &World) -> Box<dyn Stream> {
     world.env(ATTACKER).net().connect(&address(SERVER).to_string()).await.unwrap()
@@ -91,7 +92,7 @@ async fn a_peer_that_knows_all_but_the_key_gets_nowhere() {
     };
 
     handshake::send(&mut *stream, theirs.first_chunk::<32>().unwrap()).await.unwrap();
-    assert!(is_thrown_out(stream, CALL).await);
+    assert!(is_thrown_out(stream, &framed(CALL)).await);
     assert_eq!(world.served(), []);
 }
 
@@ -111,9 +112,9 @@ async fn a_client_can_pose_neither_as_a_server_nor_as_another_session() {
         (other, Lane::Object, None),
     ] {
         let stream = pose_as(&world, identity, lane, secret).await;
-        assert!(is_thrown_out(stream, CALL).await, "{identity:?} was let into {lane:?}");
+        assert!(is_thrown_out(stream, &framed(CALL)).await, "{identity:?} was let into {lane:?}");
     }
-    assert!(!is_thrown_out(pose_as(&world, own, Lane::Object, secret).await, CALL).await);
+    assert!(!is_thrown_out(pose_as(&world, own, Lane::Object, secret).await, &framed(CALL)).await);
     assert_eq!(world.served(), [own]);
 }
 
@@ -145,7 +146,7 @@ async fn a_replayed_handshake_gets_nowhere() {
         _ = copy_bidirectional(&mut tapped, &mut server) => panic!("the call was cut short"),
         call = call => call.unwrap().unwrap(),
     }
-    assert!(recording.ends_with(CALL));
+    assert!(recording.ends_with(&framed(CALL)));
 
     assert!(is_thrown_out(connect(&world).await, &recording).await);
     assert_eq!(world.served().len(), 1);
@@ -179,8 +180,8 @@ async fn a_malformed_frame_ends_only_its_own_connection() {
     let (_server, honest) = (world.echo(), remote(&world.guest(2)));
     ping(&honest).await.unwrap();
 
-    let (undecodable, oversized) = (&[1, 0, 0, 0, 0xff][..], &[0, 0, 0, 0x7f][..]);
-    for frame in [undecodable, oversized] {
+    let (undecodable, oversized) = (framed(&[0xff]), Header { length: 0x7f00_0000, checksum: 0 });
+    for frame in [&undecodable[..], &oversized.encode()] {
         assert!(
             is_thrown_out(pose_as(&world, Identity::Guest, Lane::Object, None).await, frame).await
         );
@@ -194,7 +195,8 @@ async fn large_frames_that_never_end_hold_up_others_only_for_a_while() {
     let (_server, honest, mut stalled) = (world.echo(), remote(&world.guest(2)), Vec::new());
     for _ in 0..30 {
         let mut stream = pose_as(&world, Identity::Guest, Lane::Object, None).await;
-        stream.write_all(&(MAX_FRAME_BYTES as u32).to_le_bytes()).await.unwrap();
+        let header = Header { length: MAX_FRAME_BYTES as u32, checksum: 0 };
+        stream.write_all(&header.encode()).await.unwrap();
         stalled.push(stream);
     }
     sleep(Duration::from_millis(10)).await;
@@ -252,5 +254,5 @@ async fn revoking_a_key_shuts_out_those_who_were_not_given_the_next() {
     sleep(Duration::from_secs(2)).await;
     ping(&trusted).await.unwrap();
     assert!(ping(&thief).await.unwrap_err().to_string().contains("revoked"));
-    assert!(is_thrown_out(held_open, CALL).await);
+    assert!(is_thrown_out(held_open, &framed(CALL)).await);
 }
