@@ -40,6 +40,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.server }} has failed" }
 
+      - alert: ShoalReplicasDiverged
+        expr: increase(shoal_divergences_total[1h]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.server }} and another replica had different state" }
+
       - alert: ShoalCorruptFrames
         expr: increase(shoal_corrupt_frames_total[1h]) > 0
         labels: { severity: warning }

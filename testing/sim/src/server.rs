@@ -193,7 +193,7 @@ impl Platform for Tasks {
     }
 
     fn limits(&self) -> Limits {
-        Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10 }
+        Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, is_divergence_fatal: true }
     }
 
     fn spawn(&self, _: GroupId, mut work: Work) -> Waker {

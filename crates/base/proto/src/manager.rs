@@ -205,7 +205,7 @@ pub enum ReplicaState {
     Rejoining {
         awaited: Vec<NodeId>,
     },
-    /// Its table was damaged, and it needs another member's to go with its log.
+    /// Its table was damaged or had diverged, and it needs another member's to go with its log.
     Borrowing,
     /// Every member's disk has been emptied.
     Lost,
@@ -219,6 +219,8 @@ pub enum ReplicaState {
         term: Term,
         membership: Membership,
         lagging: Vec<NodeId>,
+        /// The members whose state is not the leader's, by the last consistency check.
+        differing: Vec<NodeId>,
     },
 }
 

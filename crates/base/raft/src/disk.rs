@@ -16,6 +16,10 @@ pub use shoal_proto::{Membership, Position};
 use shoal_state_machine::{Read, Store};
 
 use crate::GroupId;
+pub use crate::digest::Digest;
+
+/// No machine has a key this high.
+pub(crate) const END_OF_KEYS: &[u8] = &[0xff; 64];
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -34,6 +38,9 @@ pub trait Disk: Send + Sync {
 
     /// The log is taking a burst, with room to spare, so work that nobody waits for should follow later.
     fn is_in_burst(&self) -> bool;
+
+    /// Runs work that may wait for the disk, and so must not be on a group's thread.
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 
     /// Its log or its table has been emptied because it was damaged.
     fn has_replaced_damage(&self) -> bool {
@@ -97,7 +104,7 @@ pub trait Table: Store + Send {
     /// Starts saving what has been applied, and says how far a crash could now take it back.
     fn checkpoint(&mut self) -> Position;
 
-    /// As [`Store::snapshot`], but of every row.
+    /// As [`Store::snapshot`], but of every row. It is for reading each once, so caches none.
     fn whole_snapshot(&mut self) -> Box<dyn Read + Send>;
 
     /// It holds so many unsaved writes that it should be given no more.
@@ -120,9 +127,16 @@ pub struct Applied {
     /// A replica that has been removed and emptied keeps this, so that it can tell a member with
     /// an old disk that the group has moved on.
     pub membership: Membership,
+    /// Of every write that the entries so far have made.
+    pub writes: Digest,
 }
 
 impl Applied {
+    /// Of a table to which nothing has been written.
+    pub(crate) fn blank(position: Position, membership: Membership) -> Self {
+        Self { position, membership, writes: Digest::default() }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.position == Position::default()
     }

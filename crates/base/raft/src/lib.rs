@@ -4,13 +4,14 @@
 //! |---|---|
 //! | [`Replicas`] | the queues in front of each group, and the process that owns them |
 //! | [`Replica`] | what a machine is promised: when it leads, and when it may answer |
-//! | `consensus` | raft-rs, and what we add: a leader lease, rejoining, streamed snapshots |
+//! | `consensus` | raft-rs, and what we add: a leader lease, rejoining, streamed snapshots, consistency checks |
 //! | [`disk`] | a log that syncs in the background, and a table that is flushed now and then |
 //!
 //! None of these reads a clock or opens a file or a socket. That is left to a [`Platform`]:
 //! [`Native`] on a server, and a fake one in the simulator.
 
 mod consensus;
+mod digest;
 pub mod disk;
 mod group;
 mod host;

@@ -136,6 +136,10 @@ impl Disk for MemoryDisk {
         Box::new(MemoryTable { disk: self.clone(), group, applied, rows, staged })
     }
 
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+
     fn is_in_burst(&self) -> bool {
         self.0.lock().is_in_burst
     }

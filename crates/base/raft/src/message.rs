@@ -10,7 +10,7 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::GroupId;
-use crate::disk::{Applied, Entry, Membership, Position, Row};
+use crate::disk::{Applied, Digest, Entry, Membership, Position, Row};
 
 /// From one replica to another. It may be lost, repeated, delayed or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +118,8 @@ pub(crate) enum Body {
     Loan(Piece),
     /// The sender lacks entries that the borrower's log no longer has.
     NoLoan,
+    /// What the sender found at a consistency check.
+    Digest(Position, Digest),
 }
 
 /// Asks any member for a piece of its table, for a log that has lost its own.
@@ -217,6 +219,8 @@ struct WireEntry {
     term: u64,
     is_membership: bool,
     data: Bytes,
+    /// A consistency check is here, where no machine sees it.
+    context: Bytes,
 }
 
 impl Raft {
@@ -228,6 +232,7 @@ impl Raft {
             term: entry.term,
             is_membership: entry.entry_type != EntryType::EntryNormal,
             data: entry.data,
+            context: entry.context,
         });
         Some(Self {
             kind: if is_handover { Kind::HandoverVote } else { kind },
@@ -243,10 +248,10 @@ impl Raft {
     pub fn unpack(self) -> eraftpb::Message {
         let (_, msg_type) = KINDS[self.kind as usize];
         let entries = self.entries.into_iter().zip(self.position.index + 1..);
-        let entries = entries.map(|(WireEntry { term, is_membership, data }, index)| {
+        let entries = entries.map(|(WireEntry { term, is_membership, data, context }, index)| {
             let entry_type =
                 if is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
-            Entry { term, index, entry_type, data, ..Entry::default() }
+            Entry { term, index, entry_type, data, context, ..Entry::default() }
         });
         eraftpb::Message {
             msg_type,

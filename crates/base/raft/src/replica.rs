@@ -8,6 +8,7 @@ use shoal_proto::{Membership, NodeId, Term, Time, Timestamp};
 use shoal_state_machine::{Context, Machine};
 
 use crate::consensus::Consensus;
+use crate::digest::DigestingStore;
 use crate::disk::Disk;
 use crate::{GroupId, Limits, Message, Placement, Status};
 
@@ -122,8 +123,12 @@ impl<M: Machine> Replica<M> {
         let entries = self.consensus.committed();
         for entry in &entries {
             if let Some(data) = self.consensus.apply(now, entry) {
-                let (machine, mut cx) = self.enter(now, wall);
-                machine.apply(&mut cx, data);
+                let mut digest = *self.consensus.writes();
+                let (machine, cx) = self.enter(now, wall);
+                let mut store =
+                    DigestingStore { store: cx.store, index: entry.index, digest: &mut digest };
+                machine.apply(&mut Context { store: &mut store, ..cx }, data);
+                *self.consensus.writes() = digest;
             }
         }
         if !entries.is_empty() {

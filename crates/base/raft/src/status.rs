@@ -18,6 +18,8 @@ pub struct Status {
     pub membership: Membership,
     /// The members that answer, and are at most a second behind. Only a leader knows.
     pub caught_up: Vec<NodeId>,
+    /// The members whose tables differed from this one at the last consistency check.
+    pub differing: Vec<NodeId>,
     pub committed: u64,
     pub applied: u64,
     pub wait: Option<Wait>,

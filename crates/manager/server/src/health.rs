@@ -7,7 +7,7 @@ use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
 use crate::state::State;
-use crate::survey::{Group, Survey};
+use crate::survey::{Group, Leader, Survey};
 use crate::watch::Watch;
 
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
@@ -105,13 +105,18 @@ impl Doctor<'_> {
                     "is empty, and so are the others; restore a disk".into()
                 }
                 Some(ReplicaState::Borrowing) => {
-                    "has lost its table to damage, and is borrowing another member's".into()
+                    "has lost its table to damage or divergence, and is borrowing another member's"
+                        .into()
                 }
                 Some(ReplicaState::DiskFull) => "cannot write to its disk".into(),
                 _ if leader.is_none() => continue,
                 _ => "is catching up".into(),
             };
             troubles.push(format!("{} {trouble}", self.cluster.names(&[*member])));
+        }
+        if let Some(Leader { id, differing: differing @ [_, ..], .. }) = &leader {
+            let (odd, leader) = (self.cluster.names(differing), self.cluster.names(&[*id]));
+            troubles.push(format!("the state of {odd} has diverged from that of {leader}"));
         }
         match (leader, heir) {
             (None, _) => troubles.insert(0, "has no leader".to_owned()),

@@ -21,6 +21,7 @@ pub struct Leader<'a> {
     pub id: NodeId,
     pub membership: &'a Membership,
     pub lagging: &'a [NodeId],
+    pub differing: &'a [NodeId],
 }
 
 impl<'a> FromIterator<&'a Heartbeat> for Survey<'a> {
@@ -68,8 +69,8 @@ impl<'a> Group<'a> {
     /// Of those who claim to lead, the one with the latest term.
     pub fn leader(&self) -> Option<Leader<'a>> {
         let claims = self.0.iter().filter_map(|(&id, state)| match state {
-            ReplicaState::Leading { term, membership, lagging } => {
-                Some((term, Leader { id, membership, lagging }))
+            ReplicaState::Leading { term, membership, lagging, differing } => {
+                Some((term, Leader { id, membership, lagging, differing }))
             }
             _ => None,
         });

@@ -44,6 +44,8 @@ struct World {
     stalled: BTreeSet<usize>,
     /// Shards whose leaders have yet to log any fences.
     lagging: BTreeSet<usize>,
+    /// Servers whose state is not their leaders'.
+    diverged: Vec<NodeId>,
 }
 
 fn profile(id: u32) -> Profile {
@@ -82,6 +84,7 @@ impl World {
             silent: BTreeSet::new(),
             stalled: BTreeSet::new(),
             lagging: BTreeSet::new(),
+            diverged: Vec::new(),
         };
         world.fail_over();
         world
@@ -145,10 +148,12 @@ impl World {
                 Position { index: Position::FOUNDING.index + changes, ..Position::FOUNDING };
             let (membership, lagging) =
                 (Membership { since, ..Membership::founded_by(members) }, Vec::new());
+            let differs = |member: &NodeId| member.0 != id && self.diverged.contains(member);
+            let differing = members.iter().copied().filter(differs).collect();
             let (state, fences) = match leader {
                 _ if self.stalled.contains(&shard) => (ReplicaState::Behind, 0),
                 Some(leader) if leader.0 == id => (
-                    ReplicaState::Leading { term: Term(1), membership, lagging },
+                    ReplicaState::Leading { term: Term(1), membership, lagging, differing },
                     if self.lagging.contains(&shard) { 0 } else { server.seen.fences },
                 ),
                 _ => (ReplicaState::Following, 0),
@@ -376,6 +381,17 @@ fn a_status_is_unhealthy_from_the_moment_of_a_death_until_the_replicas_are_repla
     world.run(10);
     assert_eq!(about_servers(world.status()), [""; 0]);
     assert!(!world.duties().members.concat().contains(&NodeId(2)));
+}
+
+#[test]
+fn a_replica_that_has_diverged_is_named_until_it_agrees_again() {
+    let mut world = World::formed(3);
+    let before = world.status().problems;
+    world.diverged.push(NodeId(2));
+    let named = "shard 0: the state of meta2 has diverged from that of meta0".to_owned();
+    assert!(world.status().problems.contains(&named));
+    world.diverged.clear();
+    assert_eq!(world.status().problems, before);
 }
 
 #[test]

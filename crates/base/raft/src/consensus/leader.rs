@@ -149,7 +149,7 @@ impl Consensus {
         }));
     }
 
-    fn append(&mut self, entries: impl Iterator<Item = Entry>) {
+    pub(super) fn append(&mut self, entries: impl Iterator<Item = Entry>) {
         let mut entries: Vec<_> = entries.collect();
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
         leadership.unapplied_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();

@@ -1,8 +1,9 @@
 //! One member of one Raft group: raft-rs, and the rules that we keep around it.
 //!
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
-//! `election`, `leader`, `follower`, `standing` and `salvage`.
+//! `election`, `leader`, `follower`, `standing`, `salvage` and `consistency`.
 
+mod consistency;
 mod election;
 mod follower;
 mod leader;
@@ -24,6 +25,7 @@ use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, 
 use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::{Store, Succession};
 
+use self::consistency::Consistency;
 use self::leader::Leadership;
 use self::log::{CachedLog, Horizon};
 use self::outbox::Outbox;
@@ -32,7 +34,7 @@ use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
 use self::yielding::Yielding;
-use crate::disk::{Applied, Disk, Entry, Membership, Position, Table};
+use crate::disk::{Applied, Digest, Disk, Entry, Membership, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
 use crate::{GroupId, Placement, Setup, Status, Wait};
 
@@ -45,18 +47,20 @@ const APPLY_BYTES: usize = 128 << 10;
 /// With this much proposed and not yet applied, a leader takes no more work.
 const UNAPPLIED_BYTES: usize = 16 << 20;
 
-/// Sizes that a simulation shrinks, to reach with little data what a server reaches with much.
+/// What a simulation tightens, to reach with little data what a server reaches with much.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The size of one piece of a snapshot.
+    /// The size of one piece of a snapshot, and of the slice that one consistency check reads.
     pub piece_bytes: usize,
     /// How much of the log is kept for a member that is away, to spare it a snapshot.
     pub spare_log_bytes: usize,
+    /// Where no hardware can fail, replicas that differ show a bug, which rebuilding one would hide.
+    pub is_divergence_fatal: bool,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { piece_bytes: 1 << 20, spare_log_bytes: 64 << 20 }
+        Self { piece_bytes: 1 << 20, spare_log_bytes: 64 << 20, is_divergence_fatal: false }
     }
 }
 
@@ -103,6 +107,7 @@ pub struct Consensus {
     /// Since when the table has taken no entries.
     backlogged_since: Option<Time>,
     yielding: Yielding,
+    consistency: Consistency,
 }
 
 impl Consensus {
@@ -154,6 +159,7 @@ impl Consensus {
             next_housekeeping: now,
             backlogged_since: None,
             yielding: Yielding::default(),
+            consistency: Consistency::new(now),
         }
     }
 
@@ -170,6 +176,11 @@ impl Consensus {
 
     pub fn store(&mut self) -> &mut dyn Store {
         self.table.as_mut()
+    }
+
+    /// The digest of every write so far, which whoever applies an entry must bring up to date.
+    pub fn writes(&mut self) -> &mut Digest {
+        &mut self.applied.writes
     }
 
     /// `now` is read after the message arrived.
@@ -201,6 +212,7 @@ impl Consensus {
             }
             _ if self.is_in_doubt() => {}
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(now, from, heartbeat),
+            Body::Digest(position, digest) => self.handle_digest(from, position, digest),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
             Body::Raft(raft) => self.handle_raft(now, from, raft),
             Body::Piece(piece) => self.handle_piece(now, from, piece),
@@ -256,6 +268,7 @@ impl Consensus {
             self.loans.retain(|_, loan| now < loan.until);
             self.compact(now);
         }
+        self.tick_consistency(now);
     }
 
     fn compact(&mut self, now: Time) {
@@ -280,6 +293,7 @@ impl Consensus {
         }
         self.applied = self.incoming.take().expect("it was offered when complete").snapshot;
         self.table.install(&self.applied);
+        self.consistency.forget_table();
         self.raft.mut_store().restart_at(self.applied.position);
         self.raft.raft_log.stable_snap(self.applied.position.index);
         true
@@ -364,6 +378,9 @@ impl Consensus {
             leadership.unapplied_bytes -= entry.data.len();
         }
         if entry.entry_type == EntryType::EntryNormal {
+            if let Ok(slice) = codec::decode(&entry.context) {
+                self.start_scan(slice);
+            }
             return (!entry.data.is_empty()).then_some(&entry.data);
         }
         if let Ok(change) = codec::decode(&entry.data) {
@@ -457,6 +474,7 @@ impl Consensus {
             is_leading: self.is_confirmed(now),
             membership: self.applied.membership.clone(),
             caught_up: self.caught_up(),
+            differing: self.differing(),
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
             wait: self.salvage_wait().or(wait),

@@ -10,11 +10,8 @@ use shoal_proto::Time;
 use shoal_state_machine::Read;
 
 use super::timing;
-use crate::disk::{Applied, Position, Table};
+use crate::disk::{Applied, END_OF_KEYS, Position, Table};
 use crate::message::Piece;
-
-/// No machine has a key this high.
-const END_OF_KEYS: &[u8] = &[0xff; 64];
 
 pub struct Outgoing {
     snapshot: Applied,

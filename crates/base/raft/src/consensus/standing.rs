@@ -151,7 +151,7 @@ impl Consensus {
             == Membership::founded_by(&Vec::from_iter(membership.members()))
             && membership.contains(self.me);
         if is_founder && self.applied.is_empty() {
-            let founding = Applied { position: Position::FOUNDING, membership };
+            let founding = Applied::blank(Position::FOUNDING, membership);
             self.raft.restore(follower::snapshot(&founding));
             self.incoming = Some(Incoming::begin(founding, self.table.as_mut()));
         }
@@ -188,11 +188,15 @@ impl Consensus {
 
     /// Empties the table, and then the log.
     pub(super) fn retire(&mut self, now: Time, membership: Membership) {
-        self.table.unstage();
-        self.table.install(&Applied { position: Position::default(), membership });
+        self.empty_table(membership);
         let ballot = self.raft.hard_state();
         self.raft.mut_store().restart_at(Position::default());
         self.raft.mut_store().write(now, &ballot, Vec::new());
+    }
+
+    pub(super) fn empty_table(&mut self, membership: Membership) {
+        self.table.unstage();
+        self.table.install(&Applied::blank(Position::default(), membership));
         self.is_retired = true;
     }
 }

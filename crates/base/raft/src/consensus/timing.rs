@@ -38,6 +38,8 @@ pub const UNEASE: Duration = millis(300);
 pub const QUESTION: Duration = millis(200);
 /// How often the table is checkpointed and the log compacted.
 pub const HOUSEKEEPING: Duration = millis(1000);
+/// How often the replicas compare digests.
+pub const CONSISTENCY_CHECK: Duration = millis(2000);
 /// A write that takes this long means that the disk has stalled.
 pub const STALL: Duration = millis(3000);
 /// How long a piece of a snapshot may go unanswered before it is sent again.

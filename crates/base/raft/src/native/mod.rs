@@ -174,6 +174,10 @@ impl Disk for NativeDisk {
         self.burst.is_absorbed(Instant::now())
     }
 
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
+        spawn("background".into(), work);
+    }
+
     fn has_replaced_damage(&self) -> bool {
         self.folder.has_replaced_damage()
     }

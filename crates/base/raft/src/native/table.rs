@@ -93,6 +93,7 @@ impl SharedTable {
             overlay: Overlay::default(),
             reads: ReadOptions::default(),
             pin: None,
+            fills_cache: true,
         };
         GroupTable {
             view,
@@ -189,6 +190,7 @@ struct View {
     overlay: Overlay,
     reads: ReadOptions,
     pin: Option<Pin>,
+    fills_cache: bool,
 }
 
 impl View {
@@ -196,11 +198,11 @@ impl View {
         key(self.group, self.side.into(), rest)
     }
 
-    fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Box<Self> {
+    fn pinned(&mut self, copy: fn(&mut Overlay) -> Overlay) -> Self {
         let (shared, overlay) = (self.shared.clone(), copy(&mut self.overlay));
         let pin = Some(Pin::new(shared.clone(), |shared| shared.db.snapshot()));
         let reads = Self::read_options(pin.as_ref());
-        Box::new(Self { shared, overlay, reads, pin, ..*self })
+        Self { shared, overlay, reads, pin, ..*self }
     }
 
     fn read_options(pin: Option<&Pin>) -> ReadOptions {
@@ -211,6 +213,7 @@ impl View {
 
     fn scan_stored(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> ControlFlow<()> {
         let mut options = Self::read_options(self.pin.as_ref());
+        options.fill_cache(self.fills_cache);
         options.set_iterate_upper_bound(self.key(until).to_vec());
         let mut rows = self.shared.db.raw_iterator_opt(options);
         let prefix = self.key(&[]).len();
@@ -353,7 +356,7 @@ impl Store for GroupTable {
     }
 
     fn snapshot(&mut self) -> Box<dyn Read + Send> {
-        self.view.pinned(Overlay::snapshot_without_bulk)
+        Box::new(self.view.pinned(Overlay::snapshot_without_bulk))
     }
 }
 
@@ -363,7 +366,7 @@ impl Table for GroupTable {
     }
 
     fn advance(&mut self, applied: &Applied) {
-        self.applied.position = applied.position;
+        (self.applied.position, self.applied.writes) = (applied.position, applied.writes);
         if self.applied.membership.since != applied.membership.since {
             self.applied.membership = applied.membership.clone();
         }
@@ -386,7 +389,7 @@ impl Table for GroupTable {
     }
 
     fn whole_snapshot(&mut self) -> Box<dyn Read + Send> {
-        self.view.pinned(Overlay::snapshot)
+        Box::new(View { fills_cache: false, ..self.view.pinned(Overlay::snapshot) })
     }
 
     fn is_backlogged(&self) -> bool {

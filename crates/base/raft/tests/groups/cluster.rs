@@ -12,7 +12,7 @@ use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status};
 
 use crate::ledger::{self, Input, Ledger, Output};
 
-const GROUP: GroupId = GroupId(7);
+pub const GROUP: GroupId = GroupId(7);
 const STEP: Duration = Duration::from_millis(5);
 /// How often the managers hear from the leader, and the nodes from them.
 const ROLL_CALL: Duration = Duration::from_millis(500);
@@ -44,6 +44,10 @@ pub struct Node {
     pub is_disk_stalled: bool,
     /// It is asked for no appends.
     pub is_idle: bool,
+    /// A fault for its next turn.
+    pub planted: Option<Input>,
+    /// What it applies is not checked against the others.
+    pub is_faulty: bool,
     clock_rate: f64,
     /// What its kept map says. It goes with the disk.
     hearsay: Membership,
@@ -143,7 +147,7 @@ impl Cluster {
             node: NodeId(node as u32),
             disk: Arc::new(self.nodes[node].disk.clone()),
             waker: Waker::noop().clone(),
-            limits: Limits { piece_bytes: 512, spare_log_bytes: 8 << 10 },
+            limits: Limits { piece_bytes: 512, spare_log_bytes: 8 << 10, ..Limits::default() },
         };
         let mut replica =
             Replica::open(self.clock(node), setup, self.rng.u64(..), Ledger::default());
@@ -317,7 +321,8 @@ impl Cluster {
         }
         let text = self.rng.u64(..).to_le_bytes().to_vec();
         let append = (self.rng.u8(..6) == 0 && !node.is_idle).then_some(Input::Append(text));
-        replica.turn(now, Timestamp::default(), append.into_iter().chain([Input::Length]));
+        let inputs = [append, Some(Input::Length), node.planted.take()];
+        replica.turn(now, Timestamp::default(), inputs.into_iter().flatten());
 
         for (to, message) in replica.drain_messages() {
             let (to, mut is_unlucky) = (to.0 as usize, || self.rng.f64() < self.mischief);
@@ -354,6 +359,7 @@ impl Cluster {
                     .any(is_false)
                     .then_some(Breach::FalseVacancy(term)))
             }
+            Output::Applied { .. } if self.nodes[node].is_faulty => None,
             Output::Applied { line, text, is_acknowledged } => {
                 if is_acknowledged {
                     self.acknowledged = self.acknowledged.max(line + 1);

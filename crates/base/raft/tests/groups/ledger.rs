@@ -12,12 +12,18 @@ pub struct Ledger {
     last_term: Term,
     is_leading: bool,
     unanswered: BTreeSet<Vec<u8>>,
+    /// What it stores in place of the next line.
+    slip: Option<Vec<u8>>,
 }
 
 #[derive(Debug)]
 pub enum Input {
     Append(Vec<u8>),
     Length,
+    /// Has this replica store other text for the next line than the log has.
+    Misapply(Vec<u8>),
+    /// Changes a stored line behind the log's back, as bad memory would.
+    Rot(u64),
 }
 
 #[derive(Debug)]
@@ -53,7 +59,7 @@ impl Machine for Ledger {
     fn apply(&mut self, cx: &mut Context<'_, Output>, text: &[u8]) {
         let line = self.length;
         self.length += 1;
-        cx.store.put(&line.to_be_bytes(), text);
+        cx.store.put(&line.to_be_bytes(), self.slip.take().as_deref().unwrap_or(text));
         let is_acknowledged = self.unanswered.remove(text);
         assert_eq!(is_acknowledged, self.is_leading, "a leader applies its own entries only");
         cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });
@@ -84,6 +90,8 @@ impl Machine for Ledger {
             Input::Length if cx.is_confirmed => {
                 cx.outputs.push(Output::Length(self.last_term, self.length))
             }
+            Input::Misapply(text) => self.slip = Some(text),
+            Input::Rot(line) => cx.store.put(&line.to_be_bytes(), b"rot"),
             _ => {}
         }
     }

@@ -3,6 +3,7 @@
 mod ambush;
 mod cluster;
 mod damage;
+mod divergence;
 mod full;
 mod ledger;
 mod moves;

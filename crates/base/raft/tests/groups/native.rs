@@ -171,6 +171,22 @@ fn a_node_whose_table_is_damaged_keeps_its_log_and_borrows_a_table() {
     assert!(!rig.folders[2].path().join("damaged/log").exists());
 }
 
+#[test]
+fn a_leader_whose_row_has_rotted_gets_the_others_table() {
+    let rig = Rig::found();
+    assert_eq!(rig.append(0), 3000);
+    rig.with(0, |it| it.submit(GROUP, Priority::Urgent, Input::Rot(1500))).unwrap();
+    let differing = |node| rig.with(node, Replicas::statuses).pop().unwrap().differing;
+    eventually(|| (differing(1) == ids(&[0])).then_some(()));
+    eventually(|| differing(1).is_empty().then_some(()));
+    assert_eq!(rig.length_at(0), 3000);
+
+    rig.stop(0);
+    let disk = open(rig.folders[0].path(), "ours", 0).unwrap().disk();
+    let line = disk.table(GROUP).get(&1500_u64.to_be_bytes()).unwrap().into_owned();
+    assert_eq!(line, 1500_u64.to_le_bytes().repeat(128));
+}
+
 fn rows(store: &dyn Read, from: &[u8], until: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut rows = Vec::new();
     store.scan(from, until, &mut |key, value| {

@@ -1,0 +1,176 @@
+//! Consistency checks: replicas compare digests of their tables at one position of the log.
+//!
+//! The leader logs a check, which names a slice of the table. Each member hashes that slice as the
+//! entry finds it, adds the digest of every write that it has ever applied, and tells the others.
+//! So a wrong *write* shows at the next check, and a row that has *rotted* when its slice comes up.
+//! A member that a quorum agrees against gives up its table, and borrows another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use shoal_proto::{NodeId, Time, codec};
+
+use super::{Consensus, timing};
+use crate::digest::{Digest, Slice};
+use crate::disk::{Applied, Entry, Position};
+use crate::group::quorum;
+use crate::message::Body;
+
+pub struct Consistency {
+    next_check: Time,
+    scan: Option<Scan>,
+    /// Where the slice that was last hashed here begins, and where the next does.
+    last_slice: Bytes,
+    next_slice: Bytes,
+    /// The latest of each member, this one among them.
+    digests: BTreeMap<NodeId, (Position, Digest)>,
+    /// Those whose digest was not ours, the last time that both were of one position.
+    differing: BTreeSet<NodeId>,
+}
+
+/// A slice that is being hashed in the background.
+struct Scan {
+    position: Position,
+    from: Bytes,
+    /// The digest, and where the next slice begins.
+    outcome: Arc<OnceLock<(Digest, Bytes)>>,
+}
+
+impl Consistency {
+    pub fn new(now: Time) -> Self {
+        // A series that begins with its first event shows no increase to alert on.
+        divergences().increment(0);
+        Self {
+            next_check: now + timing::CONSISTENCY_CHECK,
+            scan: None,
+            last_slice: Bytes::new(),
+            next_slice: Bytes::new(),
+            digests: BTreeMap::new(),
+            differing: BTreeSet::new(),
+        }
+    }
+
+    /// Drops what was found of a table that has since been replaced.
+    pub fn forget_table(&mut self) {
+        self.scan = None;
+        self.digests.clear();
+        self.differing.clear();
+    }
+
+    /// Whether a quorum of `voters` has one digest, and `me` another at the same position.
+    fn is_outvoted(&self, me: NodeId, voters: &BTreeSet<NodeId>) -> bool {
+        let Some((position, ours)) = self.digests.get(&me) else { return false };
+        let votes = || voters.iter().filter_map(|voter| self.digests.get(voter));
+        let mut rivals = votes().filter(|(at, theirs)| at == position && theirs != ours);
+        rivals.any(|rival| votes().filter(|vote| *vote == rival).count() >= quorum(voters.len()))
+    }
+}
+
+fn divergences() -> metrics::Counter {
+    metrics::counter!("shoal_divergences_total")
+}
+
+impl Consensus {
+    /// The members whose tables differ from this one.
+    pub(super) fn differing(&self) -> Vec<NodeId> {
+        let members = self.applied.membership.members();
+        members.filter(|node| self.consistency.differing.contains(node)).collect()
+    }
+
+    pub(super) fn tick_consistency(&mut self, now: Time) {
+        self.finish_scan();
+        if self.consistency.is_outvoted(self.me, &self.applied.membership.voters) {
+            self.give_up_table(now);
+        } else if now >= self.consistency.next_check && self.may_check(now) {
+            self.consistency.next_check = now + timing::CONSISTENCY_CHECK;
+            self.propose_check();
+        }
+    }
+
+    /// It takes every voter to tell which is wrong. A check that waits misses nothing.
+    fn may_check(&self, now: Time) -> bool {
+        self.is_confirmed(now)
+            && self.consistency.scan.is_none()
+            && !self.disk.is_in_burst()
+            && self.applied.membership.voters.is_subset(&self.caught_up().into_iter().collect())
+    }
+
+    /// A slice in dispute is checked again, or agreement on the next would pass for a cure.
+    fn propose_check(&mut self) {
+        let Consistency { last_slice, next_slice, .. } = &self.consistency;
+        let from = if self.differing().is_empty() { next_slice } else { last_slice };
+        let slice = Slice { from: from.clone(), bytes: self.limits.piece_bytes };
+        let context = codec::encode(&slice).into();
+        self.append([Entry { context, ..Entry::default() }].into_iter());
+    }
+
+    /// Applies a check. One that finds the last still at work is sat out.
+    pub(super) fn start_scan(&mut self, slice: Slice) {
+        if self.consistency.scan.is_some() {
+            return;
+        }
+        let Applied { position, writes: mut digest, .. } = self.applied;
+        let outcome = Arc::<OnceLock<_>>::default();
+        let from = slice.from.clone();
+        self.consistency.scan = Some(Scan { position, from, outcome: outcome.clone() });
+        let rows = self.table.whole_snapshot();
+        self.disk.run_in_background(Box::new(move || {
+            let next = slice.add_to(&mut digest, &*rows);
+            outcome.get_or_init(|| (digest, next));
+        }));
+    }
+
+    fn finish_scan(&mut self) {
+        let Some(scan) = self.consistency.scan.take_if(|scan| scan.outcome.get().is_some()) else {
+            return;
+        };
+        let (digest, next) = scan.outcome.wait().clone();
+        (self.consistency.last_slice, self.consistency.next_slice) = (scan.from, next);
+        self.consistency.digests.insert(self.me, (scan.position, digest));
+        let peers = self.applied.membership.members().filter(|node| *node != self.me);
+        for peer in Vec::from_iter(peers) {
+            self.outbox.send(peer, Body::Digest(scan.position, digest));
+            self.compare_with(peer);
+        }
+    }
+
+    pub(super) fn handle_digest(&mut self, from: NodeId, position: Position, digest: Digest) {
+        self.consistency.digests.insert(from, (position, digest));
+        self.compare_with(from);
+    }
+
+    fn compare_with(&mut self, peer: NodeId) {
+        let Consistency { digests, differing, .. } = &mut self.consistency;
+        match (digests.get(&self.me), digests.get(&peer)) {
+            (Some(ours), Some(theirs)) if ours == theirs => _ = differing.remove(&peer),
+            (Some((position, _)), Some((at, _))) if position == at => {
+                let group = self.group;
+                assert!(!self.limits.is_divergence_fatal, "group {group} diverged by {position:?}");
+                divergences().increment(1);
+                if differing.insert(peer) {
+                    tracing::error!(%group, %peer, ?position, "its table differs from ours");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Drops the table, and the log that led to it, since the fault may be in either. The rest of the
+    /// log may be the last copy of acknowledged entries: it is kept, and [salvaged](super::salvage).
+    fn give_up_table(&mut self, now: Time) {
+        if self.leadership.is_some() {
+            // The machine must leave office while it has a table, so the rest waits for a turn.
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.note_role(now);
+        }
+        if self.raft.snap().is_some() {
+            return;
+        }
+        tracing::error!(group = %self.group, "a quorum agrees against our table; rebuilding it");
+        let (checked, _) = self.consistency.digests[&self.me];
+        self.raft.mut_store().compact(checked.index);
+        self.write(now);
+        self.empty_table(self.applied.membership.clone());
+    }
+}
