@@ -86,7 +86,7 @@ pub enum Answer {
     Map(Arc<ClusterMap>),
     Orders(Box<Orders>),
     Status(Box<Status>),
-    Space(Space),
+    Space(Capacity),
     Sessions(Vec<(SessionId, String)>),
 }
 
@@ -162,6 +162,21 @@ pub struct Seen {
 pub struct Space {
     pub total_bytes: u64,
     pub free_bytes: u64,
+}
+
+impl Space {
+    /// A disk that would not tell its size is not known to be.
+    pub fn is_full(self) -> bool {
+        self.total_bytes > 0 && self.free_bytes == 0
+    }
+}
+
+/// The disks of a whole file system, before redundancy. Either kind can fill before the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    pub data: Space,
+    /// Full as soon as one shard is, since a program cannot choose where its files go.
+    pub metadata: Space,
 }
 
 impl Sum for Space {

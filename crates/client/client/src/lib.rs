@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
-use shoal_proto::manager::{self, Space};
+use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
 use shoal_proto::{Caller, Errno, FileId, Time};
@@ -72,7 +72,7 @@ struct Shared {
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
     /// The managers' last word, for when they are down.
-    space: Mutex<Option<Space>>,
+    space: Mutex<Option<Capacity>>,
     questions: Flights<(Caller, Question), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
     probes: Flights<FileId, ()>,
@@ -120,8 +120,8 @@ impl Client {
         self.current().session.map()
     }
 
-    /// The size of the object servers' disks together, before redundancy.
-    pub async fn space(&self) -> Result<Space, Errno> {
+    /// As last known, if the managers do not answer.
+    pub async fn space(&self) -> Result<Capacity, Errno> {
         let session = self.tenure().await?.session.clone();
         let answer = session.ask_deputy(SPACE_LIMIT, &manager::Request::Space).await;
         let mut known = self.0.space.lock();

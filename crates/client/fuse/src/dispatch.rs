@@ -10,7 +10,7 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
 };
 use shoal_proto::lock::FileLock;
-use shoal_proto::manager::Space;
+use shoal_proto::manager::Capacity;
 use shoal_proto::{Caller, Errno, Name};
 use tokio::runtime::Handle;
 
@@ -147,10 +147,15 @@ replies! {
     ReplyLock: |reply, lock: FileLock| {
         reply.locked(lock.first, lock.last.min(locks::END), convert::lock_type(lock.mode), lock.pid)
     };
-    ReplyStatfs: |reply, space: Space| {
+    ReplyStatfs: |reply, capacity: Capacity| {
+        let Capacity { data, metadata } = capacity;
         let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);
-        let (total, free) = (blocks(space.total_bytes), blocks(space.free_bytes));
-        // There is no table of inodes to run out of; each is counted as one block.
-        reply.statfs(total, free, free, total, free, BLOCK_BYTES, Name::MAX_LEN as u32, BLOCK_BYTES)
+        let (total, free) = (blocks(data.total_bytes), blocks(data.free_bytes));
+        // No byte can be stored without a change to its inode.
+        let available = if metadata.is_full() { 0 } else { free };
+        // There is no table of inodes; each is counted as one block of the metadata servers' disks.
+        let (inodes, free_inodes) = (blocks(metadata.total_bytes), blocks(metadata.free_bytes));
+        let name_bytes = Name::MAX_LEN as u32;
+        reply.statfs(total, free, available, inodes, free_inodes, BLOCK_BYTES, name_bytes, BLOCK_BYTES)
     };
 }

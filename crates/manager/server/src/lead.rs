@@ -15,6 +15,7 @@ use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
+use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::machine::{Call, Config, Cx};
 use crate::roll::Roll;
@@ -142,7 +143,7 @@ impl<Ticket> Lead<Ticket> {
             (Request::Map { .. }, _) if cluster.born() == 0 => Err(Refusal::NotReady),
             (Request::Map { known }, _) if known >= cluster.map.epoch => Ok(Answer::Done),
             (Request::Map { .. }, _) => Ok(Answer::Map(cluster.map.clone())),
-            (Request::Space, _) => self.watch.space(&cluster.map).map(Answer::Space),
+            (Request::Space, _) => capacity(cluster, &self.watch).map(Answer::Space),
             (Request::Hosts(sessions), _) => {
                 let host = |session| Some((session, state.sessions.get(&session)?.host.clone()));
                 let sessions = BTreeSet::from_iter(sessions);

@@ -3,6 +3,7 @@
 //! No file operation waits for them. While they are down, work goes on, servers may restart and
 //! nobody is evicted; only new mounts and the mending of lost copies have to wait.
 
+mod capacity;
 mod cluster;
 mod health;
 mod lead;

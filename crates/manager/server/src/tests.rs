@@ -26,6 +26,7 @@ struct Server {
     duties: Duties,
     fences: Fences,
     sessions: Vec<SessionId>,
+    space: Space,
     /// How often it has seen each shard change its members.
     changes: BTreeMap<usize, u64>,
 }
@@ -166,7 +167,7 @@ impl World {
             id: NodeId(id),
             profile: profile(id),
             seen: server.seen,
-            space: Space::default(),
+            space: server.space,
             report: Report::Meta(MetaReport { sessions, replicas }),
         };
         self.send(Identity::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
@@ -392,6 +393,21 @@ fn a_replica_that_has_diverged_is_named_until_it_agrees_again() {
     assert!(world.status().problems.contains(&named));
     world.diverged.clear();
     assert_eq!(world.status().problems, before);
+}
+
+#[test]
+fn metadata_counts_as_full_once_any_shard_lacks_a_quorum_with_room() {
+    let mut world = World::formed(4);
+    let mut free_with = |disks: [u64; 4]| {
+        for (server, free_bytes) in world.servers.values_mut().zip(disks) {
+            server.space = Space { total_bytes: 100, free_bytes };
+        }
+        world.run(1);
+        let Ok(Answer::Space(capacity)) = world.ask(DEPUTY, Request::Space) else { panic!() };
+        capacity.metadata.free_bytes
+    };
+    assert_eq!(free_with([0, 10, 10, 10]), 30);
+    assert_eq!(free_with([0, 0, 10, 10]), 0);
 }
 
 #[test]

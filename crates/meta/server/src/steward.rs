@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_config::NodeConfig;
-use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report};
+use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Space};
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Priority, Replicas, Status, Wait};
@@ -74,7 +74,7 @@ impl<'a, H: Home> Steward<'a, H> {
             self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.brief_replicas();
             let report = Report::Meta(self.report());
-            if let Some(orders) = self.reporter.report(self.home.space(), report).await {
+            if let Some(orders) = self.reporter.report(self.space(), report).await {
                 self.heard.clear();
                 self.obey(orders);
                 self.brief_replicas();
@@ -83,6 +83,13 @@ impl<'a, H: Home> Steward<'a, H> {
             }
             self.reporter.pause().await;
         }
+    }
+
+    /// What is left of a disk that is short of space is kept for deleting.
+    fn space(&self) -> Space {
+        let is_short = self.replicas.platform().disk().is_short_of_space();
+        let space = self.home.space();
+        if is_short { Space { free_bytes: 0, ..space } } else { space }
     }
 
     fn report(&mut self) -> MetaReport {

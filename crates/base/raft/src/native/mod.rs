@@ -1,6 +1,7 @@
 //! The platform of a real server: raft-engine, RocksDB and threads.
 //!
-//! Each group has a thread. One more syncs the shared log, and one tidies the disk.
+//! Each group has a thread. One more syncs the shared log, one tidies the disk, and one
+//! reclaims its space.
 
 mod burst;
 mod files;
@@ -9,6 +10,7 @@ mod headroom;
 mod layer;
 mod log;
 mod overlay;
+mod reclaim;
 mod table;
 mod tidy;
 mod tuning;
@@ -61,6 +63,8 @@ impl Native {
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
         spawn("tidy".into(), move || tidy::run(&clock, &weak));
+        let weak = Arc::downgrade(&disk);
+        spawn("reclaim".into(), move || reclaim::run(&weak));
         Ok(Self { env, headroom: Headroom::new(disk.burst.clone()), disk })
     }
 }

@@ -115,6 +115,13 @@ impl SharedTable {
         self.succeeded(collector.steer(&self.db));
     }
 
+    /// Frees some of what has been deleted. Says whether there is more to free.
+    pub fn reclaim(&self, collector: &mut BlobCollector) -> bool {
+        let outcome = collector.force(&self.db, self.folder.space());
+        let has_more = outcome == Ok(true);
+        self.succeeded(outcome.map(drop)) && has_more
+    }
+
     /// Reads rows from `from` on, only so that their checksums are tested, until `is_enough`.
     /// Returns the key to go on from, or `None` at the end.
     pub fn scrub(&self, from: &[u8], is_enough: impl Fn() -> bool) -> Option<Vec<u8>> {

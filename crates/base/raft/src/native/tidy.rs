@@ -7,7 +7,6 @@ use std::time::Duration;
 use shoal_rpc::Env;
 
 use super::NativeDisk;
-use super::tuning::BlobCollector;
 use crate::consensus::timing;
 use crate::disk::Disk;
 
@@ -22,12 +21,12 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// How long the scrub reads for in each [`PERIOD`].
 const SCRUB_SLICE: Duration = Duration::from_millis(50);
 
-/// Watches the free space, flushes the table, frees the log behind it and dead blobs, and scrubs,
+/// Watches the free space, flushes the table, frees the log behind it, and scrubs,
 /// until the disk is closed. In a burst it only watches, and leaves the disk to the log.
 pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
-    let (mut tidied_at, mut blob_collector) = (clock.now(), BlobCollector::default());
+    let mut tidied_at = clock.now();
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
@@ -43,7 +42,6 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
             (flushed_at, flushed_bytes) = (now, bytes);
         }
         disk.log.purge();
-        disk.table.steer(&mut blob_collector);
         if now >= scrub_due {
             let until = clock.now() + SCRUB_SLICE;
             match disk.table.scrub(&scrub_from, || clock.now() >= until) {

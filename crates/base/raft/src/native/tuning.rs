@@ -1,15 +1,21 @@
 //! How RocksDB is set up for names, small files and bursts.
 
-use rocksdb::{BlockBasedOptions, Cache, DB, DBCompressionType, LogLevel, Options};
+use rocksdb::{
+    BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB, DBCompressionType,
+    LogLevel, Options,
+};
+use shoal_proto::manager::Space;
 
 /// A value of this size is kept out of the tree, so that compaction does not copy it, and the
 /// blocks that lookups read are all names and inodes.
 const BLOB_BYTES: u64 = 1000;
+/// The most that one compaction takes in, by RocksDB's default.
+const COMPACTION_FILES: u64 = 25;
 
 /// Memory is bounded by the memtables and the cache, 768 MiB together, and about two bytes of
 /// filter and index for each key.
 pub fn options(disk_bytes: u64) -> Options {
-    let memtable_bytes = (disk_bytes / 32).clamp(1 << 20, 64 << 20);
+    let memtable_bytes = memtable_bytes(disk_bytes);
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(&Cache::new_lru_cache(512 << 20));
     // Most reads are of a name that is about to be created, and should touch no block.
@@ -49,24 +55,65 @@ pub fn options(disk_bytes: u64) -> Options {
     options
 }
 
-/// While RocksDB collects, each compaction copies the oldest quarter of the blobs, dead or not. So
-/// it does only when there is much to gain. A file that is wholly dead goes either way.
+fn memtable_bytes(disk_bytes: u64) -> u64 {
+    (disk_bytes / 32).clamp(1 << 20, 64 << 20)
+}
+
+/// While RocksDB collects, each compaction copies the live blobs out of the oldest files, whether or
+/// not those have dead ones. A file that is wholly dead goes either way.
 #[derive(Default)]
 pub struct BlobCollector {
-    is_on: bool,
+    /// The share of the files that are copied.
+    cutoff: f64,
 }
 
 impl BlobCollector {
+    /// On a disk with room, copying pays only when there is much to gain.
     pub fn steer(&mut self, db: &DB) -> Result<(), rocksdb::Error> {
-        let dead = db.property_int_value("rocksdb.live-blob-file-garbage-size")?;
-        let all = db.property_int_value("rocksdb.live-blob-file-size")?;
-        let is_worthwhile = dead > all.map(|all| all / 4);
-        if self.is_on != is_worthwhile {
-            db.set_options(&[("enable_blob_garbage_collection", &is_worthwhile.to_string())])?;
-            self.is_on = is_worthwhile;
+        let is_worthwhile = dead_bytes(db)? > property(db, "rocksdb.live-blob-file-size")? / 4;
+        self.set_cutoff(db, if is_worthwhile { 0.25 } else { 0.0 })
+    }
+
+    /// Compacts the whole tree, which finds out what is dead, and copies as many files as half the
+    /// free space has room for. The copies are the youngest, so repeating this comes to every file.
+    /// Says whether dead blobs are left.
+    pub fn force(&mut self, db: &DB, space: Space) -> Result<bool, rocksdb::Error> {
+        let mut compaction = CompactOptions::default();
+        let (mut cutoff, file_bytes) = (0.0, memtable_bytes(space.total_bytes));
+        if dead_bytes(db)? > 0 {
+            let files = (space.free_bytes / 2 / file_bytes).max(1);
+            // RocksDB rounds down.
+            cutoff = (files as f64 + 0.5) / property(db, "rocksdb.num-blob-files")? as f64;
+            compaction.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        }
+        self.set_cutoff(db, cutoff.min(1.0))?;
+        // A compaction frees nothing until it ends, so the tree is taken in steps that fit too.
+        let limit_steps =
+            |bytes: u64| db.set_options(&[("max_compaction_bytes", &bytes.to_string())]);
+        limit_steps((space.free_bytes / 4).max(file_bytes))?;
+        db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &compaction);
+        limit_steps(COMPACTION_FILES * file_bytes)?;
+        Ok(dead_bytes(db)? > 0)
+    }
+
+    fn set_cutoff(&mut self, db: &DB, cutoff: f64) -> Result<(), rocksdb::Error> {
+        if self.cutoff != cutoff {
+            db.set_options(&[
+                ("enable_blob_garbage_collection", &(cutoff > 0.0).to_string()),
+                ("blob_garbage_collection_age_cutoff", &cutoff.to_string()),
+            ])?;
+            self.cutoff = cutoff;
         }
         Ok(())
     }
+}
+
+fn dead_bytes(db: &DB) -> Result<u64, rocksdb::Error> {
+    property(db, "rocksdb.live-blob-file-garbage-size")
+}
+
+fn property(db: &DB, name: &str) -> Result<u64, rocksdb::Error> {
+    Ok(db.property_int_value(name)?.unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::{Signal, raise};
-use shoal_raft::disk::{Applied, Discard, Disk, Entry, LogHead, LogWrite, Position};
+use shoal_raft::disk::{Applied, Discard, Disk, Entry, LogHead, LogWrite, Position, Table};
 use shoal_raft::{GroupId, Platform};
 use tempfile::TempDir;
 
@@ -86,6 +86,50 @@ fn a_log_whose_files_are_used_again_and_that_meets_a_full_disk_reads_back_whole(
         assert_eq!(log.recover().1, indexes.end - KEPT..indexes.end);
         assert!(log.recover().1.all(|index| log.read(index..index + 1, 0)[0].data == text(index)));
     }
+}
+
+/// Fills a table with rows of `bytes` until space is short, and deletes some from every file.
+fn deleting_makes_room(bytes: usize) {
+    let small = SmallDisk::mount();
+    let disk = open(small.0.path(), "ours", 1).unwrap().disk();
+    let mut table = disk.table(GroupId(1));
+    let row = |number: u64| {
+        let mut value = vec![0; bytes];
+        fastrand::Rng::with_seed(number).fill(&mut value);
+        (number.to_be_bytes(), value)
+    };
+    let save = |table: &mut dyn Table| {
+        table.advance(&Applied::default());
+        table.checkpoint();
+        sleep(Duration::from_millis(50));
+    };
+    let mut rows = 0;
+    while !disk.is_short_of_space() {
+        for _ in 0..(200 << 10) / bytes {
+            let (key, value) = row(rows);
+            table.put(&key, &value);
+            rows += 1;
+        }
+        save(&mut *table);
+    }
+
+    let (kept, doomed): (Vec<_>, Vec<_>) = (0..rows).partition(|it| *it < rows / 4 || it % 3 == 0);
+    doomed.into_iter().for_each(|number| table.delete(&number.to_be_bytes()));
+    eventually(|| {
+        save(&mut *table);
+        (!disk.is_short_of_space()).then_some(())
+    });
+    assert!(kept.into_iter().map(row).all(|(key, value)| table.get(&key) == Some(value.into())));
+}
+
+#[test]
+fn deleting_half_of_the_small_files_on_a_full_disk_makes_room() {
+    deleting_makes_room(60_000);
+}
+
+#[test]
+fn deleting_half_of_the_names_on_a_full_disk_makes_room() {
+    deleting_makes_room(500);
 }
 
 /// Fills the disk, until its reserve has been given up and is gone too.

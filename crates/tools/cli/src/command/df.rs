@@ -35,6 +35,8 @@ struct Usage {
     servers: Vec<Disk>,
     /// Of the object servers that are up.
     total: Space,
+    /// Of the metadata servers that are up.
+    metadata: Space,
     #[serde(skip)]
     has_units: bool,
 }
@@ -49,9 +51,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             reach::ask_mount(&mount.mountpoint, shoal_fuse::DISKS_XATTR)?
         }
     };
-    let data = servers.iter().filter(|disk| disk.role == Role::Object && disk.is_up);
-    let total = data.map(|disk| disk.space).sum();
-    args.output.print(&Usage { servers, total, has_units: args.human_readable })
+    let [total, metadata] = [Role::Object, Role::Meta].map(|role| {
+        servers.iter().filter(|disk| disk.role == role && disk.is_up).map(|disk| disk.space).sum()
+    });
+    args.output.print(&Usage { servers, total, metadata, has_units: args.human_readable })
 }
 
 impl fmt::Display for Usage {
@@ -68,7 +71,8 @@ impl fmt::Display for Usage {
         let servers = self.servers.iter().map(|Disk { server, is_up, space, .. }| {
             row(format!("{server}{}", if *is_up { "" } else { " (down)" }), *space)
         });
-        let rows = servers.chain([row("all file data".into(), self.total)]);
+        let sums = [("all metadata", self.metadata), ("all file data", self.total)];
+        let rows = servers.chain(sums.map(|(name, space)| row(name.into(), space)));
         table(["SERVER", "SIZE", "USED", "FREE", "USE"], rows).fmt(f)
     }
 }
