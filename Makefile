@@ -6,7 +6,7 @@ SHOAL := $(TARGET)/release/shoal
 CORES := $(shell nproc)
 
 BUILD_PACKAGES := g++ libclang-dev fuse3
-TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync attr gfortran pkg-config \
+TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr gfortran pkg-config \
 	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev prometheus curl systemd
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 

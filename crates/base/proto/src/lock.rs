@@ -62,6 +62,7 @@ pub struct FileLock {
     pub mode: LockMode,
     /// Tells a session's holders apart: a process for `fcntl`, an open file for `flock`.
     pub owner: u64,
+    /// The process that it belongs to, or zero if it belongs to an open file.
     pub pid: u32,
     pub first: u64,
     /// The last byte covered.
@@ -69,7 +70,7 @@ pub struct FileLock {
 }
 
 /// Locks of different families do not see each other, as in Linux.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockFamily {
     Flock,
     Fcntl,

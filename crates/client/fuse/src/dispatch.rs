@@ -64,6 +64,20 @@ impl Dispatcher {
         self.serve_walker(request, reply, |volume, walker| work(volume, walker.caller));
     }
 
+    /// For one that changes the file system.
+    pub fn serve_change<R: Reply, F>(
+        &self,
+        request: &Request,
+        reply: R,
+        work: impl FnOnce(Arc<Volume>, Walker) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
+    {
+        self.serve_walker(request, reply, |volume, walker| async move {
+            volume.unless_fenced(walker.thread, work(volume.clone(), walker)).await
+        });
+    }
+
     /// For one that also depends on what its thread has just looked up.
     pub fn serve_walker<R: Reply, F>(
         &self,

@@ -1,6 +1,7 @@
 //! Open files.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
@@ -10,6 +11,7 @@ use shoal_proto::{Caller, Errno, FileId, Name};
 use crate::convert;
 use crate::dispatch::{Inode, Opened};
 use crate::mappings::Mapping;
+use crate::removed::Walker;
 use crate::volume::Volume;
 
 /// How the kernel's page cache is kept from giving old bytes to a `read`.
@@ -24,6 +26,10 @@ pub enum Pages {
 
 pub struct OpenFile {
     pub file: File,
+    /// The thread that opened it.
+    pub opener: u32,
+    /// The process that last locked through it, or zero.
+    pub locker: AtomicU32,
     mapping: Arc<Mapping>,
     /// Whether only a mapping has the kernel fetch pages. If not, a write may fill one.
     is_bypassed: bool,
@@ -42,13 +48,13 @@ impl Volume {
             Some(file) => file,
             None => self.client().open(caller, file, open).await?,
         };
-        Ok(self.keep(inode, file, flags))
+        Ok(self.keep(thread, inode, file, flags))
     }
 
     /// The kernel found the name absent, but another client may have made it since.
     pub async fn create(
         &self,
-        caller: &Caller,
+        Walker { caller, thread, .. }: &Walker,
         dir: FileId,
         name: &Name,
         mode: u16,
@@ -60,7 +66,7 @@ impl Volume {
         match self.client().open_at(caller, dir, name, open).await {
             Ok(file) => {
                 let inode = self.inode(file.attr());
-                let opened = self.keep(inode.attr.ino, file, flags);
+                let opened = self.keep(*thread, inode.attr.ino, file, flags);
                 Ok((inode, opened))
             }
             // It is a symlink or a special file by now. This has the kernel walk the path again.
@@ -80,14 +86,15 @@ impl Volume {
         self.files.remove(handle)?.file.flush().await
     }
 
-    fn keep(&self, inode: INodeNo, file: File, flags: i32) -> Opened {
+    fn keep(&self, opener: u32, inode: INodeNo, file: File, flags: i32) -> Opened {
         let (mapping, is_bypassed) =
             (self.mappings.of(inode), self.pages.get() == Some(&Pages::Bypassed));
         // Only we know where an append lands, so the kernel must not put it in a page.
         let is_direct = is_bypassed || flags & libc::O_APPEND != 0;
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let flags = if is_direct { direct } else { FopenFlags::empty() };
-        Opened { handle: self.files.insert(OpenFile { file, mapping, is_bypassed }), flags }
+        let open = OpenFile { file, opener, locker: AtomicU32::new(0), mapping, is_bypassed };
+        Opened { handle: self.files.insert(open), flags }
     }
 }
 
@@ -113,16 +120,21 @@ impl OpenFile {
         if self.is_bypassed {
             self.mapping.overtaken.lock().fetch(offset..offset + u64::from(len));
         }
-        self.file.read(offset, len as usize).await
+        let bytes = self.file.read(offset, len as usize).await?;
+        if self.is_bypassed {
+            self.mapping.first_fetch.get_or_init(|| self.file.session());
+        }
+        Ok(bytes)
     }
 
     /// A mapping's pages are written back through any handle, whose flags are not about them.
     pub async fn write_back(&self, offset: u64, bytes: &[u8]) -> Result<u32, Errno> {
         let _turn = self.mapping.turn.write().await;
         let current = self.mapping.overtaken.lock().current(offset..offset + bytes.len() as u64);
+        let cached_since = self.mapping.first_fetch.get().copied().unwrap_or_default();
         for range in current {
             let within = (range.start - offset) as usize..(range.end - offset) as usize;
-            self.file.write(range.start, &bytes[within]).await?;
+            self.file.write_back(cached_since, range.start, &bytes[within]).await?;
         }
         Ok(bytes.len() as u32)
     }

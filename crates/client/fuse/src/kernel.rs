@@ -22,6 +22,7 @@ use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::files::Pages;
 use crate::listing::OpenDirectory;
+use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::{Runtimes, locks, xattrs};
 
@@ -64,8 +65,8 @@ impl Kernel {
         reply: ReplyEntry,
     ) {
         let name = convert::name(name);
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.make(&caller, (dir, name?), node?).await
+        self.names.serve_change(request, reply, move |volume, walker| async move {
+            volume.make(&walker.caller, (dir, name?), node?).await
         });
     }
 
@@ -80,7 +81,7 @@ impl Kernel {
     ) {
         let (name, mode) = (xattrs::name(name), convert::xattr_mode(flags));
         let thread = request.pid();
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
+        self.names.serve_change(request, reply, move |volume, Walker { caller, .. }| async move {
             let set = volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?);
             volume.unless_removed(inode, set.await).map(drop)
         });
@@ -97,7 +98,11 @@ impl Kernel {
         let wait = blocks.then(|| self.names.volume.waits.begin(request.request_id()));
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
-            volume.files.get(handle)?.lock(thread, lock, wait).await
+            let open = volume.files.get(handle)?;
+            match lock.mode {
+                LockMode::Unlocked => open.file.try_lock(lock).await,
+                _ => volume.unless_fenced(thread, open.lock(thread, lock, wait)).await,
+            }
         });
     }
 }
@@ -165,8 +170,8 @@ impl Filesystem for Kernel {
         let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.set_attr(&caller, inode, handle, set).await
+        self.names.serve_change(request, reply, move |volume, walker| async move {
+            volume.set_attr(&walker.caller, inode, handle, set).await
         });
     }
 
@@ -235,21 +240,21 @@ impl Filesystem for Kernel {
         reply: ReplyEntry,
     ) {
         let name = convert::name(name);
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.link(&caller, volume.file(inode), volume.file(dir), &name?).await
+        self.names.serve_change(request, reply, move |volume, walker| async move {
+            volume.link(&walker.caller, volume.file(inode), volume.file(dir), &name?).await
         });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.unlink(&caller, volume.file(dir), &name?).await
+        self.names.serve_change(request, reply, move |volume, walker| async move {
+            volume.unlink(&walker.caller, volume.file(dir), &name?).await
         });
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
-        self.names.serve_walker(request, reply, move |volume, walker| async move {
+        self.names.serve_change(request, reply, move |volume, walker| async move {
             volume.remove_dir(&walker, (dir, name?)).await
         });
     }
@@ -266,7 +271,7 @@ impl Filesystem for Kernel {
         reply: ReplyEmpty,
     ) {
         let (name, to_name) = (convert::name(name), convert::name(to_name));
-        self.names.serve_walker(request, reply, move |volume, walker| async move {
+        self.names.serve_change(request, reply, move |volume, walker| async move {
             let mode = convert::rename_mode(flags)?;
             volume.rename(&walker, (dir, name?), (to_dir, to_name?), mode).await
         });
@@ -292,8 +297,8 @@ impl Filesystem for Kernel {
         reply: ReplyCreate,
     ) {
         let name = convert::name(name);
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.create(&caller, volume.file(dir), &name?, permissions(mode), flags).await
+        self.names.serve_change(request, reply, move |volume, walker| async move {
+            volume.create(&walker, volume.file(dir), &name?, permissions(mode), flags).await
         });
     }
 
@@ -320,7 +325,7 @@ impl Filesystem for Kernel {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -330,19 +335,19 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let bytes = Bytes::copy_from_slice(bytes);
+        let (bytes, thread) = (Bytes::copy_from_slice(bytes), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => open.write_back(offset, &bytes).await,
-                false => open.write(offset, &bytes, flags.0).await,
+                false => volume.unless_fenced(thread, open.write(offset, &bytes, flags.0)).await,
             }
         });
     }
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -350,8 +355,10 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
+        let thread = request.pid();
         self.names.serve(reply, |volume| async move {
-            volume.files.get(handle)?.allocate(offset, length, mode).await
+            let open = volume.files.get(handle)?;
+            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await
         });
     }
 
@@ -474,7 +481,7 @@ impl Filesystem for Kernel {
     ) {
         let lock = range_lock(owner, first, last, lock_type, pid);
         self.names.serve(reply, |volume| async move {
-            let conflict = volume.files.get(handle)?.file.test_lock(lock).await?;
+            let conflict = volume.files.get(handle)?.test_lock(lock).await?;
             Ok(conflict.map_or(FileLock { mode: LockMode::Unlocked, ..lock }, |held| held.lock))
         });
     }

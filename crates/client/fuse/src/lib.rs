@@ -6,13 +6,14 @@
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
-//! `queue` works ahead for threads that wait in the kernel. `bypass` serves programs that have the
-//! preload library.
+//! `fence` stops a process that has lost a lock. `queue` works ahead for threads that wait in
+//! the kernel. `bypass` serves programs that have the preload library.
 
 mod bypass;
 mod caller;
 mod convert;
 mod dispatch;
+mod fence;
 mod files;
 mod inodes;
 mod kernel;

@@ -2,22 +2,26 @@
 //! ending them on `close`, and ending a wait on a signal, fall to us.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fuser::RequestId;
 use parking_lot::Mutex;
 use procfs::process::{Process, Syscall};
-use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::{Errno, HashMap};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::files::OpenFile;
 
-/// How long an open file's lock that is not to block waits all the same. The kernel tells a daemon of
-/// a file's last `close` only after that call has returned, so the holder may already believe the
-/// lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
+/// How long an open file's lock is waited for, before it is said to stand in the way. The kernel tells
+/// a daemon of a file's last `close` only after that call has returned, so the holder may already believe
+/// the lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
 const CLOSING_GRACE: Duration = Duration::from_millis(250);
+/// How often, and how far apart, we look for a thread to have gone to sleep in its call.
+const SLEEP_POLLS: usize = 1000;
+const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 /// The last byte of a lock that has no end.
 pub const END: u64 = i64::MAX as u64;
 
@@ -51,27 +55,46 @@ impl Drop for Wait {
 }
 
 impl OpenFile {
-    pub async fn lock(&self, thread: u32, lock: FileLock, wait: Option<Wait>) -> Result<(), Errno> {
+    pub async fn lock(
+        &self,
+        thread: u32,
+        mut lock: FileLock,
+        wait: Option<Wait>,
+    ) -> Result<(), Errno> {
+        self.locker.store(lock.pid, Relaxed);
+        if lock.family == LockFamily::Flock || is_locking_open_file(thread).await {
+            lock.pid = 0;
+        }
         match wait {
             Some(mut wait) => {
                 self.file.lock(lock, async { (&mut wait.interrupted).await.unwrap_or(()) }).await
             }
-            None if lock.family == LockFamily::Flock => self.lock_with_grace(lock).await,
             None => match self.file.try_lock(lock).await {
-                Err(Errno::WouldBlock) if is_locking_open_file(thread).await => {
-                    self.lock_with_grace(lock).await
+                Err(Errno::WouldBlock) if self.test_lock(lock).await?.is_none() => {
+                    self.file.try_lock(lock).await
                 }
                 result => result,
             },
         }
     }
 
-    /// The grace begins at the first refusal, so that a failover before that does not use it up.
-    async fn lock_with_grace(&self, lock: FileLock) -> Result<(), Errno> {
-        match self.file.lock(lock, async { sleep(CLOSING_GRACE).await }).await {
-            Err(Errno::Interrupted) => Err(Errno::WouldBlock),
-            result => result,
+    /// A lock that stands in the way of this one, and is not that of a file which has been closed.
+    /// The grace begins at the first answer, so that a failover before that does not use it up.
+    pub async fn test_lock(&self, lock: FileLock) -> Result<Option<HeldLock>, Errno> {
+        match self.file.test_lock(lock).await? {
+            Some(held) if held.lock.pid == 0 => {
+                match timeout(CLOSING_GRACE, self.file.await_unlock(lock)).await {
+                    Ok(unlocked) => unlocked.and(Ok(None)),
+                    Err(_) => self.file.test_lock(lock).await,
+                }
+            }
+            conflict => Ok(conflict),
         }
+    }
+
+    /// Those from whom a process may have its locks: see `fence`.
+    pub fn holders(&self) -> [u32; 2] {
+        [self.opener, self.locker.load(Relaxed)]
     }
 
     /// A process that closes any descriptor of a file loses all its `fcntl` locks on it. What is
@@ -84,12 +107,23 @@ impl OpenFile {
     }
 }
 
-/// Whether `thread` is in `F_OFD_SETLK`, which the kernel passes on just as it does `F_SETLK`.
+/// Whether `thread` is in `F_OFD_SETLK` or `F_OFD_SETLKW`, which the kernel passes on just as it does
+/// `F_SETLK` and `F_SETLKW`.
 async fn is_locking_open_file(thread: u32) -> bool {
-    let call = tokio::task::spawn_blocking(move || Process::new(thread as i32)?.syscall());
+    let call = tokio::task::spawn_blocking(move || {
+        let process = Process::new(thread as i32)?;
+        // Its call shows only once it has gone to sleep, which it does straight after asking us.
+        for _ in 0..SLEEP_POLLS {
+            match process.syscall()? {
+                Syscall::Running => std::thread::sleep(SLEEP_POLL_PERIOD),
+                call => return Ok(call),
+            }
+        }
+        process.syscall()
+    });
     matches!(
         call.await,
         Ok(Ok(Syscall::Blocked { syscall_number: libc::SYS_fcntl, argument_registers: [_, command, ..], .. }))
-            if command as i32 == libc::F_OFD_SETLK
+            if matches!(command as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
     )
 }

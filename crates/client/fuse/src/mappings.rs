@@ -6,12 +6,12 @@
 //! store into those very bytes came before the `write` returned, and counts as overwritten.
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use shoal_proto::HashMap;
+use shoal_proto::{HashMap, SessionId};
 use tokio::sync::RwLock;
 
 /// A write matters only until its call returns, which we are not told of. It is forgotten after at
@@ -27,6 +27,8 @@ pub struct Mapping {
     /// Writing back holds this alone, and a write shares it until it is in `overtaken`.
     pub turn: RwLock<()>,
     pub overtaken: Mutex<Overtaken>,
+    /// The session before which the kernel had no page to store into, if that is known.
+    pub first_fetch: OnceLock<SessionId>,
     inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
 }
@@ -35,8 +37,9 @@ impl Mappings {
     pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
         let mut all = self.0.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (turn, overtaken) = Default::default();
-            let mapping = Arc::new(Mapping { turn, overtaken, inode, all: self.0.clone() });
+            let (turn, overtaken, first_fetch) = Default::default();
+            let mapping =
+                Arc::new(Mapping { turn, overtaken, first_fetch, inode, all: self.0.clone() });
             all.insert(inode, Arc::downgrade(&mapping));
             mapping
         })

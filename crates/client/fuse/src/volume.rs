@@ -11,6 +11,7 @@ use shoal_proto::{Errno, FileId, HashMap};
 
 use crate::bypass::{Door, Handoffs};
 use crate::caller::Callers;
+use crate::fence::Fence;
 use crate::files::{OpenFile, Pages};
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
@@ -33,6 +34,7 @@ pub struct Volume {
     pub mappings: Mappings,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
+    pub fence: Fence,
     pub door: Door,
     pub handoffs: Handoffs,
 }
@@ -51,6 +53,7 @@ impl Volume {
             mappings: Mappings::default(),
             directories: Handles::default(),
             waits: Waits::default(),
+            fence: Fence::default(),
             door: Door::default(),
             handoffs: Handoffs::default(),
         }
@@ -86,6 +89,10 @@ impl<T> Handles<T> {
 
     pub fn get(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
         self.open.lock().get(&handle).cloned().ok_or(Errno::BadHandle)
+    }
+
+    pub fn all(&self) -> Vec<(FileHandle, Arc<T>)> {
+        self.open.lock().iter().map(|(handle, item)| (*handle, item.clone())).collect()
     }
 
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {

@@ -4,6 +4,7 @@
 //! names an open file after its address, and tells of its end late. So a close ends only the bytes
 //! that were last locked through that handle, and comes out the same before or after the next lock.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -16,17 +17,30 @@ use tokio::sync::OwnedMutexGuard;
 pub type Owner = (LockFamily, u64);
 
 /// Tells apart the handles on one file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HandleId(pub u64);
 
-/// Every `close` unlocks, and this is how we know that nearly none of them has to ask.
+/// Every `close` unlocks, and this is how we know that nearly none of them has to ask. Thousands of
+/// ranks may share a lock on one file, so no call looks at any owner or handle but its own.
 #[derive(Default)]
-pub struct HeldLocks(Mutex<HashMap<Owner, Holding>>);
+pub struct HeldLocks(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// The owners that have locks, or have or await a turn.
+    holdings: HashMap<Owner, Holding>,
+    /// The inverse of [`Holding::handles`].
+    owners: HashMap<HandleId, BTreeSet<Owner>>,
+}
 
 #[derive(Default)]
 struct Holding {
     bytes: RangeInclusiveMap<u64, HandleId>,
+    /// Every handle in `bytes`, and those that once were.
+    handles: BTreeSet<HandleId>,
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// How many have or await the turn.
+    users: usize,
 }
 
 /// The sole right to change one owner's locks. Two changes in flight together could reach the
@@ -34,28 +48,51 @@ struct Holding {
 pub struct Turn<'a> {
     locks: &'a HeldLocks,
     pub owner: Owner,
-    _guard: OwnedMutexGuard<()>,
+    guard: Option<OwnedMutexGuard<()>>,
 }
 
 impl HeldLocks {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().values().all(|holding| holding.bytes.is_empty())
-    }
-
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
-        let all = self.0.lock();
-        let ours = all.iter().filter(|(_, it)| it.bytes.iter().any(|(_, by)| *by == handle));
-        ours.map(|(owner, _)| *owner).collect()
+        let table = self.0.lock();
+        let has_lock = |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| *it.1 == handle);
+        table.owners.get(&handle).into_iter().flatten().copied().filter(has_lock).collect()
     }
 
     pub async fn turn(&self, owner: Owner) -> Turn<'_> {
-        let turn = {
-            let mut all = self.0.lock();
-            all.retain(|_, it| !it.bytes.is_empty() || Arc::strong_count(&it.turn) > 1);
-            all.entry(owner).or_default().turn.clone()
+        let mutex = {
+            let mut table = self.0.lock();
+            let holding = table.holdings.entry(owner).or_default();
+            holding.users += 1;
+            holding.turn.clone()
         };
-        Turn { locks: self, owner, _guard: turn.lock_owned().await }
+        // Made first, so that a wait that is cancelled is counted out too.
+        let mut turn = Turn { locks: self, owner, guard: None };
+        turn.guard = Some(mutex.lock_owned().await);
+        turn
+    }
+}
+
+impl Table {
+    fn holding(&mut self, owner: Owner) -> &mut Holding {
+        self.holdings.get_mut(&owner).expect("a turn keeps its holding")
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut table = self.locks.0.lock();
+        let holding = table.holding(self.owner);
+        holding.users -= 1;
+        if holding.users == 0 && holding.bytes.is_empty() {
+            for handle in table.holdings.remove(&self.owner).into_iter().flat_map(|it| it.handles) {
+                let owners = table.owners.get_mut(&handle).expect("the two indexes agree");
+                owners.remove(&self.owner);
+                if owners.is_empty() {
+                    table.owners.remove(&handle);
+                }
+            }
+        }
     }
 }
 
@@ -65,7 +102,11 @@ impl Turn<'_> {
     }
 
     pub fn insert(&self, range: RangeInclusive<u64>, handle: HandleId) {
-        self.with(|bytes| bytes.insert(range, handle));
+        let mut table = self.locks.0.lock();
+        table.owners.entry(handle).or_default().insert(self.owner);
+        let holding = table.holding(self.owner);
+        holding.handles.insert(handle);
+        holding.bytes.insert(range, handle);
     }
 
     /// Returns what was there.
@@ -86,6 +127,6 @@ impl Turn<'_> {
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut RangeInclusiveMap<u64, HandleId>) -> T) -> T {
-        act(&mut self.locks.0.lock().get_mut(&self.owner).expect("a turn keeps its holding").bytes)
+        act(&mut self.locks.0.lock().holding(self.owner).bytes)
     }
 }

@@ -7,9 +7,9 @@ use shoal_proto::Errno;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::meta::{Change, Intent, Query};
 
+use super::File;
 use super::held::Turn;
 use super::table::Binding;
-use super::{File, Loss};
 use crate::request::unpack;
 
 impl File {
@@ -17,7 +17,8 @@ impl File {
     /// was written under it before. Do not drop the future: the lock may be taken all the same.
     ///
     /// An owner may lock through several handles. Each byte's lock lasts until it is unlocked, or
-    /// until the handle through which it was last taken is closed.
+    /// until the handle through which it was last taken is closed. To unlock what an eviction has
+    /// taken gives `EIO`, once.
     pub async fn try_lock(&self, lock: FileLock) -> Result<(), Errno> {
         if lock.first > lock.last {
             return Err(Errno::Invalid);
@@ -29,13 +30,13 @@ impl File {
         }
         let binding = self.binding().await?;
         binding.lock(lock).await?;
-        self.state.lock().loss.take_if(|loss| *loss == Loss::Locks);
         match self.client.node(&binding.permit.caller, self.id(), Intent::Walk).await {
             Ok(node) => binding.inode.data.refresh(&node.attr, None),
             Err(Errno::Stale) => {}
             Err(errno) => return Err(errno),
         }
-        Ok(())
+        // Another thread may have found no lock just before, and opened the file anew.
+        if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
     }
 
     /// As [`Self::try_lock`], but waits. Fails with `EINTR`, and without the lock, if `cancelled`
@@ -51,17 +52,19 @@ impl File {
                 Err(Errno::WouldBlock) => {}
                 result => return result,
             }
-            // Waiting is a query, so it is safe to abandon, and costs the shard no log record.
-            let freed = async {
-                while self.conflict(lock, true).await?.is_some() {}
-                Ok(())
-            };
             tokio::select! {
                 biased;
                 () = &mut cancelled => return Err(Errno::Interrupted),
-                freed = freed => freed?,
+                freed = self.await_unlock(lock) => freed?,
             }
         }
+    }
+
+    /// Waits for a moment at which nothing stands in the way of `lock`. This is a query, so it is
+    /// safe to abandon, and costs the shard no log record.
+    pub async fn await_unlock(&self, lock: FileLock) -> Result<(), Errno> {
+        while self.conflict(lock, true).await?.is_some() {}
+        Ok(())
     }
 
     /// A lock that stands in the way of this one.
@@ -78,6 +81,10 @@ impl File {
 }
 
 impl Binding {
+    pub(super) fn holds_locks(&self) -> bool {
+        !self.inode.locks.owners(self.handle).is_empty()
+    }
+
     async fn lock(&self, lock: FileLock) -> Result<(), Errno> {
         let turn = self.inode.locks.turn((lock.family, lock.owner)).await;
         let range = lock.first..=lock.last;
@@ -106,13 +113,11 @@ impl Binding {
         let ((family, owner), (first, last)) = (turn.owner, range.clone().into_inner());
         let lock = FileLock { family, mode: LockMode::Unlocked, owner, pid: 0, first, last };
         let held = turn.remove(range);
-        match self.permit.change(Change::Lock { file: self.inode.file, lock }).await {
-            Err(errno) if !self.has_ended() => {
-                held.into_iter().for_each(|(range, handle)| turn.insert(range, handle));
-                Err(errno)
-            }
-            _ => Ok(()),
+        let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
+        if result.is_err() && !self.has_ended() {
+            held.into_iter().for_each(|(range, handle)| turn.insert(range, handle));
         }
+        result.map(drop)
     }
 
     /// Ends the locks that were last taken through this handle.

@@ -1,5 +1,6 @@
 //! Open files.
 
+mod eviction;
 mod held;
 mod inode;
 mod keeper;
@@ -12,8 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_proto::meta::{Intent, Node, SetAttr};
-use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
+use shoal_proto::meta::{Node, SetAttr};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
 use crate::Client;
 use crate::tenure::Tenure;
@@ -30,23 +31,19 @@ pub struct File {
     flags: OpenFlags,
     attr: Attr,
     is_new: bool,
+    opened_in: SessionId,
     state: Mutex<State>,
 }
 
 struct State {
-    /// Replaced after an eviction.
+    /// Replaced after an eviction, unless that has cost the handle something.
     binding: Arc<Binding>,
-    loss: Option<Loss>,
-}
-
-/// What an eviction has cost a handle.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Loss {
-    /// The program believes that it has the file to itself, so it may not write until it has
-    /// locked again.
-    Locks,
-    /// It may never write again: that would make visible the second half of what it meant.
-    Writes,
+    /// An eviction took its locks or its unflushed writes. It then fails for good: what the program
+    /// has read under the lock may be out of date, and what it would write is the second half of
+    /// something whose first half is gone.
+    is_lost: bool,
+    /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
+    write_backs: usize,
 }
 
 enum Edit<'a> {
@@ -64,10 +61,12 @@ impl Client {
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
+        let opened_in = tenure.session.id();
         let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?);
         attr.size = binding.inode.data.size();
-        let state = Mutex::new(State { binding: Arc::new(binding), loss: None });
-        Ok(File { client: self.clone(), flags, attr, is_new: false, state })
+        let state =
+            Mutex::new(State { binding: Arc::new(binding), is_lost: false, write_backs: 0 });
+        Ok(File { client: self.clone(), flags, attr, is_new: false, opened_in, state })
     }
 }
 
@@ -98,9 +97,6 @@ impl File {
     /// As [`Client::set_attr`], but a file that is open to write can be truncated whatever its mode.
     pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
         let binding = self.binding().await?;
-        if set.size.is_some() && self.state.lock().loss.is_some() {
-            return Err(Errno::Io);
-        }
         let permit = &binding.permit;
         let capability = permit.may_write().then_some(permit.capability);
         self.client.set_attr_with(&permit.caller, self.id(), set, capability).await
@@ -175,9 +171,6 @@ impl File {
         }
         loop {
             let binding = self.binding().await?;
-            if self.state.lock().loss.is_some() {
-                return Err(Errno::Io);
-            }
             let (data, link) = (&binding.inode.data, &binding.permit);
             let _length = binding.inode.length.read().await;
             let gate = match binding.inode.enter(link).await {
@@ -194,7 +187,7 @@ impl File {
             }?;
             // Another thread may have found nothing unflushed just before, and opened the file anew.
             if binding.has_ended() {
-                self.state.lock().loss = Some(Loss::Writes);
+                self.state.lock().is_lost = true;
                 return Err(Errno::Io);
             }
             if gate.is_none() {
@@ -203,55 +196,13 @@ impl File {
             return Ok(start);
         }
     }
-
-    /// The latest binding, whose session may have ended. If so, what went with it is on record.
-    fn bound(&self) -> Arc<Binding> {
-        let mut state = self.state.lock();
-        let binding = state.binding.clone();
-        if binding.has_ended() {
-            let writes = self.is_writable() && binding.inode.data.is_dirty();
-            let locks = !binding.inode.locks.is_empty();
-            let loss = writes.then_some(Loss::Writes).or(locks.then_some(Loss::Locks));
-            state.loss = state.loss.max(loss);
-        }
-        binding
-    }
-
-    /// The latest binding, unless writes were lost with an earlier one.
-    fn intact(&self) -> Result<Arc<Binding>, Errno> {
-        let binding = self.bound();
-        match self.state.lock().loss {
-            Some(Loss::Writes) => Err(Errno::Io),
-            Some(Loss::Locks) | None => Ok(binding),
-        }
-    }
-
-    /// A binding to a session that is not known to have ended.
-    async fn binding(&self) -> Result<Arc<Binding>, Errno> {
-        let binding = self.bound();
-        if binding.has_ended() { Box::pin(self.reopen(binding)).await } else { Ok(binding) }
-    }
-
-    async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
-        let (tenure, caller) = (self.client.tenure().await?, &old.permit.caller);
-        let intent = Intent::Open(old.permit.capability.rights);
-        let node = self.client.node(caller, self.id(), intent).await.map_err(|_| Errno::Io)?;
-        // The session may have ended since the caller looked, or a write have come in late.
-        self.bound();
-        let mut state = self.state.lock();
-        if Arc::ptr_eq(&state.binding, &old) {
-            let opened = node.opened.ok_or(Errno::Io)?;
-            state.binding = Arc::new(Binding::new(tenure, caller.clone(), &node.attr, opened));
-        }
-        Ok(state.binding.clone())
-    }
 }
 
 impl Drop for File {
     fn drop(&mut self) {
         let binding = &self.state.get_mut().binding;
         let is_unsettled = binding.permit.may_write() && binding.inode.is_unsettled();
-        if is_unsettled || !binding.inode.locks.owners(binding.handle).is_empty() {
+        if is_unsettled || binding.holds_locks() {
             // The binding keeps the file in the table, where its next handle finds these locks.
             let binding = binding.clone();
             self.client.0.runtime.spawn(async move {

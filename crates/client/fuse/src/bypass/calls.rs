@@ -60,7 +60,12 @@ impl Volume {
         let create = (flags & libc::O_CREAT != 0).then_some(create);
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
         let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
-        let file = match self.client().open_at(&guest.caller, dir, &name, open).await {
+        let opening = self.client().open_at(&guest.caller, dir, &name, open);
+        let file = match create {
+            Some(_) => self.unless_fenced(guest.thread, opening).await,
+            None => opening.await,
+        };
+        let file = match file {
             Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
                 return Err(Stop::Declined);
             }
@@ -82,7 +87,7 @@ impl Volume {
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
         let (_, dir, name) = self.walk_to_parent(guest, path).await?;
-        self.client().unlink(&guest.caller, dir, &name).await?;
+        self.unless_fenced(guest.thread, self.client().unlink(&guest.caller, dir, &name)).await?;
         Ok(Reply::Done)
     }
 

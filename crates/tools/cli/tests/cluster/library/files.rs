@@ -144,7 +144,9 @@ async fn an_evicted_client_loses_its_unflushed_writes_and_its_locks_and_goes_on(
     assert_eq!(dirty.sync().await, Err(Errno::Io));
     assert_eq!(dirty.close().await, Err(Errno::Io));
     assert_eq!(locked.write(0, b"unguarded").await, Err(Errno::Io));
-    assert_eq!(locked.try_lock(lock(LockMode::Shared)).await, Err(Errno::WouldBlock));
+    assert_eq!(locked.try_lock(lock(LockMode::Shared)).await, Err(Errno::Io));
+    let reopened = open(&victim, "/locked").await;
+    assert_eq!(reopened.try_lock(lock(LockMode::Shared)).await, Err(Errno::WouldBlock));
     clean.write(0, b"fine").await.unwrap();
     clean.close().await.unwrap();
     for client in [&victim, &other] {

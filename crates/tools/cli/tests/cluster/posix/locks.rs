@@ -10,18 +10,18 @@ use std::time::{Duration, Instant};
 
 use libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use nix::errno::Errno;
-use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
+use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
 use nix::fcntl::fcntl;
 use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_testkit::{Role, TestCluster, cluster, eventually};
 
-use super::{errno, on_both};
+use super::{errno, on_both, with_own_descriptors};
 
-fn open(path: PathBuf) -> File {
+pub fn open(path: PathBuf) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }
 
-fn range(kind: i32, start: i64, len: i64) -> libc::flock {
+pub fn range(kind: i32, start: i64, len: i64) -> libc::flock {
     libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: len, l_pid: 0 }
 }
 
@@ -90,15 +90,34 @@ fn a_flock_is_free_as_soon_as_its_file_is_closed() {
 fn an_open_files_range_lock_is_free_as_soon_as_the_file_is_closed() {
     let cluster = cluster!(mounts: 2);
     let paths = on_both(&cluster, "file");
-    let take_turns = move || {
-        // With descriptors of its own: a child that one of our threads forks would share the lock.
-        // SAFETY: this thread uses none of the others'.
-        assert_eq!(unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) }, 0);
+    with_own_descriptors(|| {
         for path in paths.into_iter().cycle().take(200) {
             fcntl(open(path), F_OFD_SETLK(&range(F_WRLCK, 0, 0))).unwrap();
         }
-    };
-    thread::spawn(take_turns).join().unwrap();
+    });
+}
+
+#[test]
+fn no_call_on_any_mount_sees_the_lock_of_a_file_that_has_been_closed() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "file");
+    type Look = fn(&File, &mut libc::flock) -> bool;
+    let looks: [Look; 3] = [
+        |file, it| fcntl(file, F_OFD_GETLK(it)).is_ok() && it.l_type != F_UNLCK as i16,
+        |file, it| fcntl(file, F_GETLK(it)).is_ok() && it.l_type != F_UNLCK as i16,
+        |file, it| fcntl(file, F_SETLK(it)).is_err(),
+    ];
+    with_own_descriptors(|| {
+        for (path, sees_lock) in paths.iter().flat_map(|path| looks.map(|look| (path, look))) {
+            for round in 0..20 {
+                let (asker, holder) = (open(path.clone()), open(paths[0].clone()));
+                fcntl(&holder, F_OFD_SETLKW(&range(F_WRLCK, 0, 10))).unwrap();
+                assert!(round > 0 || sees_lock(&asker, &mut range(F_WRLCK, 0, 10)));
+                drop(holder);
+                assert!(!sees_lock(&asker, &mut range(F_WRLCK, 0, 10)));
+            }
+        }
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod calls;
 mod coherence;
+mod eviction;
 mod locks;
 pub mod programs;
 mod queue;
@@ -67,6 +68,19 @@ fn remount(cluster: &TestCluster, options: &str) -> Daemon {
         cluster.mount(0).metadata().is_ok_and(is_root)
     });
     daemon
+}
+
+/// Runs `story` with descriptors of its own. A child that another test's thread starts would share
+/// ours, and their locks, and flush them as it closes them.
+fn with_own_descriptors(story: impl FnOnce() + Send) {
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let unshare = libc::CLOSE_RANGE_UNSHARE as i32;
+            // SAFETY: this thread uses none of the others' descriptors.
+            assert_eq!(unsafe { libc::close_range(3, u32::MAX, unshare) }, 0);
+            story();
+        });
+    });
 }
 
 /// The errno of a call that must have failed.

@@ -1,0 +1,116 @@
+//! Keeps a process that has lost a lock from changing anything on the mount.
+//!
+//! A lock guards more than its own file: a journal, the names in a directory, whatever a script does
+//! under `flock`. So failing the one descriptor is not enough. SQLite would write a journal of stale
+//! pages before it met the error, and the next reader would play that back. A process is fenced for
+//! as long as it may believe that it has the lock, which is until it unlocks or closes the file.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::iter::successors;
+use std::pin::pin;
+
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use shoal_proto::{Errno, FileId, SessionId};
+
+use crate::volume::Volume;
+
+#[derive(Default)]
+pub struct Fence(Mutex<Survey>);
+
+/// The open files whose locks were found lost. Only an eviction adds to them.
+#[derive(Default)]
+struct Survey {
+    /// The mount's session when it was made, and whether that had ended.
+    as_of: (SessionId, bool),
+    /// By the thread that opened each, and by the process that locked it.
+    lost: BTreeSet<(u32, FileHandle)>,
+}
+
+impl Volume {
+    /// Makes a change on behalf of `thread`, or gives `EIO` if its process is fenced.
+    pub async fn unless_fenced<T>(
+        &self,
+        thread: u32,
+        change: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
+        let (session, mut change) = (self.client().session(), pin!(change));
+        if !session.is_ended() {
+            self.check_fence(thread).await?;
+            // A mount that wakes learns of its eviction from the first requests that it serves. They
+            // would go on in the next session.
+            tokio::select! {
+                biased;
+                () = session.ended() => {}
+                result = &mut change => return result,
+            }
+        }
+        self.check_fence(thread).await?;
+        change.await
+    }
+
+    /// A child inherits a lock with its descriptor, and a shell leaves the locking to a child. So
+    /// whoever has the file open, and descends from its opener or its locker, counts as a holder.
+    async fn check_fence(&self, thread: u32) -> Result<(), Errno> {
+        if !self.has_lost_locks() {
+            return Ok(());
+        }
+        let lineage = off_thread(move || lineage(thread)).await?;
+        let lost: BTreeSet<FileId> = {
+            let survey = self.fence.0.lock();
+            let of = |id| survey.lost.range((id, FileHandle(0))..=(id, FileHandle(u64::MAX)));
+            lineage.into_iter().flat_map(of).filter_map(|it| self.lost_lock(it.1)).collect()
+        };
+        let is_holder = !lost.is_empty() && off_thread(move || has_open(thread, &lost)).await?;
+        if is_holder { Err(Errno::Io) } else { Ok(()) }
+    }
+
+    fn has_lost_locks(&self) -> bool {
+        let mut survey = self.fence.0.lock();
+        let session = self.client().session();
+        let as_of = (session.id(), session.is_ended());
+        if std::mem::replace(&mut survey.as_of, as_of) != as_of {
+            let lost = self.files.all().into_iter().filter(|(_, open)| open.file.holds_lost_lock());
+            survey.lost = lost.flat_map(|(it, open)| open.holders().map(|id| (id, it))).collect();
+        }
+        while survey.lost.first().is_some_and(|(_, handle)| self.lost_lock(*handle).is_none()) {
+            survey.lost.pop_first();
+        }
+        !survey.lost.is_empty()
+    }
+
+    /// The file of a handle that is still open, and still has a lost lock.
+    fn lost_lock(&self, handle: FileHandle) -> Option<FileId> {
+        let open = self.files.get(handle).ok()?;
+        open.file.holds_lost_lock().then(|| open.file.id())
+    }
+}
+
+async fn off_thread<T: Send + 'static>(
+    read: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Errno> {
+    tokio::task::spawn_blocking(read).await.map_err(|_| Errno::Io)
+}
+
+/// A thread, its process, and that one's ancestors.
+fn lineage(thread: u32) -> Vec<u32> {
+    let field = |id: u32, name| Some(proc_number(format!("/proc/{id}/status"), name)? as u32);
+    let processes = successors(field(thread, "Tgid:"), |process| field(*process, "PPid:"));
+    [thread].into_iter().chain(processes).filter(|id| *id != 0).collect()
+}
+
+/// Whether a thread has a descriptor for one of `files`, or we may not know.
+fn has_open(thread: u32, files: &BTreeSet<FileId>) -> bool {
+    let Ok(descriptors) = fs::read_dir(format!("/proc/{thread}/fdinfo")) else { return true };
+    let mut inodes = descriptors.filter_map(|it| proc_number(it.ok()?.path(), "ino:")).peekable();
+    // Before Linux 5.14 there is no such field.
+    inodes.peek().is_none() || inodes.any(|inode| files.contains(&FileId(inode)))
+}
+
+/// One field of a file in `/proc`, whose other fields need not be text.
+fn proc_number(path: impl AsRef<std::path::Path>, name: &str) -> Option<u64> {
+    let fields = fs::read(path).ok()?;
+    let fields = String::from_utf8_lossy(&fields);
+    fields.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
+}

@@ -1,0 +1,175 @@
+//! What an eviction takes from the programs on a mount stays taken.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use libc::{EIO, F_RDLCK, F_UNLCK, F_WRLCK};
+use memmap2::{Advice, MmapMut};
+use nix::errno::Errno;
+use nix::fcntl::FcntlArg::F_SETLK;
+use nix::fcntl::fcntl;
+use shoal_testkit::{TestCluster, cluster, eventually, run};
+
+use super::locks::{open, range};
+use super::{errno, on_both, with_own_descriptors};
+
+/// A program that reads commands, and that has run the first ones.
+struct Program(Child);
+
+impl Program {
+    /// The last of `commands` must print a line, and no other.
+    fn start(command: &mut Command, commands: &str) -> Self {
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        writeln!(child.stdin.as_mut().unwrap(), "{commands}").unwrap();
+        let mut line = String::new();
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        assert!(!line.is_empty(), "{commands} failed");
+        Self(child)
+    }
+
+    fn shell(dir: &Path, commands: &str) -> Self {
+        Self::start(Command::new("sh").current_dir(dir), &format!("{commands}; echo"))
+    }
+
+    fn send(&mut self, commands: &str) {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{commands}").unwrap();
+    }
+
+    /// What else it has printed.
+    fn finish(self) -> String {
+        String::from_utf8(self.0.wait_with_output().unwrap().stdout).unwrap()
+    }
+}
+
+/// Pauses mount 0, evicts it, and wakes it after `meanwhile`.
+fn evict(cluster: &TestCluster, meanwhile: impl FnOnce()) {
+    let witness = Program::shell(&cluster.mount(0), "exec 3>witness; flock 3");
+    let mut waiter = Command::new("flock");
+    let mut waiter = waiter.arg(cluster.mount(1).join("witness")).arg("true").spawn().unwrap();
+    let mut session = None;
+    eventually("the holder is named", Duration::from_secs(60), || {
+        session = cluster.json("status")["blockers"][0]["session"].as_u64();
+        session.is_some()
+    });
+    cluster.pause("mount0");
+    run(&mut cluster.shoal(&format!("evict {}", session.unwrap())));
+    assert!(waiter.wait().unwrap().success());
+    meanwhile();
+    cluster.resume("mount0");
+    witness.finish();
+}
+
+/// Runs `story`, which is given a way to have mount 0 evicted while mount 1 overwrites `path`.
+fn with_eviction(cluster: &TestCluster, path: &Path, story: impl FnOnce(&dyn Fn()) + Send) {
+    let ((ask, asked), (tell, told)) = (mpsc::channel(), mpsc::channel());
+    thread::scope(|threads| {
+        let await_eviction = move || ask.send(()).map(|()| told.recv().unwrap()).unwrap();
+        threads.spawn(|| with_own_descriptors(move || story(&await_eviction)));
+        for () in asked {
+            evict(cluster, || fs::write(path, "newer").unwrap());
+            tell.send(()).unwrap();
+        }
+        drop(tell);
+    });
+}
+
+#[test]
+fn a_lost_lock_is_not_passed_over_by_taking_another() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "counter");
+    let set = |file: &File, kind, start| fcntl(file, F_SETLK(&range(kind, start, 1))).map(drop);
+    with_eviction(&cluster, &there, |await_eviction| {
+        let (holder, second) = (open(here.clone()), open(here.clone()));
+        set(&holder, F_RDLCK, 0).unwrap();
+        await_eviction();
+
+        let reopened = open(here.clone());
+        for file in [&holder, &second, &reopened] {
+            assert_eq!([set(file, F_WRLCK, 0), set(file, F_RDLCK, 9)], [Err(Errno::EIO); 2]);
+            assert_eq!(errno(file.write_at(b"older", 0)), EIO);
+        }
+        assert_eq!(set(&holder, F_UNLCK, 0), Err(Errno::EIO));
+        assert_eq!(errno(holder.read_at(&mut [0], 0)), EIO);
+        assert_eq!(fs::read(&there).unwrap(), b"newer");
+
+        // It has been told, and may start afresh.
+        set(&reopened, F_WRLCK, 0).unwrap();
+        reopened.write_all_at(b"fresh", 0).unwrap();
+    });
+}
+
+#[test]
+fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_spared() {
+    let cluster = cluster!(mounts: 2);
+    let dir = cluster.mount(0);
+    let mut holder = Program::shell(&dir, "mkdir dir; : >file; exec 3>lock 4>>file; flock 3");
+    let mut bystander = Program::shell(&dir, "exec 3<>lock");
+    let changes = "touch new && echo create; mkdir made && echo mkdir; rmdir dir && echo rmdir
+        chmod 600 file && echo chmod; ln file link && echo link; mv file moved && echo rename
+        rm -f file moved && echo unlink";
+    evict(&cluster, || {
+        // This one waits in the kernel, and is served before the mount has heard of its eviction.
+        holder.send("printf x >&4 && echo write");
+        thread::sleep(Duration::from_millis(200));
+    });
+
+    bystander.send("flock 3 && printf x >&3 && touch other && echo spared");
+    assert_eq!(bystander.finish(), "spared\n");
+    holder.send(&format!("{changes}; echo closing; exec 3>&-; {changes}"));
+    let done = "closing create mkdir rmdir chmod link rename unlink ";
+    assert_eq!(holder.finish().replace('\n', " "), done);
+}
+
+#[test]
+fn sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock() {
+    let cluster = cluster!(mounts: 2);
+    let sql = |path: &Path, text: &str| run(Command::new("sqlite3").arg(path).arg(text));
+    let transactions = ["deferred", "immediate", "exclusive"].map(|kind| {
+        let [here, there] = on_both(&cluster, kind);
+        sql(&there, "create table rows (writer); insert into rows values ('first')");
+        let begin = format!("begin {kind}; select * from rows;");
+        (Program::start(Command::new("sqlite3").arg(here), &begin), there)
+    });
+    let paths = transactions.each_ref().map(|(_, path)| path.clone());
+    evict(&cluster, || {
+        paths.iter().for_each(|path| _ = sql(path, "insert into rows values ('other')"));
+    });
+
+    for (mut evicted, path) in transactions {
+        evicted.send("insert into rows values ('evicted'); commit;");
+        evicted.finish();
+        assert_eq!(sql(&path, "select * from rows; pragma integrity_check"), "first\nother\nok\n");
+    }
+}
+
+#[test]
+fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
+    let cluster = cluster!(mounts: 2);
+    let [[here, there], [idle_here, idle_there]] = ["file", "idle"].map(|it| on_both(&cluster, it));
+    [&there, &idle_there].map(|path| fs::write(path, "older")).into_iter().for_each(Result::unwrap);
+    let store = |file: &File| {
+        // SAFETY: the file keeps its length, and nothing reads the mapping.
+        let mut mapping = unsafe { MmapMut::map_mut(file) }.unwrap();
+        // Another test's child would write it back as it unmapped it.
+        mapping.advise(Advice::DontFork).unwrap();
+        mapping[..2].copy_from_slice(b"XX");
+        mapping
+    };
+    with_eviction(&cluster, &there, |await_eviction| {
+        let (file, idle) = (open(here), open(idle_here));
+        let mapping = store(&file);
+        await_eviction();
+
+        assert_eq!((errno(mapping.flush()), errno(file.sync_all())), (EIO, EIO));
+        drop((mapping, file));
+        assert_eq!(fs::read(&there).unwrap(), b"newer");
+        store(&idle).flush().expect("a file that had no pages has lost nothing");
+        assert_eq!(fs::read(&idle_there).unwrap(), b"XXder");
+    });
+}
