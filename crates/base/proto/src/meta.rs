@@ -151,7 +151,8 @@ pub enum Change {
         to_stripes: Stripes,
         mode: RenameMode,
     },
-    /// With a capability to write, setting the size needs no permission. Answer: `Node`.
+    /// With a capability to write, setting the size needs no permission. Answer: `Node`, or
+    /// `Truncated`.
     SetAttr { file: FileId, set: SetAttr, capability: Option<Capability> },
     /// `None` removes the attribute. Answer: `Done`.
     SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
@@ -257,6 +258,12 @@ pub enum Answer {
     Node(Node),
     Attrs(Vec<Attr>),
     Committed(Committed),
+    /// A truncation has left little of some objects. Its caller should move that, to free them.
+    Truncated {
+        attr: Attr,
+        scattered: Vec<Scattered>,
+        capability: Capability,
+    },
     /// The segments that have extents, from the first index asked for up to `next`.
     Segments {
         attr: Attr,

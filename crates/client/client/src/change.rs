@@ -5,6 +5,7 @@ use shoal_proto::meta::{Answer, Change, NewNode, Node, RenameMode, SetAttr, Xatt
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Name, Rights};
 
 use crate::Client;
+use crate::file::Permit;
 use crate::request::unpack;
 
 impl Client {
@@ -93,7 +94,7 @@ impl Client {
         capability: Option<Capability>,
     ) -> Result<Attr, Errno> {
         let (open, is_resized) = (self.current().files.get(file), set.size.is_some());
-        let _length = match &open {
+        let length = match &open {
             Some(open) if is_resized => Some(open.length.write().await),
             _ => None,
         };
@@ -102,16 +103,30 @@ impl Client {
             open.commit().await?;
         }
         let change = Change::SetAttr { file, set, capability };
-        let node = unpack!(self.change(file.shard(), caller, change).await?, Node(it) => it)?;
+        let tenure = self.current();
+        let (attr, compaction) = match self.change(file.shard(), caller, change).await? {
+            Answer::Truncated { attr, scattered, capability } => {
+                (attr, Some((scattered, capability)))
+            }
+            answer => (unpack!(answer, Node(node) => node.attr)?, None),
+        };
         if is_resized {
             let tenure = self.current();
-            tenure.files.note(tenure.now(), &node.attr);
+            tenure.files.note(tenure.now(), &attr);
             if let Some(open) = &open {
-                open.data.follow_truncation(&node.attr).await;
+                open.data.follow_truncation(&attr).await;
+            }
+        }
+        drop(length);
+        if let Some((scattered, capability)) = compaction {
+            let permit = Permit { tenure, caller: caller.clone(), capability, parting: None };
+            for due in &scattered {
+                // The truncation stands, whether or not its space comes back.
+                let _ = Box::pin(permit.tenure.data.compact(&permit, due)).await;
             }
         }
         // The change is made, even if the directory is gone before its stripes can be asked.
-        Ok(self.complete(caller, node.attr.clone()).await.unwrap_or(node.attr))
+        Ok(self.complete(caller, attr.clone()).await.unwrap_or(attr))
     }
 
     /// Sets an extended attribute, or with no `value` removes it.

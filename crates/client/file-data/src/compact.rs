@@ -6,7 +6,12 @@
 //! never rewritten as a whole: each byte moves a few times, then lies in a large extent for good.
 
 use bytes::Bytes;
-use shoal_proto::data::{Extent, INLINE_BYTES, ObjectId, Source};
+use shoal_proto::Errno;
+use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, Source};
+use shoal_proto::meta::{Commit, CommitMode, Scattered};
+
+use crate::batch::Batch;
+use crate::{Data, Link};
 
 /// An extent of this size is left where it is.
 const LARGE_BYTES: u64 = 256 << 10;
@@ -15,8 +20,55 @@ const RIDDLED_EXTENTS: usize = 1 << 16;
 /// What such a segment has its holes filled with, where that is long enough.
 static ZEROS: [u8; 4096] = [0; _];
 
+impl Data {
+    /// Compacts a segment, unless it changes meanwhile. This gives up no earlier objects of the
+    /// file, so it may run beside writes that have some yet to commit.
+    pub async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
+        let Some(batch) = self.rewrite(link, due).await? else { return Ok(()) };
+        match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
+            Ok(_) | Err(Errno::WouldBlock) => Ok(()),
+            Err(errno) => Err(errno),
+        }
+    }
+
+    /// The writes that would compact a segment, if that is worth it.
+    pub(crate) async fn rewrite(
+        &self,
+        link: &impl Link,
+        due: &Scattered,
+    ) -> Result<Option<Batch>, Errno> {
+        let index = due.segment;
+        let page = link.segments(index, 1).await?;
+        let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
+            return Ok(None);
+        };
+        let chosen = worth_rewriting(&segment.extents, &due.thin);
+        if chosen.is_empty() {
+            return Ok(None);
+        }
+        let mode = CommitMode::Compact { segment: index, version: segment.version };
+        self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
+    }
+
+    /// A new batch with the bytes of these extents.
+    pub(crate) async fn copy(
+        &self,
+        link: &impl Link,
+        layout: Layout,
+        mode: CommitMode,
+        extents: &[Extent],
+    ) -> Result<Batch, Errno> {
+        let batch = Batch::new(self, link.capability(), layout, mode);
+        for (offset, bytes) in self.0.reader.fetch(link.capability(), extents).await? {
+            // The batch keeps a failure, and `finish` reports it.
+            let _ = batch.write(offset, &bytes).await;
+        }
+        Ok(batch)
+    }
+}
+
 /// The extents to rewrite, in order: small ones, and what is left of the `thin` objects.
-pub fn worth_rewriting(extents: &[Extent], thin: &[ObjectId]) -> Vec<Extent> {
+fn worth_rewriting(extents: &[Extent], thin: &[ObjectId]) -> Vec<Extent> {
     let is_thin = |extent: &&Extent| extent.object_id().is_some_and(|id| thin.contains(&id));
     let is_riddled = extents.len() > RIDDLED_EXTENTS;
     let mut chosen =

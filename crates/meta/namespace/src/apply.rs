@@ -207,7 +207,7 @@ impl Writer<'_> {
     /// Takes a step that has been checked. Some have an outcome that no plan could foretell.
     fn take(&mut self, step: Step) -> Option<Outcome> {
         match step {
-            Step::Update(file, update) => return Some(Outcome::Updated(self.update(file, update))),
+            Step::Update(file, update) => return Some(self.update(file, update)),
             Step::Commit { file, session, commit, keeps_privileges } => {
                 let committed = self.commit(file, session, commit, keeps_privileges);
                 return Some(Outcome::Committed(committed));
@@ -306,8 +306,9 @@ impl Writer<'_> {
         INODES.put(self.store, &dir, &inode);
     }
 
-    fn update(&mut self, file: FileId, update: Update) -> Attr {
-        self.edit(file, |writer, inode| {
+    fn update(&mut self, file: FileId, update: Update) -> Outcome {
+        let mut scattered = Vec::new();
+        let attr = self.edit(file, |writer, inode| {
             let attr = &mut inode.attr;
             let time = |set| if let SetTime::To(time) = set { time } else { writer.now };
             (attr.access, attr.layout) = (update.access, update.layout);
@@ -316,9 +317,10 @@ impl Writer<'_> {
             if let Some(size) = update.size {
                 let cut = size..attr.size;
                 (attr.size, attr.version) = (size, attr.version + 1);
-                writer.edit_content(inode, |editor| editor.punch(cut));
+                scattered = writer.edit_content(inode, |editor| editor.punch(cut));
             }
-        })
+        });
+        Outcome::Updated(attr, scattered)
     }
 
     fn commit(

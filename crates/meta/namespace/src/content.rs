@@ -24,9 +24,8 @@ use crate::{Inode, View};
 const SCATTERED_EXTENTS: u64 = 1024;
 /// So is one that takes more bytes, since each reader fetches it whole.
 const SCATTERED_BYTES: u64 = 4 * INLINE_BYTES;
-/// And one that refers to a large object of which less than one part in this many is still in use.
+/// And one that refers to an object of which less than one part in this many is still in use.
 const THIN_SHARE: u64 = 4;
-const LARGE_OBJECT_BYTES: u32 = 1 << 20;
 
 /// A longer segment takes no more inline bytes: they are coming faster than they are compacted.
 const INLINING_BYTES: u64 = 2 * SCATTERED_BYTES;
@@ -112,7 +111,7 @@ pub fn check(
             return Err(Errno::Invalid.into());
         }
     }
-    if attr.stored > 0 && !fits_its_segments(view, inode, commit) {
+    if !fits_its_segments(view, inode, commit) {
         return Err(Errno::Busy.into());
     }
     if !commit.holes.is_empty() && inode.dropped.len() > MOST_DROPPED_RANGES {
@@ -130,9 +129,15 @@ pub fn check(
     objects.iter().all(is_safe).then_some(()).ok_or(Errno::Stale.into())
 }
 
-fn fits_its_segments(view: View<'_>, inode: &Inode, commit: &Commit) -> bool {
+/// Whether the segments have room for a commit. Any fits in an empty file.
+pub fn fits_its_segments(view: View<'_>, inode: &Inode, commit: &Commit) -> bool {
+    if inode.attr.stored == 0 {
+        return true;
+    }
     let index = |offset: u64| offset.saturating_add(base(&inode.attr, commit)) / SEGMENT_BYTES;
-    let laid = commit.extents.iter().flat_map(|extent| index(extent.offset)..=index(extent.end()));
+    let laid = (commit.extents.iter()).flat_map(|extent| {
+        index(extent.offset)..=index(extent.offset.saturating_add(extent.bytes()))
+    });
     let mut growth = BTreeMap::new();
     for index in laid.chain(commit.holes.iter().map(|hole| index(hole.start))) {
         *growth.entry(index).or_insert(INLINE_BYTES) += RANGE_BYTES;
@@ -220,7 +225,9 @@ impl<'a> Editor<'a> {
                 }
                 bytes => {
                     OBJECTS.put(store, &id, &(object, bytes));
-                    if object.len >= LARGE_OBJECT_BYTES && bytes * THIN_SHARE < object.len.into() {
+                    // The count includes dropped segments that are yet to be reclaimed.
+                    let (in_use, len) = (bytes.min(inode.attr.size), u64::from(object.len));
+                    if len > INLINE_BYTES && in_use * THIN_SHARE < len {
                         thinned.insert(id);
                     }
                 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::Object;
 use shoal_proto::lock::Stamp;
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Committed, CutId, DirView};
+use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Timestamp};
 
 use crate::Step;
@@ -86,8 +86,12 @@ pub struct RequestId {
 pub enum Outcome {
     Done,
     Refused(Errno),
-    Created { dir: DirView, attr: Attr },
-    Updated(Attr),
+    Created {
+        dir: DirView,
+        attr: Attr,
+    },
+    /// With the segment that a truncation has left due for compaction, if any.
+    Updated(Attr, Vec<Scattered>),
     Committed(Committed),
 }
 

@@ -13,7 +13,7 @@ use crate::tables::REPLIES;
 use crate::{Applied, Outcome, RequestId};
 
 /// About how many forgotten replies one log entry deletes. A whole job's sessions may end at once.
-const DELETED_AT_ONCE: usize = 8192;
+const DELETED_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub struct Replies {

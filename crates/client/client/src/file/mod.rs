@@ -18,6 +18,7 @@ use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
 use crate::Client;
 use crate::tenure::Tenure;
+pub(crate) use inode::Permit;
 pub use open::{Create, OpenFlags, Opening};
 use table::Binding;
 pub use table::OpenFiles;

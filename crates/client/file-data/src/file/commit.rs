@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use shoal_proto::data::{Extent, Layout};
+use shoal_proto::data::Extent;
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
 
 use super::{FileData, Link, Unflushed};
 use crate::batch::Batch;
-use crate::{compact, segments};
+use crate::segments;
 
 impl FileData {
     /// Makes all earlier writes durable and visible, together. Returns the new attributes, if there
@@ -96,7 +96,7 @@ impl FileData {
     async fn spill(&self, link: &impl Link, commit: &mut Commit) -> Result<(), Errno> {
         let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
         let layout = self.state.lock().committed.attr.layout;
-        let batch = self.copy(link, layout, commit.mode, &inline).await?;
+        let batch = self.data.copy(link, layout, commit.mode, &inline).await?;
         batch.send().await;
         let spilled = batch.finish().await;
         commit.abandon_below = self.data.0.objects.next_serial();
@@ -114,52 +114,16 @@ impl FileData {
         let altered = laid.chain(punched).flat_map(|range| segments::indexes(&range));
         for segment in BTreeSet::from_iter(altered) {
             let due = Scattered { segment, thin: Vec::new() };
-            let Some(batch) = self.rewrite(link, &due).await? else { continue };
-            // Giving up earlier objects would give up those of `commit`, which will see to ours.
-            match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
-                Ok(_) | Err(Errno::WouldBlock) => {}
-                Err(errno) => return Err(errno),
-            }
+            self.data.compact(link, &due).await?;
         }
         Ok(version)
     }
 
     async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
-        if let Some(batch) = self.rewrite(link, due).await? {
+        if let Some(batch) = self.data.rewrite(link, due).await? {
             self.send(link, &batch).await?;
             self.state.lock().committed.forget();
         }
         Ok(())
-    }
-
-    /// The writes that would compact a segment, if that is worth it.
-    async fn rewrite(&self, link: &impl Link, due: &Scattered) -> Result<Option<Batch>, Errno> {
-        let index = due.segment;
-        let page = link.segments(index, 1).await?;
-        let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
-            return Ok(None);
-        };
-        let chosen = compact::worth_rewriting(&segment.extents, &due.thin);
-        if chosen.is_empty() {
-            return Ok(None);
-        }
-        let mode = CommitMode::Compact { segment: index, version: segment.version };
-        self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
-    }
-
-    /// A new batch with the bytes of these extents.
-    async fn copy(
-        &self,
-        link: &impl Link,
-        layout: Layout,
-        mode: CommitMode,
-        extents: &[Extent],
-    ) -> Result<Batch, Errno> {
-        let batch = Batch::new(&self.data, link.capability(), layout, mode);
-        for (offset, bytes) in self.data.0.reader.fetch(link.capability(), extents).await? {
-            // The batch keeps a failure, and `finish` reports it.
-            let _ = batch.write(offset, &bytes).await;
-        }
-        Ok(batch)
     }
 }

@@ -1,7 +1,7 @@
 //! The rules for changing an inode.
 
 use bytes::Bytes;
-use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use shoal_proto::lock::{FileLock, HeldLock};
 use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
@@ -119,6 +119,13 @@ impl Planner<'_> {
         require(content::is_well_formed(commit), Errno::Invalid)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
+        }
+        // Applying checks this too, but by then the bytes have been through the log.
+        let view = self.setting.view;
+        if commit.extents.iter().any(Extent::is_inline)
+            && let Some(inode) = view.inode(shown.file)
+        {
+            require(content::fits_its_segments(view, &inode, commit), Errno::Busy)?;
         }
         let keeps_privileges = self.caller.is_root();
         self.here(Step::Commit {

@@ -340,9 +340,10 @@ impl Turn<'_, '_> {
             steps.clear();
         }
         op.stage = Stage::Logging(decision.clone());
+        let bulk_bytes = if steps.is_empty() { 0 } else { op.task.bulk_bytes() };
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };
-        self.leader.log.push(Record::Change(change), id, op.task.bulk_bytes());
+        self.leader.log.push(Record::Change(change), id, bulk_bytes);
         Blocked
     }
 

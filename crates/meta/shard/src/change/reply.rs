@@ -73,7 +73,15 @@ impl Turn<'_, '_> {
                 let node = Some(Node { attr, target: new.target.clone(), opened });
                 (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)
             }
-            (Outcome::Updated(attr), _) => (Ok(Answer::Node(node(attr))), smallvec![]),
+            // Only a caller who may write the file can have truncated it.
+            (Outcome::Updated(attr, scattered), Task::Request { asker, .. })
+                if !scattered.is_empty() =>
+            {
+                let capability =
+                    self.config.capability_key.issue(asker.session, attr.file, Rights::WRITE);
+                (Ok(Answer::Truncated { attr, scattered, capability }), smallvec![])
+            }
+            (Outcome::Updated(attr, _), _) => (Ok(Answer::Node(node(attr))), smallvec![]),
             (Outcome::Committed(committed), _) => {
                 let lock = LockKey::Inode(committed.attr.file);
                 (Ok(Answer::Committed(committed)), smallvec![lock])

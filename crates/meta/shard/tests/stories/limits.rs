@@ -13,12 +13,12 @@ use crate::world::*;
 /// As many as a client puts in one commit.
 const RANGES: u64 = 90_000;
 
-fn commit(capability: Capability, holes: Vec<Range<u64>>, extents: Vec<Extent>) -> Change {
+pub fn commit(capability: Capability, holes: Vec<Range<u64>>, extents: Vec<Extent>) -> Change {
     let commit = Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below: 0 };
     Change::Commit { capability, commit, parting: None }
 }
 
-fn extent(object: Object, offset: u64, len: u32) -> Extent {
+pub fn extent(object: Object, offset: u64, len: u32) -> Extent {
     Extent { offset, source: Source::Object { object, skip: 0, len } }
 }
 
@@ -110,7 +110,7 @@ fn a_directory_cannot_move_so_deep_that_its_ancestors_would_not_fit_in_the_log()
 }
 
 /// Commits 4 KiB inline as the file's block of this number.
-fn write_block(world: &mut World, file: Capability, block: u64) -> Result<Committed, Refusal> {
+pub fn write_block(world: &mut World, file: Capability, block: u64) -> Result<Committed, Refusal> {
     let inline = Extent { offset: block << 12, source: Source::Inline(vec![1; 4096].into()) };
     match world.change(commit(file, Vec::new(), vec![inline]))? {
         Answer::Committed(committed) => Ok(committed),

@@ -1,5 +1,6 @@
 //! What shards promise, one story each. The simulator tries the same with real clients and Raft.
 
+mod bounds;
 mod data;
 mod limits;
 mod locks;

@@ -1,5 +1,7 @@
 //! A few shards on one thread, with a log that commits at once and a network that the test owns.
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -8,10 +10,11 @@ use shoal_proto::lock::{Grant, Release};
 use shoal_proto::meta::*;
 use shoal_proto::*;
 use shoal_shard::{Config, Input, Output, Shard};
-use shoal_state_machine::{Context, Machine, MemoryStore, Succession};
+use shoal_state_machine::{Context, Machine, MemoryStore, Read, Store, Succession, Visitor};
 
 pub const ROOT: FileId = FileId::ROOT;
 const NAME_KEY: NameKey = NameKey(11);
+pub const CAPABILITY_KEY: CapabilityKey = CapabilityKey([1; 32]);
 /// No message between servers can be longer.
 pub const FRAME_BYTES: usize = 20 << 20;
 const TICK: Duration = Duration::from_millis(5);
@@ -21,6 +24,56 @@ struct Server {
     store: MemoryStore,
     term: Term,
     log: Vec<Vec<u8>>,
+}
+
+/// What a shard has read, written and logged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub rows: usize,
+    pub bytes: usize,
+    pub scans: usize,
+    pub logged_bytes: usize,
+}
+
+/// A store that counts what is asked of it.
+struct Metered<'a>(&'a mut MemoryStore, &'a Cell<Cost>);
+
+impl Metered<'_> {
+    fn count(&self, bytes: usize) {
+        self.1.update(|cost| Cost { rows: cost.rows + 1, bytes: cost.bytes + bytes, ..cost });
+    }
+}
+
+impl Read for Metered<'_> {
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        let value = self.0.get(key);
+        self.count(value.as_ref().map_or(0, |value| value.len()));
+        value
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) {
+        self.1.update(|cost| Cost { scans: cost.scans + 1, ..cost });
+        self.0.scan(from, until, &mut |key, value| {
+            self.count(value.len());
+            visit(key, value)
+        });
+    }
+}
+
+impl Store for Metered<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.count(value.len());
+        self.0.put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.count(0);
+        self.0.delete(key);
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Read + Send> {
+        self.0.snapshot()
+    }
 }
 
 /// A request that was sent, and can be sent again.
@@ -42,6 +95,8 @@ pub struct World {
     pub caller: Caller,
     pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
     pub peer_messages: usize,
+    /// That of each turn of a shard, while they are measured.
+    costs: Option<Vec<Cost>>,
     servers: Vec<Server>,
     in_flight: VecDeque<(ShardId, Input)>,
     replies: HashMap<RequestSeq, Reply>,
@@ -63,12 +118,11 @@ pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
 }
 
 fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
-    let capability_key = CapabilityKey([1; 32]);
     Shard::new(Config {
         id,
         name_key: NAME_KEY,
         shards,
-        capability_key,
+        capability_key: CAPABILITY_KEY,
         squash_root: false,
         lock_room: shoal_shard::LOCK_ROOM,
         seed,
@@ -92,6 +146,7 @@ impl World {
             caller: Caller::root(),
             recalls: Vec::new(),
             peer_messages: 0,
+            costs: None,
             servers: (0..shards).map(server).collect(),
             in_flight: VecDeque::new(),
             replies: HashMap::default(),
@@ -156,6 +211,7 @@ impl World {
 
     fn turn(&mut self, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context<'_, Output>)) {
         let (server, mut outputs) = (&mut self.servers[usize::from(id.0)], Vec::new());
+        let (cost, logged) = (Cell::default(), server.log.len());
         let mut cx = Context {
             now: self.now,
             wall: Timestamp {
@@ -164,12 +220,14 @@ impl World {
             },
             is_confirmed: true,
             is_short_of_space: false,
-            store: &mut server.store,
+            store: &mut Metered(&mut server.store, &cost),
             proposals: &mut server.log,
             outputs: &mut outputs,
         };
         act(&mut server.shard, &mut cx);
         server.shard.flush(&mut cx);
+        let logged_bytes = server.log[logged..].iter().map(Vec::len).sum();
+        self.costs.iter_mut().for_each(|costs| costs.push(Cost { logged_bytes, ..cost.get() }));
         assert!(server.log.iter().all(|entry| entry.len() < FRAME_BYTES), "no follower gets that");
         for output in outputs {
             match output {
@@ -190,6 +248,13 @@ impl World {
                 Output::Leading(_) | Output::Fenced(_) | Output::Silent(_) => {}
             }
         }
+    }
+
+    /// The cost of each turn that the shards take meanwhile.
+    pub fn measure(&mut self, act: impl FnOnce(&mut Self)) -> Vec<Cost> {
+        self.costs = Some(Vec::new());
+        act(self);
+        self.costs.take().unwrap()
     }
 
     pub fn view(&self, shard: ShardId) -> View<'_> {

@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use shoal_proto::Rights;
 use shoal_proto::data::{Extent, Source};
-use shoal_proto::meta::{Answer, Query};
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::meta::{Answer, Query, SetAttr};
+use shoal_proto::time::{EVICTION_TIMEOUT, READER_GRACE};
 use shoal_testkit::cluster;
 
 use super::*;
@@ -45,6 +45,23 @@ fn space_comes_back_from_unlinks_overwrites_and_dead_writers_but_not_from_slow_o
     assert_eq!(cluster.json("fsck")["orphan_objects"], 0);
     User::of(&cluster).check(0, 2, 8 * MIB).unwrap();
     User::of(&cluster).check(21, 21, 8 * MIB).unwrap();
+}
+
+#[test]
+fn truncating_files_to_a_byte_frees_their_objects() {
+    let cluster = cluster!(object: 3);
+    let (user, sizes) = (User::of(&cluster), [100 << 10, 700 << 10, 8 * MIB, 40 * MIB]);
+    for (number, size) in (0..).zip(sizes) {
+        user.write(number, number, size).unwrap();
+        user.runtime.block_on(async {
+            let found = user.client.paths(&user.caller).stat(format!("/{number}")).await.unwrap();
+            let set = SetAttr { size: Some(1), ..SetAttr::default() };
+            user.client.set_attr(&user.caller, found.file, set).await.unwrap();
+        });
+    }
+    eventually("collected", READER_GRACE + PATIENCE, || all_used_bytes(&cluster) == 0);
+    let reader = User::of(&cluster);
+    (0..sizes.len() as u64).for_each(|number| reader.check(number, number, 1).unwrap());
 }
 
 #[test]
