@@ -78,22 +78,25 @@ pub struct Draft {
     pub before: Totals,
     /// The stored pages. Each has the offsets up to the next, and the first those before it too.
     pages: Vec<u64>,
-    /// Those of `pages` whose extents are not in `extents`, and what they hold.
-    unread: (BTreeSet<u64>, Totals),
+    /// Those of `pages` whose extents are in `extents`.
+    read: BTreeSet<u64>,
+    /// What the other pages hold.
+    unread: Totals,
     /// By offset.
     extents: BTreeMap<u64, Extent>,
 }
 
 impl Draft {
     pub fn new(file: FileId, Root { index, version, totals, extents, pages }: Root) -> Self {
-        let paged = if pages.is_empty() { Totals::default() } else { totals };
+        let unread = if pages.is_empty() { Totals::default() } else { totals };
         Self {
             file,
             index,
             version: (totals.extents > 0).then_some(version),
             before: totals,
-            unread: (pages.iter().copied().collect(), paged),
             pages,
+            read: BTreeSet::new(),
+            unread,
             extents: extents.into_iter().map(|extent| (extent.offset, extent)).collect(),
         }
     }
@@ -108,7 +111,7 @@ impl Draft {
         self.read_pages(store, &range);
         let extents = &mut self.extents;
         if extents.values().next_back().is_some_and(|last| range.start < last.end())
-            || self.unread.0.last().is_some_and(|last| range.start < *last)
+            || self.pages.last().is_some_and(|last| range.start < *last)
         {
             self.version = None;
         }
@@ -124,35 +127,32 @@ impl Draft {
     }
 
     fn read_pages(&mut self, store: &dyn Read, range: &Range<u64>) {
-        let page_of = |offset| {
-            self.pages.get(self.pages.partition_point(|start| *start <= offset).saturating_sub(1))
-        };
-        let Some((first, last)) = page_of(range.start).zip(page_of(range.end - 1)) else { return };
-        let (unread, totals) = &mut self.unread;
-        for start in unread.extract_if(*first..=*last, |_| true) {
-            let page = read_page(store, self.file, start);
-            totals.count(&page, -1);
+        let up_to = |offset| self.pages.partition_point(|start| *start <= offset).max(1);
+        let pages = self.pages.get(up_to(range.start) - 1..up_to(range.end - 1));
+        for start in pages.into_iter().flatten().filter(|start| self.read.insert(**start)) {
+            let page = read_page(store, self.file, *start);
+            self.unread.count(&page, -1);
             self.extents.extend(page.into_iter().map(|extent| (extent.offset, extent)));
         }
     }
 
     /// Stores the changes, as those of the file's `version`. Returns the root, if any extent is left.
     pub fn write(self, store: &mut dyn Store, version: u64) -> Option<Root> {
-        let Self { file, index, unread: (mut pages, mut totals), .. } = self;
+        let Self { file, index, mut pages, read, unread: mut totals, .. } = self;
         let mut extents: Vec<Extent> = self.extents.into_values().collect();
         totals.count(&extents, 1);
+        pages.retain(|start| !read.contains(start));
+        let mut written = BTreeSet::new();
         if !pages.is_empty() || !fits_a_page(totals) {
-            let is_run = |left: &Extent, right: &Extent| {
-                pages.range(left.offset..right.offset).next().is_none()
-            };
-            for run in Vec::from_iter(extents.chunk_by(is_run)) {
-                write_pages(store, file, run, &mut pages);
+            let gap = |extent: &Extent| pages.partition_point(|start| *start < extent.offset);
+            for run in extents.chunk_by(|left, right| gap(left) == gap(right)) {
+                write_pages(store, file, run, &mut written);
             }
             extents.clear();
         }
-        for start in self.pages.into_iter().filter(|start| !pages.contains(start)) {
-            PAGES.delete(store, &(file, start));
-        }
+        read.difference(&written).for_each(|start| PAGES.delete(store, &(file, *start)));
+        pages.extend(written);
+        pages.sort();
         if totals.extents == 0 {
             if self.before.extents > 0 {
                 SEGMENTS.delete(store, &(file, index));
@@ -160,7 +160,7 @@ impl Draft {
             return None;
         }
         let version = self.version.unwrap_or(version);
-        let root = Root { index, version, totals, extents, pages: pages.into_iter().collect() };
+        let root = Root { index, version, totals, extents, pages };
         SEGMENTS.put(store, &(file, index), &root);
         Some(root)
     }
