@@ -4,6 +4,7 @@ mod install;
 mod managers;
 mod monitoring;
 mod servers;
+mod space;
 mod verbs;
 
 use std::fs::{self, File};
