@@ -109,6 +109,8 @@ enum Check {
         clients: u32,
         #[arg(long, default_value_t = 403_200)]
         ranks: u64,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// No faults: a crowd comes all at once to managers that share one core, writes, and leaves.
     Rush {
@@ -158,6 +160,8 @@ enum Check {
         /// The other clients at work in the directory.
         #[arg(long, default_value_t = 2000)]
         clients: u32,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// Permissions change, directories are replaced and locks are waited for, while metadata servers stop.
     SystemCalls {
@@ -233,6 +237,13 @@ struct Stage {
 }
 
 #[derive(clap::Args)]
+struct Limits {
+    /// Multiply the limits of a few seconds by this, on a machine that is busy with other work.
+    #[arg(long, default_value_t = 1)]
+    slack: u32,
+}
+
+#[derive(clap::Args)]
 struct Run {
     /// The clients' configuration.
     #[arg(long, value_name = "FILE")]
@@ -274,8 +285,8 @@ fn main() -> anyhow::Result<()> {
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))
         }
-        Check::RecoveryStorm { stage, clients, ranks } => {
-            stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }))
+        Check::RecoveryStorm { stage, clients, ranks, limits } => {
+            stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }, limits.slack))
         }
         Check::Rush { stage, clients, meta, object } => {
             stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))
@@ -287,8 +298,8 @@ fn main() -> anyhow::Result<()> {
         Check::StaleCaches { stage, rounds } => {
             stage.play(|dir| scenario::stale_caches(dir, rounds))
         }
-        Check::StuckHolder { stage, clients } => {
-            stage.play(|dir| scenario::stuck_holder(dir, clients))
+        Check::StuckHolder { stage, clients, limits } => {
+            stage.play(|dir| scenario::stuck_holder(dir, clients, limits.slack))
         }
         Check::SystemCalls { stage, count, preload, seed } => {
             stage.play(|dir| scenario::system_calls(dir, count, preload.as_deref(), seed))

@@ -22,8 +22,9 @@ use shoal_bench::op::Op;
 
 use crate::action::Action;
 use crate::actor::{Actor, OUTSIDER, Player};
-use crate::history::{History, Record};
-use crate::verdict::Verdict;
+use crate::cells::Call;
+use crate::history::{History, NEVER, Record};
+use crate::verdict::{Promise, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
@@ -96,6 +97,26 @@ impl Subject<'_> {
     /// The last call of the audit, if there was one.
     fn audit(&self) -> Option<&Record> {
         self.records.last().copied().filter(|record| record.client == OUTSIDER)
+    }
+
+    /// `ENOENT` is an answer only until a call has found the subject there, and again once it is being
+    /// unlinked. Through a descriptor it never is.
+    fn judge_absences(&self, verdict: &mut Verdict) {
+        let calls = || self.records.iter().copied().filter(|it| it.action.path() == self.path);
+        let made = calls().map(Record::acknowledged).min().unwrap_or(NEVER);
+        let unlink = calls().find(|it| matches!(it.action, Action::Name(Op::Unlink { .. })));
+        for call in calls().filter(|it| it.outcome.result == "ENOENT") {
+            let is_by_name = match call.action {
+                Action::Cells { call: Call::Open { .. }, .. } => true,
+                Action::Cells { .. } => call.client == OUTSIDER,
+                _ => true,
+            };
+            let may_be_gone =
+                unlink.is_some_and(|it| it.start < call.end && !std::ptr::eq(it, call));
+            if !is_by_name || made < call.start && !may_be_gone {
+                verdict.contradicted(Promise::Durable, "the file is gone", [call]);
+            }
+        }
     }
 }
 
@@ -253,6 +274,10 @@ impl Topic {
     }
 
     pub fn judge(self, subject: &Subject, verdict: &mut Verdict) {
+        // A walk goes on to paths that move, and the other two judge every absence themselves.
+        if !matches!(self, Self::RenameCycles | Self::Names | Self::Documents) {
+            subject.judge_absences(verdict);
+        }
         match self {
             Self::Names => names::judge(subject, verdict),
             Self::LargeListings => large_listings::judge(subject, verdict),

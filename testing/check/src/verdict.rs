@@ -11,6 +11,8 @@ use crate::history::{Disturbance, Excuse, History, Record};
 use crate::topic::{Subject, Topic};
 
 const LONGEST_STALL: Nanos = 60 * SECOND;
+/// How a call may end on a client that is killed, or evicted. Any other error is a wrong answer there too.
+const CUT_SHORT: [&str; 6] = ["unknown", "EIO", "ETIMEDOUT", "ESTALE", "ENOTCONN", "ECONNABORTED"];
 /// How many breaches of one promise are told in full.
 const TOLD: usize = 8;
 const TOLD_CHARACTERS: usize = 700;
@@ -44,7 +46,7 @@ pub enum Promise {
     Calm,
     /// fsck finds no dangling name, no missing object and in the end no orphan.
     Tidy,
-    /// A limit of a few seconds. It is a benchmark's figure, which a busy machine can break.
+    /// A limit of a few seconds. Only a measured time can break it, and never an answer.
     Prompt,
     /// The scenario did not bring about what it is there to test.
     Exercised,
@@ -96,6 +98,7 @@ impl Verdict {
         why: &str,
         evidence: impl IntoIterator<Item = &'a Record>,
     ) {
+        assert_ne!(promise, Promise::Prompt, "a wrong answer is not a late one");
         let mut how = why.to_owned();
         for record in evidence {
             let record = serde_json::to_string(record).expect("a record has a JSON form");
@@ -131,7 +134,26 @@ impl Verdict {
         let mut verdict =
             history.subjects().into_par_iter().map(judge).reduce(Self::default, Self::merge);
         verdict.count_faults(&history.disturbances);
+        verdict.judge_coverage(history);
         verdict
+    }
+
+    /// A history that is empty, or that nobody here can judge, or in which all calls of a topic were
+    /// refused, contradicts nothing. It must not pass for that.
+    fn judge_coverage(&mut self, history: &History) {
+        let mut has_succeeded = BTreeMap::new();
+        for record in &history.records {
+            match Topic::of(record.action.path()) {
+                Some((topic, _)) => *has_succeeded.entry(topic).or_default() |= record.is_ok(),
+                None => self.contradicted(Promise::Exercised, "no topic judges this", [record]),
+            }
+        }
+        if has_succeeded.is_empty() {
+            self.broken(Promise::Exercised, "there is no call to judge".into());
+        }
+        for (topic, _) in has_succeeded.iter().filter(|(_, any): &(_, &bool)| !**any) {
+            self.broken(Promise::Exercised, format!("no call on {topic:?} succeeded"));
+        }
     }
 
     /// Whether a call was answered, and in time.
@@ -161,12 +183,12 @@ impl Verdict {
         if record.is_ok() || topic.refusals().contains(&result) {
             return;
         }
-        if history.is_excused(record, own) {
+        if CUT_SHORT.contains(&result) && history.is_excused(record, own) {
             self.count("calls failed or cut short on a struck client", 1);
         } else if result == "ENOSPC" && history.is_excused(record, Excuse::NoSpace) {
             self.count("calls refused by a full disk", 1);
         } else {
-            self.contradicted(Promise::Available, "an error on a sound client", [record]);
+            self.contradicted(Promise::Available, "an error that no fault excuses", [record]);
         }
     }
 }

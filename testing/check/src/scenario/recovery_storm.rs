@@ -35,8 +35,8 @@ pub struct Storm {
     pub ranks: u64,
 }
 
-/// Plays the scenario in `dir`.
-pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
+/// Plays the scenario in `dir`. Its limit on time is multiplied by `slack`.
+pub fn recovery_storm(dir: &Path, storm: Storm, slack: u32) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
     let victim = rig.cluster.node("meta3")?;
     let Storm { clients, ranks } = storm;
@@ -73,7 +73,7 @@ pub fn recovery_storm(dir: &Path, storm: Storm) -> Result<Verdict, Error> {
     rig.require(Promise::Exercised, is_under_way, "the server died too soon");
     rig.count("files verified", report.verified);
     for (what, time) in [("slowest create", round.create_s), ("slowest close", round.total_s)] {
-        rig.time(what, Duration::from_secs_f64(time), Promise::Prompt, STALL_LIMIT);
+        rig.time(what, Duration::from_secs_f64(time), Promise::Prompt, slack * STALL_LIMIT);
     }
 
     let found = rig.fsck()?;

@@ -40,6 +40,8 @@ struct Scene<'a> {
     runtime: Runtime,
     holder: Mount,
     rival: Library,
+    /// What the limits of a few seconds are multiplied by.
+    slack: u32,
 }
 
 /// What the holder asks, and so caches.
@@ -54,13 +56,13 @@ fn questions() -> [Op; 4] {
 }
 
 /// Plays the scenario in `dir`, with so many other clients at work.
-pub fn stuck_holder(dir: &Path, bystanders: u32) -> Result<Verdict, Error> {
+pub fn stuck_holder(dir: &Path, bystanders: u32, slack: u32) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, Shape { meta: 4, object: 6, mounts: 2 })?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let rival = runtime.block_on(Library::connect(&rig.cluster.client_config()))?;
     let holder = Mount(rig.cluster.node("mount0")?.place.path().into());
-    let scene = Scene { rig: &rig, runtime, holder, rival };
+    let scene = Scene { rig: &rig, runtime, holder, rival, slack };
     scene.set()?;
     scene.play(bystanders)?;
     drop(scene);
@@ -142,7 +144,12 @@ impl Scene<'_> {
                     (0, Duration::ZERO)
                 });
             rig.count("calls by bystanders during the pause", calls);
-            rig.time("longest call of a bystander", longest, Promise::Prompt, BYSTANDER_LIMIT);
+            rig.time(
+                "longest call of a bystander",
+                longest,
+                Promise::Prompt,
+                self.slack * BYSTANDER_LIMIT,
+            );
         }
         Ok(())
     }
@@ -159,7 +166,12 @@ impl Scene<'_> {
         let change = async |op: &Op| {
             let result = op.perform(&self.rival).await.result();
             rig.require(Promise::Available, result == "ok", format!("{op:?} got {result}"));
-            rig.time("longest conflicting call", began.elapsed(), Promise::Prompt, CONFLICT_LIMIT);
+            rig.time(
+                "longest conflicting call",
+                began.elapsed(),
+                Promise::Prompt,
+                self.slack * CONFLICT_LIMIT,
+            );
         };
         let proof = async {
             tokio::time::sleep(LEASE / 10).await;

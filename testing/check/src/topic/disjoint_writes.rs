@@ -153,10 +153,6 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
         };
         let is_nameless = unlink.is_some_and(|unlink| unlink.start < read.end);
         if !read.is_ok() {
-            let was_made = subject.records.iter().any(|it| it.is_ok() && it.end < read.start);
-            if read.outcome.result == "ENOENT" && was_made && !is_nameless {
-                verdict.contradicted(Promise::Durable, "the file is gone", [read]);
-            }
             continue;
         }
         if fresh {

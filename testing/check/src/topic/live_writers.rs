@@ -5,14 +5,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use shoal_bench::op::Op;
-use shoal_proto::time::LEASE;
 
 use super::{Subject, Topic};
 use crate::action::Action;
 use crate::actor::Player;
 use crate::blocks::{BLOCK_BYTES, Run};
-use crate::clock::nanos;
-use crate::history::{History, Record};
 use crate::verdict::{Promise, Verdict};
 
 pub const LOOKS: &str = "looks at files that a writer had open";
@@ -118,26 +115,17 @@ pub fn judge(folder: &Subject, verdict: &mut Verdict) {
                 continue;
             }
         };
-        let own = written.iter().skip(file as usize).step_by(files as usize);
-        let due = own.take_while(|&&at| at < look.start).count() as u64;
-        // A close that takes long is documented to hide its bytes, so a look beside one proves nothing.
-        let is_open = Some(look.end) < closing;
-        verdict.count(LOOKS, (is_open && due > 0).into());
-        let why = format!("{due} blocks had been written, and it found {lines}");
-        if lines < due && is_open {
-            let is_late = was_anybody_kept_waiting(folder.history, look);
-            let promise = if is_late { Promise::Prompt } else { Promise::LiveWriter };
+        // The writer goes round its files, and begins each write when the last has returned.
+        let own = |writes: usize| (writes as u64).saturating_sub(file).div_ceil(files);
+        let due = own(written.partition_point(|&at| at < look.start));
+        let begun = own(written.len().min(written.partition_point(|&at| at <= look.end) + 1));
+        verdict.count(LOOKS, (Some(look.end) < closing && due > 0).into());
+        if !(due..=begun).contains(&lines) {
+            let is_closed = writer.end < look.start;
+            let promise = if is_closed { Promise::CloseToOpen } else { Promise::LiveWriter };
+            let why =
+                format!("from {due} to {begun} blocks had been written, and it found {lines}");
             verdict.contradicted(promise, &why, [look]);
-        } else if lines < due && writer.end < look.start {
-            verdict.contradicted(Promise::CloseToOpen, &why, [look]);
         }
     }
-}
-
-/// A writer is waited for only so long, and on a busy machine it may have needed longer.
-fn was_anybody_kept_waiting(history: &History, miss: &Record) -> bool {
-    let lease = nanos(LEASE);
-    let is_look = |it: &&Record| matches!(it.action, Action::Name(_) | Action::Inspect { .. });
-    let earlier = history.records.iter().take_while(|it| it.start < miss.end);
-    earlier.filter(is_look).any(|it| it.end - it.start >= lease && it.end > miss.start - 2 * lease)
 }

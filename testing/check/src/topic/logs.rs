@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::{Subject, Topic};
 use crate::action::Action;
 use crate::actor::Player;
+use crate::clock::Nanos;
 use crate::verdict::{Promise, Verdict};
 
 const LOG_LIFE: Duration = Duration::from_secs(5);
@@ -44,6 +45,13 @@ pub fn judge(log: &Subject, verdict: &mut Verdict) {
                     verdict.contradicted(Promise::CloseToOpen, "bytes that nobody appended", [read])
                 }
             }
+        }
+        let mut latest_start = Nanos::MIN;
+        for &append in read.outcome.runs.iter().filter_map(|run| appends.get(&run.stamp?)) {
+            if append.acknowledged() < latest_start {
+                verdict.contradicted(Promise::CloseToOpen, "behind a later append", [append, read]);
+            }
+            latest_start = latest_start.max(append.start);
         }
         let lost = unseen.into_values().filter(|append| append.acknowledged() < read.start);
         if let Some(append) = lost.min_by_key(|append| append.start) {

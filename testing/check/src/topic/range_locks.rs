@@ -44,6 +44,14 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
                 verdict.contradicted(Promise::FileLocks, "a count was lost", [lower, higher]);
             }
         }
+        // A try that was cut short may have raised it too.
+        let unknown =
+            tries.iter().filter(|it| !it.is_ok() && it.outcome.result != "EAGAIN").count();
+        if let Some(&highest) = raises.last()
+            && highest.outcome.number >= Some((raises.len() + unknown) as u64)
+        {
+            verdict.contradicted(Promise::FileLocks, "a count that nobody wrote", [highest]);
+        }
         if let Some(&last) = tries.last().filter(|last| file.audit().is_some() && !last.is_ok()) {
             verdict.contradicted(Promise::FileLocks, "still locked with every holder gone", [last]);
         }

@@ -5,6 +5,7 @@ use shoal_bench::op::{Kind, Op};
 use super::*;
 use crate::action::{Action, Manner, Outcome};
 use crate::blocks::Run;
+use crate::cells::Call;
 use crate::history::{Disturbance, NEVER};
 
 const ARENA: &str = "/check-names/x";
@@ -194,7 +195,7 @@ fn bytes_that_a_truncation_cut_off_stay_gone_when_the_file_grows_again() {
 
 #[test]
 fn a_count_under_a_lock_neither_repeats_nor_falls() {
-    for (counts, is_right) in [([0, 1], true), ([0, 0], false), ([1, 0], false)] {
+    for (counts, is_right) in [([0, 1], true), ([0, 0], false), ([1, 0], false), ([0, 2], false)] {
         let mut story = Story::default();
         for count in counts {
             let tally = Action::Tally { path: "/check-range-locks/counters".into(), counter: 0 };
@@ -210,7 +211,10 @@ fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
     for (size, waits, broken) in [
         (512, 0, vec![]),
         (0, 0, vec![Promise::LiveWriter]),
-        (0, 2 * SECOND, vec![Promise::Prompt]),
+        (1536, 0, vec![Promise::LiveWriter]),
+        // Though it was slow, or lasted into the close.
+        (0, 2 * SECOND, vec![Promise::LiveWriter]),
+        (0, 4 * SECOND, vec![Promise::LiveWriter]),
     ] {
         let mut story = Story::default();
         let writer =
@@ -234,4 +238,58 @@ fn a_dictation_stalls_if_its_opens_or_a_write_or_its_closes_do() {
         (writer.outcome.written, writer.end) = (vec![opens, opens + write], opens + write + closes);
         assert_eq!(story.broken(), Vec::from_iter(is_stalled.then_some(Promise::Available)));
     }
+}
+
+#[test]
+fn appends_lie_in_the_order_in_which_they_were_made() {
+    for (order, broken) in [([5, 6], &[][..]), ([6, 5], &[Promise::CloseToOpen])] {
+        let mut story = Story::default();
+        for stamp in [5, 6] {
+            story.call(Action::Append { path: LOG.into(), stamp }, "ok");
+        }
+        story.inspect(LOG, &order.map(|stamp| (stamp, 0)));
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_file_that_nobody_unlinks_is_absent_only_until_it_is_made() {
+    let mut story = Story::default();
+    story.call(Action::Inspect { path: LOG.into() }, "ENOENT");
+    story.call(Action::Append { path: LOG.into(), stamp: 5 }, "ok");
+    assert_eq!(story.broken(), []);
+    story.call(Action::Append { path: LOG.into(), stamp: 6 }, "ENOENT");
+    assert_eq!(story.broken(), [Promise::Durable]);
+}
+
+#[test]
+fn an_unlinked_file_is_absent_by_name_and_not_through_a_descriptor() {
+    let path = || String::from("/check-disjoint-writes/x");
+    let cells = |call| Action::Cells { path: path(), cell_bytes: 512, call };
+    let (mut story, open) = (Story::default(), Call::Open { creates: false, truncates: false });
+    story.call(cells(open), "ok");
+    story.op(Op::Unlink { path: path() }, "ok");
+    story.call(cells(open), "ENOENT");
+    assert_eq!(story.broken(), []);
+    story.call(cells(Call::Read { first: 0, len: 1, fresh: false }), "ENOENT");
+    assert_eq!(story.broken(), [Promise::Durable]);
+}
+
+#[test]
+fn a_struck_client_s_call_may_be_cut_short_but_not_refused_for_a_false_reason() {
+    for (result, broken) in [("EIO", &[][..]), ("EACCES", &[Promise::Available])] {
+        let mut story = Story::in_an_arena();
+        story.rename("a/f0", "b/f0", "unknown");
+        story.rename("a/f0", "a/f1", result);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_history_does_not_pass_for_having_nothing_to_judge() {
+    let [empty, mut strange, mut refused] = [(); 3].map(|()| Story::default());
+    strange.save(1, "ok");
+    strange.op(Op::Stat { path: "/elsewhere/x".into() }, "ok");
+    refused.call(Action::Inspect { path: LOG.into() }, "ENOENT");
+    assert_eq!([empty.broken(), strange.broken(), refused.broken()], [[Promise::Exercised]; 3]);
 }

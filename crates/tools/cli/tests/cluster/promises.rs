@@ -1,4 +1,7 @@
 //! A short run of each scenario of `shoal-check`. `docs/reliability.md` has the long ones.
+//!
+//! The other tests keep this machine busy, so the limits of a few seconds have slack here. The
+//! simulator's `deadlines` holds the same scenarios to them with none.
 
 use std::path::Path;
 use std::process::Command;
@@ -20,13 +23,13 @@ fn shoal_check(arguments: &str) -> Command {
     command
 }
 
-/// Runs a scenario, which must keep every promise but those of a few seconds: this machine is busy.
+/// Runs a scenario, which must keep every promise.
 #[track_caller]
 pub fn check(scenario: &str) -> Value {
     let (_room, dir) = (Room::take(), tempfile::tempdir().unwrap());
     let output = shoal_check(scenario).args(["--json", "--dir"]).arg(dir.path()).output().unwrap();
     let verdict: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-    if !verdict["broken"].as_object().is_some_and(|broken| broken.keys().all(|it| it == "prompt")) {
+    if !output.status.success() {
         let log = String::from_utf8_lossy(&output.stderr);
         panic!("{log}\n{verdict:#}\nthe logs and the history are in {}", dir.keep().display());
     }
@@ -76,12 +79,12 @@ fn no_cache_outlives_a_deposed_leader_or_a_directory() {
 
 #[test]
 fn a_silent_death_in_mid_checkpoint_doubles_nothing_and_its_orphans_are_collected() {
-    check("recovery-storm --clients 400 --ranks 40000");
+    check("recovery-storm --clients 400 --ranks 40000 --slack 4");
 }
 
 #[test]
 fn a_stuck_lock_holder_is_evicted_whole_and_never_sees_a_stale_answer() {
-    check("stuck-holder --clients 200");
+    check("stuck-holder --clients 200 --slack 4");
 }
 
 #[test]
