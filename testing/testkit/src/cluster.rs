@@ -67,7 +67,8 @@ impl TestCluster {
 
     /// Lets it run for `span` from now, for a test that is long without having hung.
     pub fn allow(&self, span: Duration) {
-        self.watchdog.send(span).unwrap();
+        // Once the watchdog has struck, the test fails on the cluster that it took down.
+        let _ = self.watchdog.send(span);
     }
 
     /// The controls underneath, for what this type has no shorthand for.

@@ -1,11 +1,20 @@
 //! Other people's test suites.
 
+use std::collections::VecDeque;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use shoal_testkit::{TestCluster, cluster, run};
 
 use super::{Launcher, fixture, remount};
+
+/// fsx has hung if it begins no operation for this long.
+const HANG_LIMIT: Duration = Duration::from_secs(60);
+/// Nor may it crawl. On a busy host its operations have taken 10 ms each, on average.
+const MEAN_OPERATION_LIMIT: Duration = Duration::from_millis(27);
+const LOG_LINES_SHOWN: usize = 2000;
 
 #[test]
 fn pjdfstest_passes() {
@@ -38,16 +47,26 @@ pub fn pjdfstest(launcher: &Launcher) {
 
 pub fn fsx(launcher: &Launcher) {
     let cluster = cluster!(mounts: 1);
-    // One operation waits for the last, and on a busy host they have taken 10 ms each.
-    cluster.allow(Duration::from_secs(45 * 60));
     exercise(launcher, &cluster, 100_000);
 }
 
 fn exercise(launcher: &Launcher, cluster: &TestCluster, operations: u32) {
     let mut suite = launcher.command(tool("fsx"));
     suite.args(["-N", &operations.to_string(), "-S", "1", "-f"]).arg(fixture("fsx.toml"));
-    let report = run(suite.arg("-P").arg(cluster.scratch("")).arg(cluster.mount(0).join("fsx")));
-    assert!(report.contains("All operations completed A-OK!"), "{report}");
+    suite.arg("-P").arg(cluster.scratch("")).arg(cluster.mount(0).join("fsx"));
+    // With this, it logs each operation.
+    let mut fsx = suite.arg("-vv").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (deadline, mut log) = (Instant::now() + operations * MEAN_OPERATION_LIMIT, VecDeque::new());
+    cluster.allow(HANG_LIMIT);
+    for line in BufReader::new(fsx.stderr.take().unwrap()).lines() {
+        cluster.allow(HANG_LIMIT.min(deadline.saturating_duration_since(Instant::now())));
+        log.push_back(line.unwrap());
+        log.drain(..log.len().saturating_sub(LOG_LINES_SHOWN));
+    }
+    let output = fsx.wait_with_output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    let is_ok = output.status.success() && report.contains("All operations completed A-OK!");
+    assert!(is_ok, "{}\n{report}", Vec::from(log).join("\n"));
 }
 
 /// Where `make test` installs it, or else on the path.
