@@ -60,7 +60,7 @@ impl<'a> World<'a> {
                 shards: SHARDS,
                 capability_key: KEY,
                 squash_root: false,
-                lock_room: shoal_shard::LOCK_ROOM,
+                thresholds: shoal_shard::Thresholds::SHIPPED,
                 seed: 0,
             };
             Replica {

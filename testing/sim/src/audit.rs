@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Failure;
 use crate::history::Op;
+use crate::job::Job;
 use crate::workload::Workload;
 use crate::world::Host;
 
@@ -20,12 +21,14 @@ const COLLECTION: Duration = Duration::from_secs(150);
 
 pub async fn audit(
     workload: &Workload,
+    job: Option<&Job>,
     host: Host,
     client: &Client,
     is_patient: bool,
 ) -> Result<(), Failure> {
+    let session = client.session();
     eventually(RECOVERY, || problems(client)).await.map_err(Failure::Unhealthy)?;
-    read_everything(workload, host, client).await;
+    read_everything(workload, job, host, client).await;
     let findings = fsck(client).await?;
     if !findings.is_sound() {
         return Err(Failure::Damage(format!("{findings:?}")));
@@ -39,9 +42,12 @@ pub async fn audit(
         };
         eventually(COLLECTION, orphans).await.map_err(Failure::Leftovers)?;
         // The collector must have taken nothing else.
-        read_everything(workload, host, client).await;
+        read_everything(workload, job, host, client).await;
     }
-    Ok(())
+    match session.is_ended() {
+        true => Err(Failure::Unhealthy("the auditor was evicted, so may have seen nothing".into())),
+        false => Ok(()),
+    }
 }
 
 async fn eventually<F>(limit: Duration, check: impl Fn() -> F) -> Result<(), String>
@@ -66,7 +72,10 @@ async fn problems(client: &Client) -> Result<(), String> {
 }
 
 /// These calls join the history, so whatever was acknowledged and then lost makes it inexplicable.
-async fn read_everything(workload: &Workload, host: Host, client: &Client) {
+async fn read_everything(workload: &Workload, job: Option<&Job>, host: Host, client: &Client) {
+    if let Some(job) = job {
+        job.audit(client).await;
+    }
     let mut agenda = vec![Op::List(FileId::ROOT)];
     while let Some(op) = agenda.pop() {
         let mut performer = workload.performer(client);

@@ -11,6 +11,7 @@ use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
 
+use crate::job::Job;
 use crate::server::{self, Drive, Strain};
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
@@ -19,7 +20,9 @@ pub struct Cluster {
     pub world: World,
     pub workload: Workload,
     pub servers: BTreeMap<Host, Server>,
+    /// The job's are among them.
     pub clients: Vec<Host>,
+    pub job: Option<Job>,
     /// How long a healthy disk takes to sync.
     pub sync_time: Millis,
     strain: Option<Strain>,
@@ -51,16 +54,30 @@ impl Cluster {
         let mut cluster = Self {
             workload: Workload::new(rng, world.stopwatch()),
             clients: (0..3).map(|number| world.add_host(format!("client{number}"))).collect(),
+            job: None,
             world,
             servers,
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
-            strain: (seed >= crate::FIRST_STRAINED_SEED).then(|| Strain::draw(rng)),
+            strain: match seed {
+                _ if crate::JOB_SEEDS.contains(&seed) => Some(Strain::draw_for_job(rng)),
+                crate::FIRST_STRAINED_SEED.. => Some(Strain::draw(rng)),
+                _ => None,
+            },
         };
         cluster.hosts_of(None).into_iter().for_each(|host| cluster.start(host));
         cluster
+    }
+
+    /// Adds the clients of the main job, and starts none of them.
+    pub fn add_job(&mut self) -> Job {
+        let rng = &mut self.world.rng.fork();
+        let job = Job::new(&mut self.world, rng, self.workload.clone());
+        tracing::info!(clients = job.hosts.len(), ranks = job.ranks(), ?self.strain, "the job");
+        self.clients.extend(job.hosts.iter());
+        self.job.insert(job).clone()
     }
 
     /// Starts a server that the managers have not heard of.
@@ -93,6 +110,9 @@ impl Cluster {
     pub fn start(&mut self, host: Host) {
         if self.world.is_running(host) {
             return;
+        }
+        if let Some(job) = self.job.clone().filter(|job| job.hosts.contains(&host)) {
+            return self.start_client(host, move |client| job.run(host, client));
         }
         let Some(Server { drive, .. }) = self.servers.get(&host) else {
             let (workload, rng) = (self.workload.clone(), self.world.rng.fork());
@@ -143,6 +163,7 @@ impl Cluster {
     /// Ends a process, and with it whatever its disk had not synced.
     pub fn kill(&mut self, host: Host) {
         self.world.kill(host);
+        self.job.iter().for_each(|job| job.abandon(host));
         match self.servers.get_mut(&host) {
             Some(server) => server.drive = server.drive.after_power_loss(&mut self.world.rng),
             None => self.workload.history.borrow_mut().abandon(host),

@@ -263,6 +263,13 @@ impl Nemesis {
 /// A fault at a random time mostly finds nothing under way. So most wait for a change to begin or
 /// to be acknowledged, and strike within a few round trips of that.
 fn await_a_bad_moment(cluster: &mut Cluster) {
+    // For the job that is within a checkpoint, and most of all in its first moments.
+    if let Some(job) = &cluster.job {
+        job.release();
+        let round_trips = 1 << cluster.world.rng.u8(..5);
+        let delay = cluster.world.rng.u64(..round_trips * (10 + cluster.sync_time));
+        return cluster.world.run_for(delay);
+    }
     let (history, choice) = (cluster.workload.history.clone(), cluster.world.rng.u8(..3));
     let mut seen = history.borrow().events.len();
     cluster.world.run_until(500, || {

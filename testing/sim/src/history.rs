@@ -203,6 +203,25 @@ impl History {
         Some((clash[0].2, clash[1].2))
     }
 
+    /// A call that was refused a lock which nobody can have held. A call that was cut short, or has
+    /// failed, may have left its lock behind.
+    pub fn needless_refusal(&self) -> Option<&Call> {
+        let flocks = self.calls.iter().filter_map(|call| match call.op {
+            Op::Flock { file, .. } => Some((file, call)),
+            _ => None,
+        });
+        let is_refused = |call: &Call| call.outcome == Some(Ok(Seen::Held(None)));
+        let (refused, takers): (Vec<_>, Vec<_>) = flocks.partition(|(_, call)| is_refused(call));
+        let needless = refused.into_iter().find(|(wanted, refusal)| {
+            !takers.iter().any(|(file, taker)| {
+                let was_freed =
+                    matches!(taker.outcome, Some(Ok(_))) && taker.ended < Some(refusal.began);
+                file == wanted && Some(taker.began) <= refusal.ended && !was_freed
+            })
+        });
+        needless.map(|(_, call)| call)
+    }
+
     pub fn end(&mut self, now: Millis, id: usize, outcome: Option<Outcome>) {
         (self.calls[id].ended, self.calls[id].outcome) = (Some(now), outcome);
         self.events.push(Event::End(id));

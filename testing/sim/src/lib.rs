@@ -10,9 +10,12 @@ mod cluster;
 #[cfg(test)]
 mod crowd;
 #[cfg(test)]
+mod deadlines;
+#[cfg(test)]
 mod eviction;
 mod faults;
 mod history;
+mod job;
 mod linearize;
 mod model;
 #[cfg(test)]
@@ -40,6 +43,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use cluster::Cluster;
 pub use faults::Fault;
 use faults::Nemesis;
+use job::Job;
 use shoal_proto::marks::{self, Mark};
 use world::Millis;
 
@@ -48,6 +52,8 @@ use world::Millis;
 pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 /// From this seed on, the servers are also in bursts, and short of cache locks.
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
+/// These also run the main job, on servers whose thresholds are shrunk to its size.
+pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
 
 /// How long faults are drawn for.
 const STORM: Millis = 20_000;
@@ -64,6 +70,10 @@ pub enum Failure {
     IdReused(String, String),
     #[error("an exclusive lock had two holders: {0}, and {1}")]
     LockShared(String, String),
+    #[error("a lock that nobody held was refused: {0}")]
+    LockRefused(String),
+    #[error("the job got a wrong answer {0}")]
+    Checkpoint(String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
     #[error("not healthy, though the faults are over: {0}")]
@@ -83,6 +93,8 @@ pub struct Summary {
     pub calls: u64,
     /// The changes that succeeded.
     pub changes: u64,
+    /// The files that the job wrote and closed.
+    pub checkpointed: u64,
     /// The calls whose client died or was evicted.
     pub unknown: u64,
     pub faults: BTreeMap<Fault, u64>,
@@ -97,6 +109,7 @@ impl Summary {
         self.simulated_ms += other.simulated_ms;
         self.calls += other.calls;
         self.changes += other.changes;
+        self.checkpointed += other.checkpointed;
         self.unknown += other.unknown;
         other
             .faults
@@ -139,6 +152,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let mut cluster = Cluster::boot(seed);
     // Evictions, replacements and collection take minutes, so only some runs wait for them.
     let is_patient = seed.is_multiple_of(4);
+    let job = JOB_SEEDS.contains(&seed).then(|| cluster.add_job());
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
@@ -151,6 +165,10 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     if let Some((first, second)) = history.lock_clash() {
         return Err(Failure::LockShared(first.to_string(), second.to_string()));
     }
+    if let Some(call) = history.needless_refusal() {
+        return Err(Failure::LockRefused(call.to_string()));
+    }
+    let checkpointed = job.map_or(Ok(0), |job| job.verdict())?;
     aftermath?;
     let count = |test: fn(&history::Call) -> bool| {
         history.calls.iter().filter(|it| test(it)).count() as u64
@@ -159,6 +177,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         simulated_ms: cluster.world.now(),
         calls: history.calls.len() as u64,
         changes: count(history::Call::has_changed),
+        checkpointed,
         unknown: count(|call| call.outcome.is_none()),
         faults: nemesis.counts,
         marks: BTreeMap::new(),
@@ -168,21 +187,24 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
 
 /// Lets the calls in progress end, and then has a new client look at everything.
 fn wind_down(cluster: &mut Cluster, is_patient: bool) -> Result<(), Failure> {
-    let workload = cluster.workload.clone();
+    let (workload, job) = (cluster.workload.clone(), cluster.job.clone());
+    let straggler = || job.as_ref().and_then(Job::straggler);
     let stalled = || {
         let history = workload.history.borrow();
         let call = history.open.first().map(|id| history.calls[*id].to_string());
-        Failure::Stalled(call.unwrap_or("the audit".into()))
+        let rank = straggler().map(|host| format!("the job, on host {}", host.0));
+        Failure::Stalled(call.or(rank).unwrap_or("the audit".into()))
     };
     workload.stop();
-    if !cluster.world.run_until(STALL_LIMIT, || workload.history.borrow().open.is_empty()) {
+    let is_idle = || workload.history.borrow().open.is_empty() && straggler().is_none();
+    if !cluster.world.run_until(STALL_LIMIT, is_idle) {
         return Err(stalled());
     }
     cluster.world.slack = 50;
     let (host, verdict) = (cluster.world.add_host("auditor".into()), Rc::new(RefCell::new(None)));
-    let (shared, sender) = (workload.clone(), verdict.clone());
+    let (shared, job, sender) = (workload.clone(), job.clone(), verdict.clone());
     cluster.start_client(host, async move |client| {
-        sender.replace(Some(audit::audit(&shared, host, &client, is_patient).await));
+        sender.replace(Some(audit::audit(&shared, job.as_ref(), host, &client, is_patient).await));
     });
     cluster.world.run_until(AUDIT_LIMIT, || verdict.borrow().is_some());
     verdict.take().ok_or_else(stalled)?

@@ -11,6 +11,7 @@ use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name};
 use tokio::time::sleep;
 
 use crate::history::{Fill, Making, Op, Outcome, Seen};
+use crate::job;
 use crate::model::NEW_MODE;
 use crate::world::Millis;
 
@@ -127,7 +128,10 @@ impl Performer<'_> {
 
     async fn list(&mut self, dir: FileId) -> Outcome {
         let mut names = BTreeMap::new();
-        for listed in self.client.list_all(&Caller::root(), dir, true).await? {
+        let all = self.client.list_all(&Caller::root(), dir, true).await?;
+        for listed in
+            all.iter().filter(|it| !it.name.as_bytes().starts_with(job::PREFIX.as_bytes()))
+        {
             let letter = char::from(listed.name.as_bytes()[0]);
             if names.insert(letter, self.meet(listed.entry)).is_some() {
                 return Ok(Seen::Garbage);

@@ -16,6 +16,7 @@ use shoal_raft::memory::MemoryDisk;
 use shoal_raft::{GroupId, Limits, Platform, Work};
 use shoal_rpc::{Endpoint, Env};
 use shoal_session::Edition;
+use shoal_shard::Thresholds;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -24,16 +25,32 @@ use crate::world::Millis;
 const SPACE: Space = Space { total_bytes: 1 << 40, free_bytes: 1 << 39 };
 
 /// What a server has to bear in a checkpoint or under analysis, and the workload is too small for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Strain {
-    /// How many cache locks a shard has room for.
-    lock_room: usize,
+    thresholds: Thresholds,
 }
 
 impl Strain {
     /// From next to no locks, up to enough that hoarders have to give theirs back.
     pub fn draw(rng: &mut Rng) -> Self {
-        Self { lock_room: [4, 30, 1200][rng.usize(..3)] }
+        let lock_room = [4, 30, 1200][rng.usize(..3)];
+        Self { thresholds: Thresholds { lock_room, ..Thresholds::SHIPPED } }
+    }
+
+    /// Such that dozens of clients make directories split and queues fill. Each run leaves some as
+    /// they are shipped, so that one full queue does not always spare the next.
+    pub fn draw_for_job(rng: &mut Rng) -> Self {
+        let shipped = Thresholds::SHIPPED;
+        let thresholds = Thresholds {
+            lock_room: [30, 1200, shipped.lock_room][rng.usize(..3)],
+            split_additions: [2, 16, shipped.split_additions][rng.usize(..3)],
+            split_names: [2, 5, 20][rng.usize(..3)],
+            most_ops: [16, 48, shipped.most_ops][rng.usize(..3)],
+            wakes_per_turn: [8, shipped.wakes_per_turn][rng.usize(..2)],
+            batch_records: [1, 4, shipped.batch_records][rng.usize(..3)],
+            bulk_window_bytes: [1, 4000, shipped.bulk_window_bytes][rng.usize(..3)],
+        };
+        Self { thresholds }
     }
 }
 
@@ -130,8 +147,8 @@ impl Drive {
 }
 
 impl Home for Drive {
-    fn lock_room(&self) -> usize {
-        self.strain.map_or(shoal_shard::LOCK_ROOM, |strain| strain.lock_room)
+    fn thresholds(&self) -> Thresholds {
+        self.strain.map_or(Thresholds::SHIPPED, |strain| strain.thresholds)
     }
 
     fn recall(&self) -> Option<Edition> {

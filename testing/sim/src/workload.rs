@@ -10,6 +10,7 @@ use futures_util::future::{OptionFuture, join_all};
 use shoal_client::Client;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Name};
+use shoal_session::Session;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -183,22 +184,29 @@ impl Workload {
         if let Op::Write { fill, .. } = &mut op {
             *fill = self.history.borrow().calls.len() as u32 + 1;
         }
-        let id = self.history.borrow_mut().begin((self.stopwatch)(), host, op.clone());
+        let id = self.history.borrow_mut().begin(self.now(), host, op.clone());
         began_with.into_iter().for_each(|earlier| self.history.borrow_mut().backdate(earlier));
         let session = performer.client.session();
         let outcome = performer.perform(&op).await;
         performer.met.iter().for_each(|entry| self.known.borrow_mut().note(*entry));
-        // These leave the outcome open. That is allowed only to a client that has been evicted, or
-        // that has sat through an outage longer than any failover.
         let began = self.history.borrow().calls[id].began;
-        let has_sat_it_out = self.long_outage.get().is_some_and(|(from, until)| {
-            until.min((self.stopwatch)()) >= from.max(began) + crate::STALL_LIMIT
-        });
-        let is_excused = matches!(outcome, Err(Errno::Io | Errno::TimedOut))
-            && (session.is_ended() || has_sat_it_out);
+        let is_excused = outcome.as_ref().is_err_and(|errno| self.excuses(*errno, &session, began));
         let outcome = (!is_excused).then_some(outcome);
-        self.history.borrow_mut().end((self.stopwatch)(), id, outcome);
+        self.history.borrow_mut().end(self.now(), id, outcome);
         id
+    }
+
+    /// Whether a call may fail so, which leaves its outcome open. That is allowed only to a client that
+    /// has been evicted, or that has sat through an outage longer than any failover. And only the
+    /// run's one long fault is cause for an eviction.
+    pub fn excuses(&self, errno: Errno, session: &Session, began: Millis) -> bool {
+        let Some((from, until)) = self.long_outage.get() else { return false };
+        let has_sat_it_out = until.min(self.now()) >= from.max(began) + crate::STALL_LIMIT;
+        matches!(errno, Errno::Io | Errno::TimedOut) && (session.is_ended() || has_sat_it_out)
+    }
+
+    pub fn now(&self) -> Millis {
+        (self.stopwatch)()
     }
 
     fn draw_cached(&self, rng: &mut Rng) -> Op {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use shoal_proto::codec;
 use shoal_proto::manager::Space;
 use shoal_session::Edition;
+use shoal_shard::Thresholds;
 use tokio::fs;
 use tokio::sync::watch;
 
@@ -20,9 +21,9 @@ pub trait Home {
 
     fn space(&self) -> Space;
 
-    /// A simulation shrinks it, to reach with few files what a server reaches with millions.
-    fn lock_room(&self) -> usize {
-        shoal_shard::LOCK_ROOM
+    /// A simulation shrinks them, to reach with few files what a server reaches with millions.
+    fn thresholds(&self) -> Thresholds {
+        Thresholds::SHIPPED
     }
 }
 

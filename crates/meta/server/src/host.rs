@@ -13,7 +13,7 @@ use shoal_proto::{Errno, NodeId, ShardId, codec};
 use shoal_raft::{GroupId, Message, Owner, Priority, Rejected, Replicas};
 use shoal_relay::{Haste, Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Env};
-use shoal_shard::{Config, Input, Output, Shard};
+use shoal_shard::{Config, Input, Output, Shard, Thresholds};
 
 pub fn group_of(shard: ShardId) -> GroupId {
     GroupId(shard.0.into())
@@ -81,7 +81,7 @@ impl Host {
         config: &NodeConfig,
         relay: Relay,
         peers: Peers,
-        lock_room: usize,
+        thresholds: Thresholds,
     ) -> Self {
         let keys = endpoint.server_keys().expect("the endpoint is a server's");
         Self {
@@ -97,7 +97,7 @@ impl Host {
                 shards: 1,
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,
-                lock_room,
+                thresholds,
                 seed: 0,
             },
         }

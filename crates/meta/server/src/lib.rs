@@ -44,7 +44,7 @@ pub async fn serve(
     let listener = endpoint.listen(config.listen)?;
     let intake = Arc::new(Intake::default());
     let relay = Relay::start(&endpoint, &listener, intake.clone());
-    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), home.lock_room());
+    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), home.thresholds());
     let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));
     intake.connect(&replicas);
     tracing::info!(address = config.address(), "serving");

@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use shoal_proto::{FileId, HashMap, SessionId, Time};
 
-/// A directory splits when several sessions add this many names within one window. A checkpoint is
-/// then known within milliseconds, while a small directory stays whole however many fill it.
-const SPLIT_ADDITIONS: u32 = 128;
 const WINDOW: Duration = Duration::from_millis(250);
 
 /// The names lately added to each directory that has not split.
@@ -23,13 +20,14 @@ struct Additions {
 }
 
 impl Heat {
-    /// Notes that `session` adds a name to `dir`. Returns whether to split it.
-    pub fn note(&mut self, dir: FileId, session: SessionId) -> bool {
+    /// Notes that `session` adds a name to `dir`. Returns whether several sessions have lately added
+    /// `enough` to split it.
+    pub fn note(&mut self, dir: FileId, session: SessionId, enough: u32) -> bool {
         let Additions { count, by } =
             self.additions.entry(dir).or_insert(Additions { count: 0, by: Some(session) });
         *count += 1;
         by.take_if(|first| *first != session);
-        by.is_none() && *count >= SPLIT_ADDITIONS
+        by.is_none() && *count >= enough
     }
 
     /// Whether a lock on `dir` for `session` would likely be recalled at once.

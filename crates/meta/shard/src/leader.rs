@@ -29,11 +29,6 @@ use crate::tally::Tally;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
 
-/// With this many operations under way, a leader turns clients away.
-const MAX_OPS: usize = 1 << 18;
-/// The most operations that one turn wakes, so that a crowd does not hold up Raft's heartbeats.
-const WAKES_PER_TURN: usize = 8192;
-
 pub enum Op {
     Query(QueryOp),
     Change(ChangeOp),
@@ -95,7 +90,8 @@ impl Leader {
         Succession { vacant_since, is_handover }: Succession,
         now: Time,
     ) -> Self {
-        let (mut locks, mut changes_from) = (LockTable::new(term, config.lock_room), vacant_since);
+        let (mut locks, mut changes_from) =
+            (LockTable::new(term, config.thresholds.lock_room), vacant_since);
         // No leader grants anything before the shard is formatted.
         if namespace.is_formatted() {
             changes_from = vacant_since + LEASE_WITH_DRIFT;
@@ -111,7 +107,7 @@ impl Leader {
             unanswered: HashSet::default(),
             txns: HashMap::default(),
             waits: Waits::default(),
-            log: Log::default(),
+            log: Log::new(config.thresholds),
             locks,
             claims: Claims::default(),
             lines: Lines::default(),
@@ -176,7 +172,7 @@ impl Turn<'_, '_> {
         }
         // An operator must be able to ask what is wrong, and to check what is stored.
         let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
-        if self.leader.ops.len() >= MAX_OPS && !is_inspection {
+        if self.leader.ops.len() >= self.config.thresholds.most_ops && !is_inspection {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
         if self.config.squash_root && caller.is_root() && !is_inspection {
@@ -246,7 +242,7 @@ impl Turn<'_, '_> {
         self.leader.listings.pass_time(now);
         self.admit_bulk();
         self.poll_locks();
-        for _ in 0..WAKES_PER_TURN {
+        for _ in 0..self.config.thresholds.wakes_per_turn {
             let Some(id) = self.leader.waits.next_ready(now) else { break };
             if let Some(op) = self.leader.ops.remove(&id) {
                 self.run(id, op);

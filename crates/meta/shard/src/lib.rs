@@ -27,17 +27,18 @@ mod peer;
 mod query;
 mod readings;
 mod tally;
+mod thresholds;
 mod waits;
 
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
-pub use shoal_locks::LOCK_ROOM;
 use shoal_namespace::{Batch, Namespace};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
 use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_state_machine::{Context, Empty, Machine, Read, Succession};
+pub use thresholds::Thresholds;
 
 use crate::leader::{Leader, Turn};
 
@@ -51,8 +52,7 @@ pub struct Config {
     pub capability_key: CapabilityKey,
     /// Whether a client's root counts as nobody.
     pub squash_root: bool,
-    /// How many cache locks it keeps track of.
-    pub lock_room: usize,
+    pub thresholds: Thresholds,
     /// For the jitter of retries.
     pub seed: u64,
 }

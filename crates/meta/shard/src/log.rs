@@ -5,22 +5,17 @@ use std::collections::VecDeque;
 use shoal_namespace::{Batch, Record};
 use shoal_proto::{Timestamp, codec};
 
+use crate::Thresholds;
 use crate::waits::OpId;
 
-/// The most records in one entry of the log.
-const BATCH_RECORDS: usize = 1024;
 /// An entry must fit in a frame, or it could never be replicated and nothing could follow it. Only
 /// a single record may be longer than this, and plans keep those well under a frame.
 const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
-/// How many bytes of file data may be on their way through the log. Commits beyond that queue
-/// here, where creates pass them, and not in the log, where nothing can. With less, a server
-/// that is often kept from running spends a checkpoint waiting for round trips.
-const BULK_WINDOW_BYTES: u64 = 4 << 20;
 
-#[derive(Default)]
 pub struct Log {
+    thresholds: Thresholds,
     /// Each with its bulk.
     unproposed: Vec<(Record, u64)>,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
@@ -32,6 +27,11 @@ pub struct Log {
 }
 
 impl Log {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let (unproposed, unapplied, queued_for_room) = Default::default();
+        Self { thresholds, unproposed, unapplied, applied: 0, bulk_bytes: 0, queued_for_room }
+    }
+
     /// Adds a record that nobody waits for.
     pub fn note(&mut self, record: Record) {
         self.add(record, None, 0);
@@ -51,7 +51,7 @@ impl Log {
     pub fn propose(&mut self, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
-            encode(wall, records.by_ref().take(BATCH_RECORDS).collect(), proposals);
+            encode(wall, records.by_ref().take(self.thresholds.batch_records).collect(), proposals);
         }
     }
 
@@ -74,7 +74,8 @@ impl Log {
 
     /// Whether `op` may push this much now. If not, it is queued for [`Self::admit`].
     pub fn ask_room(&mut self, op: OpId, bulk_bytes: u64) -> bool {
-        let has_room = self.queued_for_room.is_empty() && self.bulk_bytes < BULK_WINDOW_BYTES;
+        let has_room =
+            self.queued_for_room.is_empty() && self.bulk_bytes < self.thresholds.bulk_window_bytes;
         if !has_room {
             self.queued_for_room.push_back((op, bulk_bytes));
         }
@@ -85,7 +86,7 @@ impl Log {
     pub fn admit(&mut self) -> Vec<OpId> {
         let (mut admitted, mut bulk_bytes) = (Vec::new(), self.bulk_bytes);
         while let Some((op, bytes)) =
-            self.queued_for_room.pop_front_if(|_| bulk_bytes < BULK_WINDOW_BYTES)
+            self.queued_for_room.pop_front_if(|_| bulk_bytes < self.thresholds.bulk_window_bytes)
         {
             admitted.push(op);
             bulk_bytes += bytes;

@@ -16,16 +16,11 @@ use crate::Config;
 use crate::leader::{Blocked, Turn};
 use crate::waits::{Event, OpId};
 
-/// A directory with this many names splits, however slowly they came.
-const SPLIT_NAMES: u64 = 1024;
 /// How long a split waits for its recalls, before it leaves the rest to the new stripes.
 const RECALL_TIME: Duration = Duration::from_millis(50);
 /// New names wait this long for a split. Each one let in would tell its client that the directory
 /// has not split, and bring all that client's other creates here.
 const HEAD_START: Duration = Duration::from_secs(5);
-/// If a shard that is down delays the split for longer, the directory may grow to this many names.
-const NAMES_BEFORE_SPLIT: u64 = 8 * SPLIT_NAMES;
-const _: () = assert!(2 * NAMES_BEFORE_SPLIT <= MAX_NAMES_TO_SPLIT);
 
 impl Turn<'_, '_> {
     /// Splits the directory that this change adds a name to, if it is time.
@@ -41,14 +36,17 @@ impl Turn<'_, '_> {
         };
         let Some(names) = self.names_if_splittable(dir) else { return Ok(()) };
         let is_new = !std::mem::replace(&mut op.is_counted, true);
-        if is_new && self.leader.heat.note(dir, asker.session) || names >= SPLIT_NAMES {
+        let thresholds = &self.config.thresholds;
+        let is_hot =
+            is_new && self.leader.heat.note(dir, asker.session, thresholds.split_additions);
+        if is_hot || names >= thresholds.split_names {
             self.start_split(dir);
         }
         let now = self.cx.now;
         let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
         if now < until {
             self.leader.waits.wake_at(id, until);
-        } else if names < NAMES_BEFORE_SPLIT {
+        } else if names < thresholds.names_before_split() {
             return Ok(());
         }
         self.unclaim(&mut op.holdings);
@@ -56,7 +54,7 @@ impl Turn<'_, '_> {
     }
 
     pub fn split_if_large(&mut self, dir: FileId) {
-        if self.names_if_splittable(dir) >= Some(SPLIT_NAMES) {
+        if self.names_if_splittable(dir) >= Some(self.config.thresholds.split_names) {
             self.start_split(dir);
         }
     }

@@ -124,7 +124,7 @@ fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
         shards,
         capability_key: CAPABILITY_KEY,
         squash_root: false,
-        lock_room: shoal_shard::LOCK_ROOM,
+        thresholds: shoal_shard::Thresholds::SHIPPED,
         seed,
     })
 }

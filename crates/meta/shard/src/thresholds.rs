@@ -1,0 +1,46 @@
+//! The sizes at which a leader changes its ways.
+
+/// Servers run with [`Thresholds::SHIPPED`]. A simulation shrinks them, to reach with dozens of
+/// clients what a server reaches with thousands. No answer may depend on them.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// How many cache locks it keeps track of.
+    pub lock_room: usize,
+    /// A directory splits when several sessions add this many names within one window of time. A
+    /// checkpoint is then known within milliseconds, while a small directory stays whole however
+    /// many fill it.
+    pub split_additions: u32,
+    /// A directory with this many names splits, however slowly they came.
+    pub split_names: u64,
+    /// With this many operations under way, a leader turns clients away.
+    pub most_ops: usize,
+    /// The most operations that one turn wakes, so that a crowd does not hold up Raft's heartbeats.
+    pub wakes_per_turn: usize,
+    /// The most records in one entry of the log.
+    pub batch_records: usize,
+    /// How many bytes of file data may be on their way through the log. Commits beyond that queue
+    /// at the leader, where creates pass them, and not in the log, where nothing can. With less, a
+    /// server that is often kept from running spends a checkpoint waiting for round trips.
+    pub bulk_window_bytes: u64,
+}
+
+impl Thresholds {
+    pub const SHIPPED: Self = Self {
+        lock_room: shoal_locks::LOCK_ROOM,
+        split_additions: 128,
+        split_names: 1024,
+        most_ops: 1 << 18,
+        wakes_per_turn: 8192,
+        batch_records: 1024,
+        bulk_window_bytes: 4 << 20,
+    };
+
+    /// If a shard that is down delays a split, the directory may grow to this many names.
+    pub(crate) const fn names_before_split(&self) -> u64 {
+        8 * self.split_names
+    }
+}
+
+const _: () = assert!(
+    2 * Thresholds::SHIPPED.names_before_split() <= shoal_namespace::plan::MAX_NAMES_TO_SPLIT
+);
