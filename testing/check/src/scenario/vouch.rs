@@ -5,13 +5,14 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use shoal_bench::op::Op;
 use shoal_local::Shape;
 
+use crate::action::Action;
 use crate::actor::Actor;
 use crate::history::Excuse;
 use crate::rig::company::{Cast, Company};
 use crate::rig::{Rig, run};
+use crate::topic::Topic;
 use crate::{Error, Promise, Verdict};
 
 const UNDISTURBED: Duration = Duration::from_secs(4);
@@ -33,8 +34,8 @@ pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
             rig.disturb("meta: restarted with a peer gone", "meta1", Excuse::Outage, || {
                 rig.cluster.kill("meta1")?;
                 rig.cluster.start("meta1")?;
-                let probe =
-                    scope.spawn(|| prober.op(Op::Mkdir { path: "/after-the-restart".into() }));
+                let path = format!("{}/after-the-restart", Topic::Logs.directory());
+                let probe = scope.spawn(|| prober.act(Action::Append { path, stamp: 1 }));
                 sleep(UNVOUCHED);
                 rig.require(
                     Promise::Durable,
@@ -52,7 +53,7 @@ pub fn vouch(dir: &Path, seed: u64) -> Result<Verdict, Error> {
             })?;
         let vouched = Instant::now();
         let result = probe.join().expect("the probe does not panic").result;
-        rig.require(Promise::Available, result == "ok", format!("the waiting mkdir got {result}"));
+        rig.require(Promise::Available, result == "ok", format!("the waiting append got {result}"));
         rig.time(
             "from vouching to service",
             vouched.elapsed(),
