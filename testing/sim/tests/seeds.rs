@@ -1,7 +1,17 @@
 //! A slice of the seeds. `cargo run --release -p shoal-sim -- 0 10000` runs more.
 
+use std::sync::LazyLock;
+
 use parking_lot::Mutex;
-use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, Summary};
+use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS, Summary};
+
+// Each is run once, for its own test and for that of the marks.
+static PLAIN: LazyLock<Summary> = LazyLock::new(|| pass(0..120));
+static LOST_TABLES: LazyLock<Summary> =
+    LazyLock::new(|| pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30));
+static STRAINED: LazyLock<Summary> =
+    LazyLock::new(|| pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30));
+static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS.start + 80));
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -19,26 +29,39 @@ fn pass(seeds: std::ops::Range<u64>) -> Summary {
 
 #[test]
 fn every_promise_is_kept_under_random_faults() {
-    let total = pass(0..120);
+    let total = &*PLAIN;
     assert!(total.changes > 5000 && total.unknown > 0, "it did too little: {total:?}");
     assert_eq!(total.faults.len(), Fault::BASIC.len(), "{total:?}");
 }
 
 #[test]
 fn every_promise_is_kept_when_tables_are_lost_too() {
-    let total = pass(FIRST_SEED_TO_LOSE_TABLES..FIRST_SEED_TO_LOSE_TABLES + 30);
+    let total = &*LOST_TABLES;
     assert!(total.faults[&Fault::LostTable] >= 10, "{total:?}");
 }
 
 #[test]
 fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() {
-    let total = pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30);
+    let total = &*STRAINED;
     assert!(total.changes > 1000, "it did too little: {total:?}");
 }
 
 #[test]
+fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
+    let total = &*JOB;
+    assert!(total.checkpointed > 20_000, "it did too little: {total:?}");
+}
+
+#[test]
+fn these_seeds_reach_every_mark() {
+    let mut total = Summary::default();
+    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB].into_iter().for_each(|family| total.add(family));
+    assert_eq!(total.unreached_marks(), []);
+}
+
+#[test]
 fn a_seed_replays_to_the_byte() {
-    for seed in 0..6 {
+    for seed in (0..6).chain([JOB_SEEDS.start]) {
         assert_eq!(shoal_sim::run(seed).ok(), shoal_sim::run(seed).ok(), "seed {seed}");
     }
 }

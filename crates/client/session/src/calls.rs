@@ -95,7 +95,9 @@ impl Slots {
 
     /// Returns the change that is to have it next.
     fn free(&mut self, slot: Slot) -> Option<(Errand, Waiter)> {
-        self.taken[usize::from(slot.0 / 64)] &= !(1 << (slot.0 % 64));
+        let (word, bit) = (&mut self.taken[usize::from(slot.0 / 64)], 1 << (slot.0 % 64));
+        assert_ne!(*word & bit, 0, "{slot:?} is freed twice");
+        *word &= !bit;
         let other = if slot < COMMITS_ONLY { self.parked.pop_front() } else { None };
         other.or_else(|| self.parked_commits.pop_front())
     }

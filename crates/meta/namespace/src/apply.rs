@@ -17,8 +17,8 @@ use crate::replies::Replies;
 use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket, TxnId,
-    Update, View, file_locks,
+    Applied, Change, Discards, Fact, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket,
+    TxnId, Update, View, file_locks,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -168,10 +168,22 @@ impl Writer<'_> {
         let Some(prepared) = PREPARED.get(self.store, &txn) else { return };
         PREPARED.delete(self.store, &txn);
         if committed == Some(prepared.ticket) {
+            // Its claims have kept all else away. To look again takes a read for each step.
+            debug_assert!(
+                prepared.steps.iter().all(|step| self.has_kept(step)),
+                "{txn:?} was overtaken in doubt"
+            );
             for step in prepared.steps {
                 self.take(step);
             }
         }
+    }
+
+    /// Whether a prepared step still holds. Reaping takes no claim, so an inode that had no name left
+    /// may have gone meanwhile. That is no harm to a step which only expects it.
+    fn has_kept(&self, step: &Step) -> bool {
+        matches!(step, Step::Expect(_, Fact::Node(Some(node))) if node.is_unlinked)
+            || step.check(self.view(), &self.shard.fences).is_ok()
     }
 
     fn format(&mut self) {
@@ -276,6 +288,7 @@ impl Writer<'_> {
     }
 
     fn make(&mut self, inode: Inode) {
+        debug_assert!(self.view().inode(inode.attr.file).is_none(), "an id is used twice");
         self.header.inodes += 1;
         INODES.put(self.store, &inode.attr.file, &inode);
     }
@@ -295,6 +308,7 @@ impl Writer<'_> {
 
     fn split(&mut self, dir: FileId, stripes: Stripes) {
         let mut inode = self.existing(dir);
+        assert!(!inode.attr.stripes.is_split(), "{dir:?} splits twice");
         for (name, entry) in self.view().names(dir, None, usize::MAX) {
             if stripes.locate(dir, self.shard.name_key.hash(&name)) != self.shard.shard {
                 count_name(&mut inode.attr, Some(entry), -1);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
 use shoal_proto::map::Fences;
-use shoal_proto::{HashMap, RequestSeq, SessionId, Slot};
+use shoal_proto::{HashMap, RequestSeq, SessionId, Slot, mark};
 use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
 
@@ -66,6 +66,7 @@ impl Replies {
         while deleted < DELETED_AT_ONCE
             && let Some(session) = self.forgotten.pop_first()
         {
+            mark!("an ended session's replies were deleted");
             for (slot, _) in self.stored.remove(&session).into_iter().flatten() {
                 REPLIES.delete(store, &(session, slot));
                 deleted += 1;
@@ -76,7 +77,10 @@ impl Replies {
     fn note(&mut self, RequestId { session, slot, seq }: RequestId) {
         let slots = self.stored.entry(session).or_default();
         match slots.iter_mut().find(|(used, _)| *used == slot) {
-            Some((_, last)) => *last = seq,
+            Some((_, last)) => {
+                assert!(*last < seq, "{seq:?} of {session:?} was applied twice, or out of turn");
+                *last = seq;
+            }
             None => slots.push((slot, seq)),
         }
     }

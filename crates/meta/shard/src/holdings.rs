@@ -21,6 +21,13 @@ pub struct Holdings {
     pub claimed: Option<(Age, ClaimSet)>,
 }
 
+impl Holdings {
+    /// Whether it keeps nothing from anybody.
+    pub fn is_empty(&self) -> bool {
+        self.withheld.0.is_empty() && self.claimed.is_none()
+    }
+}
+
 impl Turn<'_, '_> {
     /// Waits until no client trusts a lock in `scopes`, and grants none until the holdings are
     /// let go. Locks of `spared` stay.

@@ -12,7 +12,9 @@ use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, Report, Request, ToShard};
 use shoal_proto::time::LEASE_WITH_DRIFT;
-use shoal_proto::{Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time};
+use shoal_proto::{
+    Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time, mark,
+};
 use shoal_state_machine::{Context, Succession};
 
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
@@ -154,6 +156,7 @@ impl Turn<'_, '_> {
             self.resume_part(prepared);
         }
         for decision in self.view().decisions() {
+            mark!("a new leader delivered its predecessor's commit");
             self.deliver(decision);
         }
     }
@@ -168,11 +171,13 @@ impl Turn<'_, '_> {
         let Request { seq, mut caller, body, .. } = request;
         let asker = Asker { session, seq };
         if !self.leader.unanswered.insert(asker) {
+            mark!("a request was repeated while under way");
             return;
         }
         // An operator must be able to ask what is wrong, and to check what is stored.
         let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
         if self.leader.ops.len() >= self.config.thresholds.most_ops && !is_inspection {
+            mark!("an overloaded leader turned a request away");
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
         if self.config.squash_root && caller.is_root() && !is_inspection {
@@ -352,7 +357,7 @@ impl Turn<'_, '_> {
 
     /// Ends a request without an answer.
     pub fn forget(&mut self, asker: Asker) {
-        self.leader.unanswered.remove(&asker);
+        assert!(self.leader.unanswered.remove(&asker), "a request has ended twice");
     }
 
     /// Whether the store has every acknowledged change, and no other leader can make one.
@@ -370,7 +375,10 @@ impl Turn<'_, '_> {
         horizon: Ticket,
     ) -> Result<(), Blocked> {
         match self.leader.doubts.range((key, Ticket(0))..=(key, horizon)).next() {
-            Some(_) => Err(self.block_on(id, Event::Resolved(key))),
+            Some(_) => {
+                mark!("a read waited for a transaction in doubt");
+                Err(self.block_on(id, Event::Resolved(key)))
+            }
             None => Ok(()),
         }
     }

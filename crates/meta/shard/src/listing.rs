@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_namespace::{Summary, Ticket, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page};
-use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time};
+use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time, mark};
 use shoal_state_machine::Read;
 
 use crate::change::Task;
@@ -188,6 +188,7 @@ impl Turn<'_, '_> {
             }
         }
         if !cutting.next.is_empty() {
+            mark!("a listing came too late for the cut under way");
             let rest = MAX_REST.min(self.cx.now - cutting.began);
             self.begin_cut(dir, cutting.next, self.cx.now + rest);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_locks::Scope;
 use shoal_namespace::{Applied, Prepared, Probe, Record, Step, Ticket, TxnId};
 use shoal_proto::lock::LockKey;
-use shoal_proto::{ShardId, Time, Timestamp};
+use shoal_proto::{ShardId, Time, Timestamp, mark};
 
 use crate::claims::Age;
 use crate::footprint::Footprint;
@@ -103,9 +103,12 @@ impl Turn<'_, '_> {
         // Its age is not logged. As the oldest it turns rivals away instead of having them queue,
         // and so can be in no cycle of waits.
         let since = Timestamp { seconds: i64::MIN, nanos: 0 };
+        mark!("a new leader took over a prepared transaction");
         let (id, mut part) = self.new_part(Age { since, txn }, steps);
         let is_clear = self.revoke(id, &mut part.holdings, &part.footprint.spoils, None).is_ok();
         assert!(is_clear, "a new leader has granted no locks");
+        let rival = self.leader.claims.contested(&part.footprint.claims);
+        assert_eq!(rival, None, "two prepared transactions conflict");
         self.leader.claims.restore(part.age, &part.footprint.claims);
         part.holdings.claimed = Some((part.age, part.footprint.claims.clone()));
         self.doubt(id, &mut part, ticket, self.cx.now);
@@ -124,6 +127,7 @@ impl Turn<'_, '_> {
         match part.stage {
             Stage::Clearing => self.clear_way(id, part),
             Stage::InDoubt { inquire_at } if inquire_at <= self.cx.now => {
+                mark!("a shard in doubt asked for the outcome");
                 self.send(txn.coordinator, Message::Inquire(txn));
                 let inquire_at = self.cx.now + INQUIRE_AFTER;
                 part.stage = Stage::InDoubt { inquire_at };
@@ -141,6 +145,7 @@ impl Turn<'_, '_> {
         let (age, claims) = (part.age, &part.footprint.claims);
         if part.holdings.claimed.is_none() {
             if self.leader.claims.enqueue(age, claims).is_err() {
+                mark!("a younger transaction gave way to an older");
                 return self.end_part(part, Some(Message::Vote(age.txn, None)));
             }
             part.holdings.claimed = Some((age, claims.clone()));
@@ -182,12 +187,16 @@ impl Turn<'_, '_> {
             (Stage::Resolving { committed }, Applied::Noted) => {
                 self.end_part(part, committed.map(|_| Message::Resolved(txn)))
             }
-            // The outcome overtook our prepare, and its record is right behind.
-            _ => Err(Blocked),
+            // Its record is right behind.
+            _ => {
+                mark!("an outcome overtook its prepare");
+                Err(Blocked)
+            }
         }
     }
 
     fn doubt(&mut self, id: OpId, part: &mut Part, ticket: Ticket, inquire_at: Time) -> Blocked {
+        assert!(part.holdings.claimed.is_some(), "a prepared transaction holds no claims");
         self.leader.doubts.extend(part.spoiled_keys().map(|key| (key, ticket)));
         (part.stage, part.ticket) = (Stage::InDoubt { inquire_at }, Some(ticket));
         self.block_until(id, inquire_at)
@@ -203,6 +212,7 @@ impl Turn<'_, '_> {
             }
             self.leader.ops.insert(id, op);
         } else if committed.is_some_and(|ticket| ticket <= self.namespace.last_ticket()) {
+            mark!("a commit came that was resolved already");
             // Our store has had that vote and has it no more. A deposed leader, which may never
             // have had it, must not say that it is resolved.
             self.send(txn.coordinator, Message::Resolved(txn));

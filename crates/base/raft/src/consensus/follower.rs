@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType, Snapshot};
-use shoal_proto::{NodeId, Time};
+use shoal_proto::{NodeId, Time, mark};
 
 use super::snapshot::Incoming;
 use super::{Consensus, conf_state, message, timing};
@@ -57,6 +57,7 @@ impl Consensus {
                 return self.ask_for_piece(from, position, wanted);
             }
         }
+        mark!("a follower was sent a snapshot");
         // raft-rs takes the snapshot if the log lacks its position, and either way tells the leader.
         let snapshot = Some(offer).into();
         self.step(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use shoal_proto::Time;
+use shoal_proto::{Time, mark};
 
 use super::conf_state;
 use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
@@ -142,11 +142,14 @@ impl CachedLog {
         });
         for entry in &entries {
             while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
+                mark!("a new leader's entry replaced another");
                 self.cached_bytes -= weight(&replaced);
             }
             if entry.entry_type != EntryType::EntryNormal {
                 self.last_reshaping = entry.index;
             }
+            let follows = self.cache.back().is_none_or(|last| last.index + 1 == entry.index);
+            assert!(follows, "the cached log would have a gap");
             self.cached_bytes += weight(entry);
             self.cache.push_back(entry.clone());
             self.last = position(entry);

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use shoal_proto::{NodeId, Time};
+use shoal_proto::{NodeId, Time, mark};
 
 use super::log::Orphan;
 use super::snapshot::{Incoming, Outgoing};
@@ -105,6 +105,7 @@ impl Consensus {
             return self.ask_for_loan(lender);
         }
         tracing::info!(group = %self.group, %lender, "has borrowed a table for its log");
+        mark!("a replica borrowed a table for its log");
         table.install(&incoming.snapshot);
         self.is_retired = true;
     }

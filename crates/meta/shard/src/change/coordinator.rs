@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_namespace::{Decision, Outcome, Record, Step, Ticket, TxnId};
-use shoal_proto::{ShardId, Time};
+use shoal_proto::{ShardId, Time, mark};
 
 use super::{ChangeOp, Stage};
 use crate::claims::Age;
@@ -97,7 +97,13 @@ impl Turn<'_, '_> {
         if ballot.is_lost || ballot.closes <= now {
             let voters = ballot.votes.iter().map(|(shard, _)| *shard);
             self.abort(txn, voters.chain(ballot.awaited.keys().copied()));
-            let pause = if ballot.is_lost { Duration::ZERO } else { PAUSE_AFTER_SILENCE };
+            let pause = if ballot.is_lost {
+                mark!("a shard voted against a transaction");
+                Duration::ZERO
+            } else {
+                mark!("a shard failed to vote in time");
+                PAUSE_AFTER_SILENCE
+            };
             return Err(self.retry(id, op, pause));
         }
         if ballot.resend_at <= now {
@@ -114,6 +120,7 @@ impl Turn<'_, '_> {
         let Some(&id) = self.leader.txns.get(&txn) else {
             // The transaction is over. A voter that was late must not be left in doubt.
             if ticket.is_some() {
+                mark!("a vote came after its transaction was over");
                 self.on_inquiry(from, txn);
             }
             return;
@@ -165,6 +172,7 @@ impl Turn<'_, '_> {
         let overdue: Vec<_> =
             deliveries.pending.extract_if(.., |_, (due, _)| *due <= now).collect();
         for (txn, (_, votes)) in overdue {
+            mark!("a commit was delivered again");
             self.deliver(Decision { txn, votes });
         }
     }

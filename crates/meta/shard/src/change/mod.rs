@@ -25,7 +25,7 @@ use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
 use shoal_proto::data::Extent;
 use shoal_proto::meta::{Change, Refusal};
-use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp};
+use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
 
 use crate::claims::{Age, ClaimSet, Subject};
@@ -154,6 +154,7 @@ impl Turn<'_, '_> {
 
     pub fn advance_change(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
         if op.line.is_some_and(|subject| !self.leader.lines.is_first(subject, id)) {
+            assert!(op.holdings.is_empty(), "a change that waits in line keeps others waiting");
             return Err(Blocked);
         }
         match op.stage {
@@ -192,6 +193,7 @@ impl Turn<'_, '_> {
         let bulk_bytes = op.task.bulk_bytes();
         if bulk_bytes > 0 && !is_admitted && !self.leader.log.ask_room(id, bulk_bytes) {
             self.unclaim(&mut op.holdings);
+            mark!("a commit queued for room in the log");
             op.stage = Stage::Queued;
             return Err(Blocked);
         }
@@ -203,6 +205,7 @@ impl Turn<'_, '_> {
             // This needs no record. Any copy of the request that was logged before the split has
             // left its outcome, which we looked for above, and none can apply after it.
             Err(Halt::Moved(stripes)) => {
+                mark!("a change came to a directory that had split");
                 self.finish(op, Err(Refusal::Moved(stripes)), SmallVec::new());
                 return Ok(());
             }
@@ -236,6 +239,7 @@ impl Turn<'_, '_> {
         let age = self.claim(id, op, footprint.claims)?;
         // A split carries the names with it, so creates already in the log must land first.
         if split.is_some() && !self.leader.log.has_applied(op.claimed_at) {
+            mark!("a split waited for creates that were in the log");
             return Err(self.block_on(id, Event::Applied));
         }
         op.stage = Stage::Voting(Box::new(Ballot::new(
@@ -364,10 +368,14 @@ impl Turn<'_, '_> {
             }
         }
         match applied {
-            Applied::Outdated => return Err(self.retry(id, op, Duration::ZERO)),
+            Applied::Outdated => {
+                mark!("a logged change found its facts outdated");
+                return Err(self.retry(id, op, Duration::ZERO));
+            }
             Applied::Fresh(outcome) => self.succeed(op, outcome, txn),
             // The store may have moved on since this outcome, so it comes without locks.
             Applied::Repeat(outcome) => {
+                mark!("a repeated change got its stored reply");
                 let (answer, _) = self.answer(&op.task, outcome);
                 self.finish(op, answer, SmallVec::new());
             }

@@ -9,7 +9,7 @@ use shoal_namespace::Step;
 use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
-use shoal_proto::{FileId, Kind, SessionId, ShardId};
+use shoal_proto::{FileId, Kind, SessionId, ShardId, mark};
 
 use super::{ChangeOp, Task};
 use crate::Config;
@@ -47,6 +47,7 @@ impl Turn<'_, '_> {
         if now < until {
             self.leader.waits.wake_at(id, until);
         } else if names < thresholds.names_before_split() {
+            mark!("a name was let in ahead of a delayed split");
             return Ok(());
         }
         self.unclaim(&mut op.holdings);
@@ -69,6 +70,7 @@ impl Turn<'_, '_> {
 
     fn start_split(&mut self, dir: FileId) {
         if let Entry::Vacant(splitting) = self.leader.splitting.entry(dir) {
+            mark!("a directory began to split by itself");
             splitting.insert(self.cx.now + HEAD_START);
             self.start(Task::Split(dir), self.cx.now);
         }
@@ -104,6 +106,7 @@ impl Turn<'_, '_> {
         let scopes = [Scope::NamesIn(dir), Scope::One(LockKey::Subdirs(dir))];
         let owed: BTreeSet<_> =
             scopes.into_iter().flat_map(|it| self.leader.locks.owed_in(it)).collect();
+        mark!("a split went ahead of a slow holder of locks");
         for steps in stripes.values_mut() {
             steps.push(Step::Inherit(owed.iter().copied().collect()));
         }
