@@ -42,6 +42,8 @@ pub struct Grant {
     pub is_scarce: bool,
     /// The session owes the answer to a recall, so this renews nothing and has only `Write` locks.
     pub is_in_arrears: bool,
+    /// Locks that the session had better give up. Nobody waits for that, and this may be lost.
+    pub outdated: Vec<LockKey>,
 }
 
 /// Ends a lock that was granted at or before `stamp`. A shard sends it to call the lock back. A

@@ -33,6 +33,8 @@ const IDLE_LEASE: Duration = Duration::from_secs(60);
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// How many locks one sweep looks at.
 const SWEEP_LOCKS: usize = 4096;
+/// How many outdated locks one grant tells of. Their holder never hears of any more than these.
+const MOST_OUTDATED: usize = 64;
 
 /// Some locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +88,8 @@ struct Lease {
     silence: Silence,
     recalls: BTreeMap<LockKey, Recall>,
     recall_at: Time,
+    /// To go with its next grant.
+    outdated: Vec<LockKey>,
 }
 
 /// One that is unanswered.
@@ -208,6 +212,7 @@ impl LockTable {
             silence: Silence::after_word(now, false),
             recalls: BTreeMap::new(),
             recall_at: now,
+            outdated: Vec::new(),
         });
         lease.silence.note_reply(now);
         if !is_in_arrears {
@@ -216,7 +221,20 @@ impl LockTable {
         // Those who keep asking for more are then to give their oldest back. Otherwise the table
         // would fill with locks on files that were read once, and leave none for anybody's paths.
         let is_scarce = self.held.len() > self.room / 4 * 3;
-        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce, is_in_arrears })
+        let outdated = std::mem::take(&mut lease.outdated);
+        Some(Grant { epoch: lease.epoch, stamp, locks, is_scarce, is_in_arrears, outdated })
+    }
+
+    /// Has the holders of `key`, but for `spared`, told with their next grant that what it covers
+    /// has changed. For a change that may show late: it costs no message, and ends no epoch.
+    pub fn outdate(&mut self, key: LockKey, spared: SessionId) {
+        let holders = Vec::from_iter(self.holders(Scope::One(key)).map(|(_, holder, _)| holder));
+        for holder in holders.iter().filter(|holder| **holder != spared) {
+            let lease = self.leases.get_mut(holder);
+            if let Some(lease) = lease.filter(|lease| lease.outdated.len() < MOST_OUTDATED) {
+                lease.outdated.push(key);
+            }
+        }
     }
 
     fn may_grant(&self, session: SessionId, key: LockKey) -> bool {

@@ -256,7 +256,9 @@ impl Turn<'_, '_> {
         let opened = rights.map(|rights| {
             self.leader.collector.keep(self.cx.now, file);
             let head = (rights != Rights::WRITE).then(|| {
-                self.leader.readings.note(&mut attr, self.cx.wall);
+                if self.leader.readings.note(&mut attr, self.cx.wall) {
+                    self.leader.locks.outdate(LockKey::Inode(file), session);
+                }
                 self.view().head(&inode, HEAD_BYTES)
             });
             Opened {

@@ -1,6 +1,7 @@
 //! Access times, gathered so that reading a file does not cost a sync.
 //!
 //! Nobody waits for them, no lock is recalled for them, and a failover loses the last second's.
+//! Clients that have the file cached hear of it with their next lease.
 
 use std::time::Duration;
 
@@ -19,15 +20,16 @@ pub struct Readings {
 }
 
 impl Readings {
-    /// The file is opened for reading. Moves its access time if `relatime` would.
-    pub fn note(&mut self, attr: &mut Attr, now: Timestamp) {
-        if attr.accessed <= attr.modified.max(attr.changed)
-            || now.seconds.saturating_sub(attr.accessed.seconds) >= RENEW_AFTER_SECONDS
-        {
+    /// The file is opened for reading. Moves its access time if `relatime` would, and says so.
+    pub fn note(&mut self, attr: &mut Attr, now: Timestamp) -> bool {
+        let is_due = attr.accessed <= attr.modified.max(attr.changed)
+            || now.seconds.saturating_sub(attr.accessed.seconds) >= RENEW_AFTER_SECONDS;
+        if is_due {
             attr.accessed = now;
             self.unlogged
                 .insert(attr.file, Reading { file: attr.file, changed: attr.changed, at: now });
         }
+        is_due
     }
 
     /// Brings stored attributes up to date.

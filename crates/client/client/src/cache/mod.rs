@@ -154,6 +154,9 @@ impl Cache {
         }
         let Some((mut grant, first_sent)) = grant else { return };
         let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
+        for key in &grant.outdated {
+            self.give_up(shard, *key);
+        }
         if grant.is_scarce {
             // The more it has, the more it gives.
             let count = self.leases[&shard].locks.len();

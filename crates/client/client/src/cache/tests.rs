@@ -40,7 +40,14 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
 
 fn grant(epoch: u64, serial: u64, locks: &[LockKey]) -> Grant {
     let (epoch, stamp) = (stamp(epoch), stamp(serial));
-    Grant { epoch, stamp, locks: locks.into(), is_scarce: false, is_in_arrears: false }
+    Grant {
+        epoch,
+        stamp,
+        locks: locks.into(),
+        is_scarce: false,
+        is_in_arrears: false,
+        outdated: Vec::new(),
+    }
 }
 
 impl Cache {
