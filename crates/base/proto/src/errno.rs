@@ -55,4 +55,6 @@ errnos! {
     Interrupted = EINTR, "interrupted";
     TimedOut = ETIMEDOUT, "the servers did not answer in time";
     Io = EIO, "input/output error";
+    NoMemory = ENOMEM, "the user's listings take too much memory";
+    TooManyOpen = ENFILE, "the user has too many files open";
 }

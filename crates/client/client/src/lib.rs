@@ -7,6 +7,7 @@
 //!
 //! [`FileId`]: shoal_proto::FileId
 
+mod budget;
 mod cache;
 mod change;
 mod file;
@@ -32,11 +33,12 @@ pub use shoal_session::OpenError;
 use shoal_session::Session;
 use tokio::runtime::Handle;
 
+pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use file::{Create, File, OpenFlags};
 use flight::Flights;
 pub use inspect::{DirStripe, Disk};
-pub use listing::Listing;
+pub use listing::{Attributes, Listing, ListingMemory};
 use lookup::Question;
 pub use path::Paths;
 use tenure::Tenure;

@@ -105,17 +105,33 @@ impl Client {
         (node.attr.kind == Kind::Symlink).then_some(node.target).ok_or(Errno::Invalid)
     }
 
-    /// A directory's owner and mode, which its creates leave in the cache.
+    /// A file's attributes as [`Self::walk`] tells them.
+    pub async fn committed(&self, caller: &Caller, file: FileId) -> Result<Attr, Errno> {
+        let mut attr = self.node(caller, file, Intent::Walk).await?.attr;
+        self.current().files.reconcile(&mut attr);
+        Ok(attr)
+    }
+
+    /// Whether `dir` is known to have split.
+    pub fn has_split(&self, dir: FileId) -> bool {
+        self.peek(|cache, _| cache.hints.stripes(dir)).is_split()
+    }
+
+    /// A directory's owner and mode, which its creates leave in the cache. Any one stripe can tell.
     pub async fn directory_access(&self, caller: &Caller, dir: FileId) -> Result<Access, Errno> {
-        match self.peek(|cache, now| cache.access(now, dir.shard(), dir)) {
-            Some(access) => Ok(access),
-            None => Ok(self.node(caller, dir, Intent::Walk).await?.attr.access),
+        if let Some(access) = self.peek(|cache, now| cache.access(now, dir)) {
+            return Ok(access);
         }
+        // Each client has a stripe of its own to ask, or at a barrier all would ask the home.
+        let mut shards = self.peek(|cache, _| cache.hints.stripes(dir)).shards(dir);
+        let turn = self.session().id().0 as usize % shards.len();
+        let shard = shards.nth(turn).expect("the turn is within the stripes");
+        Ok(self.node_on(shard, caller, dir, Intent::Walk).await?.attr.access)
     }
 
     /// As `access(2)`.
     pub async fn access(&self, caller: &Caller, file: FileId, wanted: Rights) -> Result<(), Errno> {
-        if let Some(access) = self.peek(|cache, now| cache.access(now, file.shard(), file)) {
+        if let Some(access) = self.peek(|cache, now| cache.access(now, file)) {
             return access.check(Kind::Directory, caller, wanted);
         }
         let attr = self.node(caller, file, Intent::Walk).await?.attr;

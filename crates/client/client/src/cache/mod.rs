@@ -70,7 +70,7 @@ impl Cache {
             Some(Fact::Name(known, entry)) if known == name => *entry,
             _ => Some(self.subdir(now, shard, dir, name)?),
         };
-        let access = self.access(now, shard, dir)?;
+        let access = self.access_at(now, shard, dir)?;
         if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
             self.leases.get_mut(&shard)?.note_descent(now);
         }
@@ -107,8 +107,12 @@ impl Cache {
         Some(Entry { file: subdirs[found].1, kind: Kind::Directory })
     }
 
-    /// A directory's owner and mode, on the word of its stripe on `shard`.
-    pub fn access(&mut self, now: Time, shard: ShardId, dir: FileId) -> Option<Access> {
+    /// A directory's owner and mode, on the word of any stripe: a change recalls them from all.
+    pub fn access(&mut self, now: Time, dir: FileId) -> Option<Access> {
+        self.hints.stripes(dir).shards(dir).find_map(|shard| self.access_at(now, shard, dir))
+    }
+
+    fn access_at(&mut self, now: Time, shard: ShardId, dir: FileId) -> Option<Access> {
         match self.fact(now, shard, LockKey::Access(dir))? {
             Fact::Access(access) => Some(*access),
             _ => None,

@@ -1,0 +1,308 @@
+//! A directory's names, from one snapshot of all its stripes.
+//!
+//! Only a shard's leader has its part of a snapshot, and going on from another could show a renamed
+//! file twice, or not at all. So all names are read before any is shown, while a lost snapshot only
+//! means starting over. Attributes are bulky and belong to no snapshot: they follow the reader.
+
+mod memory;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::future::{join_all, try_join_all};
+use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page, Query};
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, HashMap, Name, ShardId};
+use tokio::sync::mpsc;
+
+pub use memory::ListingMemory;
+use memory::Names;
+
+use crate::request::unpack;
+use crate::{Budget, Client};
+
+/// How many lost snapshots a listing starts over from: more than a restart of all servers, one by
+/// one, costs it.
+const RESTARTS: usize = 256;
+
+/// What a listing does about the attributes of its files. They are as last committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Attributes {
+    Ignored,
+    /// Brought into the cache just ahead of the reader, so that a `stat` needs no request.
+    Cached,
+    /// Cached, and told by [`Listing::next`], but for a file that has gone since and for a split
+    /// directory.
+    Listed,
+}
+
+/// The names that a directory had at one moment, without `.` and `..`, in no order.
+///
+/// It needs nothing of the servers to go on, and holds no lock that anybody could wait for.
+pub struct Listing {
+    parent: FileId,
+    pages: Arc<[KeptPage]>,
+    /// The attributes of the names before this position have been fetched.
+    fetched: u64,
+    /// Those of the latest round.
+    attrs: Attrs,
+    ahead: Option<mpsc::Receiver<Result<(u64, Attrs), Errno>>>,
+    /// What [`Self::next`] has left of a page, and the position after that.
+    unread: (std::vec::IntoIter<Listed>, u64),
+}
+
+type Attrs = HashMap<FileId, Attr>;
+
+/// The stripes that have more, and the last name that each gave.
+type Unfinished = BTreeMap<ShardId, Option<Name>>;
+
+struct KeptPage {
+    /// A round is the next page of every stripe that has one. Most directories end in round 0, so
+    /// that brings its attributes along.
+    round: usize,
+    shard: ShardId,
+    after: Option<Name>,
+    names: Names,
+    /// The position after its last name.
+    end: u64,
+}
+
+/// A snapshot that is being read.
+#[derive(Default)]
+struct Snapshot {
+    pages: Vec<KeptPage>,
+    unfinished: Unfinished,
+    /// Those of round 0.
+    attrs: Attrs,
+}
+
+struct Lister {
+    client: Client,
+    caller: Caller,
+    dir: FileId,
+    attributes: Attributes,
+    memory: ListingMemory,
+}
+
+impl Client {
+    /// Takes a snapshot of `dir`, `with_attrs` as [`Attributes::Listed`] has them or with none.
+    pub async fn list(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        with_attrs: bool,
+    ) -> Result<Listing, Errno> {
+        let attributes = if with_attrs { Attributes::Listed } else { Attributes::Ignored };
+        self.list_within(&ListingMemory::new(Budget::unlimited()), caller, dir, attributes).await
+    }
+
+    /// Takes a snapshot of `dir`, or fails with `ENOMEM` if its names do not fit in `memory`.
+    pub async fn list_within(
+        &self,
+        memory: &ListingMemory,
+        caller: &Caller,
+        dir: FileId,
+        attributes: Attributes,
+    ) -> Result<Listing, Errno> {
+        let (client, caller, memory) = (self.clone(), caller.clone(), memory.clone());
+        let lister = Lister { client, caller, dir, attributes, memory };
+        let (parent, Snapshot { pages, attrs, .. }) = lister.snapshot().await?;
+        let pages = Arc::<[KeptPage]>::from(pages);
+        let done = pages.partition_point(|page| page.round == 0 || !lister.wants_attrs());
+        let ahead = (done < pages.len()).then(|| {
+            let ((reader, ahead), pages) = (mpsc::channel(1), pages.clone());
+            self.0.runtime.spawn(async move { lister.read_ahead(&pages[done..], reader).await });
+            ahead
+        });
+        let fetched = end(&pages[..done]);
+        Ok(Listing { parent, pages, fetched, attrs, ahead, unread: Default::default() })
+    }
+
+    /// A whole listing at once.
+    pub async fn list_all(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        with_attrs: bool,
+    ) -> Result<Vec<Listed>, Errno> {
+        let (mut listing, mut names) = (self.list(caller, dir, with_attrs).await?, Vec::new());
+        while let Some(listed) = listing.next().await? {
+            names.push(listed);
+        }
+        Ok(names)
+    }
+}
+
+impl Listing {
+    /// The directory's `..`.
+    pub fn parent(&self) -> FileId {
+        self.parent
+    }
+
+    /// Some of the names from `position` on, and none only at the end. Fails only if attributes
+    /// were asked for and cannot be had.
+    pub async fn read(&mut self, position: u64) -> Result<Vec<(&[u8], Entry)>, Errno> {
+        self.fetch_attrs(position).await?;
+        Ok(self.rest_of_page(position))
+    }
+
+    /// The names one by one. Once it has failed, it only fails.
+    pub async fn next(&mut self) -> Result<Option<Listed>, Errno> {
+        if let (unread, position) = &self.unread
+            && unread.len() == 0
+        {
+            let position = *position;
+            self.fetch_attrs(position).await?;
+            let names = self.rest_of_page(position).into_iter().map(|(name, entry)| Listed {
+                name: Name::new(name).expect("it was a name before it was encoded"),
+                entry,
+                attr: self.attrs.get(&entry.file).cloned(),
+            });
+            let unread = Vec::from_iter(names).into_iter();
+            let end = position + unread.len() as u64;
+            self.unread = (unread, end);
+        }
+        Ok(self.unread.0.next())
+    }
+
+    async fn fetch_attrs(&mut self, position: u64) -> Result<(), Errno> {
+        while let Some(ahead) = &mut self.ahead
+            && (self.fetched..end(&self.pages)).contains(&position)
+        {
+            (self.fetched, self.attrs) = ahead.recv().await.ok_or(Errno::Io)??;
+        }
+        Ok(())
+    }
+
+    fn rest_of_page(&self, position: u64) -> Vec<(&[u8], Entry)> {
+        let (before, rest) =
+            self.pages.split_at(self.pages.partition_point(|it| it.end <= position));
+        let Some(page) = rest.first() else { return Vec::new() };
+        page.names.decode().split_off((position - end(before)) as usize)
+    }
+}
+
+impl Lister {
+    fn wants_attrs(&self) -> bool {
+        self.attributes != Attributes::Ignored
+    }
+
+    /// With the directory's parent.
+    async fn snapshot(&self) -> Result<(FileId, Snapshot), Errno> {
+        for _ in 0..RESTARTS {
+            let (dir, room) = (self.dir, self.memory.room_to_fetch(1).await);
+            let list = Query::List { dir, with_attrs: self.wants_attrs() };
+            let home = self.page(dir.shard(), list).await?;
+            let (cut, parent) = (home.cut, home.parent.ok_or(Errno::Io)?);
+            let unfinished = home.dir.stripes.shards(dir).map(|shard| (shard, None)).collect();
+            let mut snapshot = Snapshot { unfinished, ..Snapshot::default() };
+            self.add(&mut snapshot, 0, vec![(dir.shard(), home)]).await?;
+            drop(room);
+            match self.read_on(&mut snapshot, cut).await {
+                Err(Errno::Stale) => {}
+                result => return result.map(|()| (parent, snapshot)),
+            }
+        }
+        Err(Errno::Stale)
+    }
+
+    /// Reads the rest of the snapshot that the home's first page is from.
+    async fn read_on(&self, snapshot: &mut Snapshot, cut: CutId) -> Result<(), Errno> {
+        let mut round = 0;
+        while !snapshot.unfinished.is_empty() {
+            let _room = self.memory.room_to_fetch(snapshot.unfinished.len()).await;
+            let (dir, with_attrs) = (self.dir, round == 0 && self.wants_attrs());
+            let pages = snapshot.unfinished.iter().map(|(&shard, after)| {
+                self.page(shard, Query::Page { dir, cut, after: after.clone(), with_attrs })
+            });
+            let pages = try_join_all(pages).await?;
+            let pages = snapshot.unfinished.keys().copied().zip(pages).collect();
+            self.add(snapshot, round, pages).await?;
+            round += 1;
+        }
+        Ok(())
+    }
+
+    async fn add(
+        &self,
+        snapshot: &mut Snapshot,
+        round: usize,
+        pages: Vec<(ShardId, Page)>,
+    ) -> Result<(), Errno> {
+        for (shard, Page { names, is_last, .. }) in &pages {
+            let after = match names.last().filter(|_| !is_last) {
+                Some(last) => snapshot.unfinished.insert(*shard, Some(last.name.clone())),
+                None => snapshot.unfinished.remove(shard),
+            };
+            let (after, end) = (after.flatten(), end(&snapshot.pages) + names.len() as u64);
+            let names = self.memory.keep(names)?;
+            snapshot.pages.push(KeptPage { round, shard: *shard, after, names, end });
+        }
+        if round == 0 && self.wants_attrs() {
+            let names = pages.iter().flat_map(|(_, page)| &page.names);
+            let files = names.map(|listed| listed.entry.file).collect();
+            let known = attrs_in(pages.into_iter().map(|(_, page)| page));
+            snapshot.attrs.extend(self.complete(files, known).await?);
+        }
+        Ok(())
+    }
+
+    async fn page(&self, shard: ShardId, query: Query) -> Result<Page, Errno> {
+        unpack!(self.client.query(shard, &self.caller, query).await?, Page(page) => page)
+    }
+
+    /// Stays one round ahead of the reader, for as long as there is one.
+    async fn read_ahead(
+        &self,
+        pages: &[KeptPage],
+        reader: mpsc::Sender<Result<(u64, Attrs), Errno>>,
+    ) {
+        for round in pages.chunk_by(|a, b| a.round == b.round) {
+            let Ok(slot) = reader.reserve().await else { return };
+            let _room = self.memory.room_to_fetch(round.len()).await;
+            let names = round.iter().flat_map(|page| page.names.decode());
+            let files = names.map(|(_, entry)| entry.file).collect();
+            match self.complete(files, self.glance(round).await).await {
+                Ok(attrs) => slot.send(Ok((end(round), attrs))),
+                Err(errno) => return slot.send(Err(errno)),
+            }
+        }
+    }
+
+    /// Looks at a round's pages as they are now, which brings them into the cache. What that
+    /// misses, as the directory has changed or gone, is left to [`Self::complete`].
+    async fn glance(&self, round: &[KeptPage]) -> Attrs {
+        let glances = round.iter().map(|KeptPage { shard, after, .. }| {
+            self.page(*shard, Query::Glance { dir: self.dir, after: after.clone() })
+        });
+        attrs_in(join_all(glances).await.into_iter().flatten())
+    }
+
+    /// Fetches the inodes that are not where their names are. Doing it for a whole round at once
+    /// keeps the requests full even if every file was renamed into place.
+    ///
+    /// Returns the attributes that the reader is to be told.
+    async fn complete(&self, mut files: Vec<FileId>, mut known: Attrs) -> Result<Attrs, Errno> {
+        files.retain(|file| !known.contains_key(file));
+        files.sort_unstable_by_key(|file| file.shard());
+        let by_shard = files.chunk_by(|a, b| a.shard() == b.shard());
+        let requests = by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)).map(|files| {
+            self.client.query(files[0].shard(), &self.caller, Query::Attrs(files.to_vec()))
+        });
+        let requests: Vec<_> = requests.collect();
+        for answer in try_join_all(requests).await? {
+            known.extend(unpack!(answer, Attrs(it) => it)?.into_iter().map(|it| (it.file, it)));
+        }
+        known.retain(|_, attr| !attr.stripes.is_split());
+        Ok(if self.attributes == Attributes::Listed { known } else { Attrs::default() })
+    }
+}
+
+fn attrs_in(pages: impl Iterator<Item = Page>) -> Attrs {
+    let names = pages.flat_map(|page| page.names);
+    names.filter_map(|listed| Some((listed.entry.file, listed.attr?))).collect()
+}
+
+/// The position after the last of `pages`.
+fn end(pages: &[KeptPage]) -> u64 {
+    pages.last().map_or(0, |page| page.end)
+}
