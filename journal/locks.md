@@ -24,7 +24,8 @@ knows will conflict and says so in the request, and the server recalls whatever 
 create would have to recall it. Path walks need only the `Access` lock, which creates leave alone.
 
 **Access times recall nothing.** Otherwise reading a file would recall its other readers' locks. A
-client that has a file's attributes cached may see an older access time than the server has.
+client that has a file's attributes cached may see an older access time than the server has, until
+its next lease ([local-users.md](local-users.md#an-access-time-that-never-showed)).
 
 **Write locks are shared.** They exclude nobody. They only record who must be asked to commit
 before another session's `stat` is answered.

@@ -6,9 +6,11 @@
 use std::cell::RefCell;
 use std::io::IoSlice;
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 use rustix::fs::{Statx, XattrFlags};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{
     AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix,
     SocketFlags, SocketType, UCred,
@@ -25,6 +27,8 @@ use crate::places::{self, Place};
 
 /// How many directories a thread stays connected from.
 const MOST_LINKS: usize = 4;
+/// A daemon that is out of room accepts nobody, and the kernel is the quicker way then.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Link {
     socket: Socket,
@@ -105,9 +109,11 @@ impl Link {
         let length = rustix::fs::getxattr(place.lead, XATTR, &mut address).ok()?;
         let socket = Socket::new()?;
         let address = SocketAddrUnix::new(&address[..length]).ok()?;
+        socket.limit_waits(Some(GREETING_TIMEOUT))?;
         rustix::net::connect(&socket.0, &address).ok()?;
-
         let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
+        socket.limit_waits(None)?;
+
         rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
         socket.receive::<Reply>()?;
         // Another thread may have changed the working directory in between.
@@ -141,6 +147,11 @@ impl Socket {
         let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
         let low = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None).ok()?;
         Hidden::new(low).map(Self)
+    }
+
+    fn limit_waits(&self, limit: Option<Duration>) -> Option<()> {
+        let limit = |wait| set_socket_timeout(&self.0, wait, limit).ok();
+        limit(Timeout::Send).and(limit(Timeout::Recv))
     }
 
     /// The kernel lets only true credentials through.

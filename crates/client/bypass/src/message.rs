@@ -8,8 +8,9 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::{Errno, Timestamp};
 
-/// Read, it is the socket's path. Written, it vouches for a connection.
-pub const XATTR: &str = "shoal.bypass";
+/// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
+/// namespace the kernel asks for no right to the directory, which is often a root that few may write.
+pub const XATTR: &str = "system.shoal.bypass";
 /// A library and a daemon that differ in this leave everything to the kernel.
 pub const VERSION: u32 = 2;
 /// Linux's `PATH_MAX`, which counts the final NUL.

@@ -53,8 +53,7 @@ impl<'a> Place<'a> {
         }
         let start = look_at(lead)?;
         let device = (start.stx_dev_major, start.stx_dev_minor);
-        let mut ours = mounts.iter().filter(|mount| mount.device == device).peekable();
-        let is_ours = ours.peek().is_some() && ours.all(|mount| !mount.has_submounts);
+        let is_ours = mounts.iter().any(|mount| mount.device == device);
         let is_directory = FileType::from_raw_mode(start.stx_mode.into()).is_dir();
         (is_ours && is_directory).then_some(Self { lead, start, rest })
     }

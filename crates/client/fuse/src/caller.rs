@@ -1,11 +1,14 @@
 //! Who is asking. The kernel sends a thread's id, user and group; the rest is in `/proc`.
 
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use procfs::process::{Process, Status};
-use shoal_proto::{Caller, HashMap};
+use shoal_proto::{Caller, Errno, HashMap};
+
+use crate::users::Users;
 
 /// How long what we have read of a thread is trusted. It bounds the harm of a reused thread id.
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
@@ -14,6 +17,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(1);
 const JOB_PATIENCE: Duration = Duration::from_millis(5);
 const MOST_REMEMBERED: usize = 4096;
 const MOST_JOB_BYTES: usize = 32;
+const MOST_ENVIRONMENT_BYTES: u64 = 2 << 20;
 const CAP_SETGID: u64 = 1 << 6;
 
 /// What the kernel says of the thread behind a request.
@@ -38,19 +42,21 @@ struct Known {
 }
 
 impl Callers {
-    pub async fn identify(&self, thread: Thread) -> Caller {
+    pub async fn identify(&self, users: &Users, thread: Thread) -> Result<Caller, Errno> {
         let known = self.0.lock().get(&thread).filter(|known| known.is_fresh()).cloned();
         match known {
-            Some(Known { caller, has_fixed_groups: true, .. }) => caller,
-            Some(Known { caller, .. }) => Caller { job: caller.job, ..Known::read(thread).caller },
-            None => Box::pin(self.learn(thread)).await,
+            Some(Known { caller, has_fixed_groups: true, .. }) => Ok(caller),
+            Some(Known { caller, .. }) => {
+                Ok(Caller { job: caller.job, ..Known::read(thread)?.caller })
+            }
+            None => Box::pin(self.learn(users, thread)).await,
         }
     }
 
-    async fn learn(&self, thread: Thread) -> Caller {
-        let mut known = Known::read(thread);
-        let job = tokio::task::spawn_blocking(move || batch_job(thread));
-        if let Ok(Ok(Some(job))) = tokio::time::timeout(JOB_PATIENCE, job).await {
+    async fn learn(&self, users: &Users, thread: Thread) -> Result<Caller, Errno> {
+        let (mut known, user) = (Known::read(thread)?, users.get(thread.uid));
+        let job = user.run_blocking(move || batch_job(thread));
+        if let Ok(Some(job)) = tokio::time::timeout(JOB_PATIENCE, job).await {
             known.caller.job = job;
         }
         let mut all = self.0.lock();
@@ -58,24 +64,39 @@ impl Callers {
             all.clear();
         }
         all.insert(thread, known.clone());
-        known.caller
+        Ok(known.caller)
     }
 }
 
 impl Known {
-    /// Names the job after the program.
-    fn read(thread: Thread) -> Self {
-        let mut caller = Caller::new(thread.uid, thread.gid);
-        let status = Process::new(thread.id as i32).and_then(|process| process.status()).ok();
-        // Root's groups decide nothing.
-        let has_fixed_groups = caller.is_root() || !status.as_ref().is_some_and(may_set_groups);
-        if let Some(status) = status {
-            caller.job = status.name.into();
-            if !caller.is_root() {
-                caller.groups = status.groups.into();
+    /// Fails rather than leave out a group: a mode may give a group fewer rights than others.
+    fn read(thread: Thread) -> Result<Self, Errno> {
+        let caller = Caller::new(thread.uid, thread.gid);
+        match fs::read(format!("/proc/{}/status", thread.id)) {
+            Ok(status) => Self::parse(caller, &status).ok_or(Errno::Io),
+            // Root's groups decide nothing, and those of a thread that we cannot see are beyond us.
+            Err(error) if caller.is_root() || error.kind() == io::ErrorKind::NotFound => {
+                Ok(Self { caller, since: Instant::now(), has_fixed_groups: true })
             }
+            Err(_) => Err(Errno::Io),
         }
-        Self { caller, since: Instant::now(), has_fixed_groups }
+    }
+
+    /// Names the job after the program. That name is any bytes of the program's choosing, but the
+    /// kernel escapes a newline in it.
+    fn parse(mut caller: Caller, status: &[u8]) -> Option<Self> {
+        let field = |label: &str| {
+            status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(label.as_bytes()))
+        };
+        let text = |label| str::from_utf8(field(label)?).ok();
+        caller.job = String::from_utf8_lossy(field("Name:\t")?).into_owned().into();
+        let may_set_groups = u64::from_str_radix(text("CapPrm:\t")?, 16).ok()? & CAP_SETGID != 0;
+        if !caller.is_root() {
+            let groups = text("Groups:\t")?.split_whitespace().map(|group| group.parse().ok());
+            caller.groups = groups.collect::<Option<_>>()?;
+        }
+        let has_fixed_groups = caller.is_root() || !may_set_groups;
+        Some(Self { caller, since: Instant::now(), has_fixed_groups })
     }
 
     fn is_fresh(&self) -> bool {
@@ -83,12 +104,10 @@ impl Known {
     }
 }
 
-fn may_set_groups(status: &Status) -> bool {
-    status.capprm & CAP_SETGID != 0
-}
-
 fn batch_job(thread: Thread) -> Option<Bytes> {
-    let environment = std::fs::read(format!("/proc/{}/environ", thread.id)).ok()?;
+    let (file, mut environment) =
+        (File::open(format!("/proc/{}/environ", thread.id)).ok()?, vec![]);
+    file.take(MOST_ENVIRONMENT_BYTES).read_to_end(&mut environment).ok()?;
     let mut variables = environment.split(|&byte| byte == 0);
     let job = variables.find_map(|variable| variable.strip_prefix(b"SLURM_JOB_ID="))?;
     Some(job.iter().copied().take(MOST_JOB_BYTES).collect())

@@ -92,7 +92,7 @@ impl Dispatcher {
         let thread = Thread { id: request.pid(), uid, gid };
         let trail = self.volume.walks.take(thread.id);
         self.serve(reply, |volume| async move {
-            let caller = volume.callers.identify(thread).await;
+            let caller = volume.callers.identify(&volume.users, thread).await?;
             work(volume, Walker { caller, thread: thread.id, trail }).await
         });
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
-use shoal_client::{Create, File, OpenFlags};
+use shoal_client::{Charge, Create, File, OpenFlags};
 use shoal_proto::{Caller, Errno, FileId, Name};
 
 use crate::convert;
@@ -33,6 +33,7 @@ pub struct OpenFile {
     mapping: Arc<Mapping>,
     /// Whether only a mapping has the kernel fetch pages. If not, a write may fill one.
     is_bypassed: bool,
+    _charge: Charge,
 }
 
 impl Volume {
@@ -44,11 +45,12 @@ impl Volume {
         flags: i32,
     ) -> Result<Opened, Errno> {
         let (file, open) = (self.file(inode), convert::open_flags(flags));
+        let charge = self.users.get(caller.uid).charge_handle()?;
         let file = match self.handoffs.take(thread, caller, file, open.rights) {
             Some(file) => file,
             None => self.client().open(caller, file, open).await?,
         };
-        Ok(self.keep(thread, inode, file, flags))
+        Ok(self.keep(thread, inode, file, flags, charge))
     }
 
     /// The kernel found the name absent, but another client may have made it since.
@@ -62,11 +64,16 @@ impl Volume {
     ) -> Result<(Inode, Opened), Errno> {
         let create = Some(Create { mode, exclusive: flags & libc::O_EXCL != 0 });
         let open = OpenFlags { create, ..convert::open_flags(flags) };
+        let charge = self.users.get(caller.uid).charge_handle()?;
         self.look_ahead(caller, dir);
         match self.client().open_at(caller, dir, name, open).await {
+            // The kernel takes it for new, and so would not apply `fs.protected_regular`.
+            Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
+                Err(Errno::Stale)
+            }
             Ok(file) => {
                 let inode = self.inode(file.attr());
-                let opened = self.keep(*thread, inode.attr.ino, file, flags);
+                let opened = self.keep(*thread, inode.attr.ino, file, flags, charge);
                 Ok((inode, opened))
             }
             // It is a symlink or a special file by now. This has the kernel walk the path again.
@@ -86,16 +93,27 @@ impl Volume {
         self.files.remove(handle)?.file.flush().await
     }
 
-    fn keep(&self, opener: u32, inode: INodeNo, file: File, flags: i32) -> Opened {
+    async fn is_sticky(&self, caller: &Caller, dir: FileId) -> bool {
+        let access = self.client().directory_access(caller, dir).await;
+        access.is_ok_and(|access| u32::from(access.mode) & libc::S_ISVTX != 0)
+    }
+
+    fn keep(&self, opener: u32, inode: INodeNo, file: File, flags: i32, _charge: Charge) -> Opened {
         let (mapping, is_bypassed) =
             (self.mappings.of(inode), self.pages.get() == Some(&Pages::Bypassed));
         // Only we know where an append lands, so the kernel must not put it in a page.
         let is_direct = is_bypassed || flags & libc::O_APPEND != 0;
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let flags = if is_direct { direct } else { FopenFlags::empty() };
-        let open = OpenFile { file, opener, locker: AtomicU32::new(0), mapping, is_bypassed };
+        let open =
+            OpenFile { file, opener, locker: AtomicU32::new(0), mapping, is_bypassed, _charge };
         Opened { handle: self.files.insert(open), flags }
     }
+}
+
+/// Whether an open that may create has found a file of another user's.
+pub fn is_anothers(file: &File, caller: &Caller) -> bool {
+    !file.is_new() && file.attr().access.uid != caller.uid
 }
 
 impl OpenFile {

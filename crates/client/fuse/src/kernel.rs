@@ -142,9 +142,18 @@ impl Filesystem for Kernel {
         self.names.volume.inodes.lock().forget(inode, replies);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        open: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            volume.stat(&walker, inode).await
+            match open {
+                Some(_) => volume.stat(&walker, inode).await,
+                None => volume.attributes(walker, inode).await,
+            }
         });
     }
 
@@ -386,7 +395,7 @@ impl Filesystem for Kernel {
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.names.serve_caller(request, reply, move |volume, caller| async move {
-            let directory = OpenDirectory::open(volume.client(), caller, volume.file(dir)).await?;
+            let directory = OpenDirectory::open(&volume, caller, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
         });

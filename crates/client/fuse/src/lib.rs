@@ -8,6 +8,7 @@
 //! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
 //! `fence` stops a process that has lost a lock. `queue` works ahead for threads that wait in
 //! the kernel. `bypass` serves programs that have the preload library.
+//! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
 
 mod bypass;
 mod caller;
@@ -21,8 +22,10 @@ mod listing;
 mod locks;
 mod mappings;
 mod names;
+mod permissions;
 mod queue;
 mod removed;
+mod users;
 mod volume;
 mod walks;
 mod xattrs;
@@ -32,7 +35,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use caller::{Callers, Thread};
 pub use fuser::MountOption;
 use fuser::{Session, SessionACL};
 use kernel::Kernel;
@@ -49,12 +51,27 @@ pub struct Options {
     pub config: PathBuf,
     /// Lets in users other than the daemon's. Only root may, unless `/etc/fuse.conf` says so.
     pub allow_other: bool,
+    /// The node runs one user's job, so there is nobody to guard: the kernel checks no permissions,
+    /// and nothing that a user holds is limited. We and the servers check as ever.
+    pub single_user: bool,
+    /// How much of our memory one unprivileged user's open directories may take.
+    pub listing_bytes: usize,
     /// How long the kernel may answer from its own copy of a name or of attributes. With anything
     /// but zero, other clients' changes can go unseen here for that long.
     pub kernel_cache: Duration,
     /// How many threads take requests from the kernel.
     pub threads: usize,
     pub flags: Vec<MountOption>,
+}
+
+impl Options {
+    /// Whether the kernel must check permissions too: for other users' sake, or because it is to
+    /// walk paths or open devices without asking.
+    fn is_kernel_guard(&self) -> bool {
+        (self.allow_other && !self.single_user)
+            || !self.kernel_cache.is_zero()
+            || self.flags.contains(&MountOption::Dev)
+    }
 }
 
 /// Where requests that must wait for a server go on.
@@ -80,10 +97,11 @@ impl Mount {
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        // Permissions are ours to check, unless the kernel is to walk paths or open devices
-        // without asking.
-        let is_kernel_guard =
-            !options.kernel_cache.is_zero() || options.flags.contains(&MountOption::Dev);
+        let volume = Arc::new(Volume::new(&options));
+        let is_kernel_guard = volume.is_kernel_guard;
+        if is_kernel_guard {
+            permissions::warn_if_blind();
+        }
         config.mount_options = options.flags;
         config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
         config.mount_options.extend([
@@ -91,8 +109,7 @@ impl Mount {
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
-        let (volume, names) =
-            (Arc::new(Volume::new(options.kernel_cache, is_kernel_guard)), runtimes.names.clone());
+        let names = runtimes.names.clone();
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         Ok(Self { mountpoint, volume, names, session })
     }

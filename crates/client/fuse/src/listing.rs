@@ -1,95 +1,82 @@
-//! An open directory: a stream of names, which the kernel reads by position.
+//! An open directory: a snapshot of its names, which the kernel reads by position.
 
-use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use bytes::Bytes;
 use fuser::{INodeNo, ReplyDirectory};
-use shoal_client::{Client, Listing};
+use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Rights};
 
 use crate::convert;
+use crate::volume::Volume;
 
 pub struct OpenDirectory {
     dir: FileId,
     opener: Caller,
+    memory: ListingMemory,
     /// Absent until the first read, as many open a directory only to name files relative to it.
-    snapshot: Option<Snapshot>,
-}
-
-struct Snapshot {
-    rest: Listing,
-    /// The names from position `first` on. The kernel drops those that do not fit its reader's
-    /// buffer and asks for them again, so a name is kept until it asks for a later one.
-    window: VecDeque<(Bytes, Entry)>,
-    first: u64,
+    listing: Option<Listing>,
+    _charge: Charge,
 }
 
 impl OpenDirectory {
-    pub async fn open(client: &Client, opener: Caller, dir: FileId) -> Result<Self, Errno> {
-        match client.access(&opener, dir, Rights::READ).await {
+    pub async fn open(volume: &Volume, opener: Caller, dir: FileId) -> Result<Self, Errno> {
+        let user = volume.users.get(opener.uid);
+        let (memory, _charge) = (user.listings.clone(), user.charge_handle()?);
+        match volume.client().access(&opener, dir, Rights::READ).await {
             // Removed since its lookup. It will read as empty, as it was just before.
-            Ok(()) | Err(Errno::Stale) => Ok(Self { dir, opener, snapshot: None }),
+            Ok(()) | Err(Errno::Stale) => Ok(Self { dir, opener, memory, listing: None, _charge }),
             Err(errno) => Err(errno),
         }
     }
 
-    /// Fills `page` from `position` on. Going back, as `rewinddir` does, takes a new snapshot.
+    /// Fills `page` from `position` on. Going to the start, as `rewinddir` does, takes a new snapshot.
     pub async fn read(
         &mut self,
         client: &Client,
-        position: u64,
+        mut position: u64,
         page: &mut ReplyDirectory,
     ) -> Result<(), Errno> {
-        let snapshot = match self.snapshot.take() {
-            Some(snapshot) if position > 0 && position >= snapshot.first => snapshot,
-            _ => Snapshot::take(client, &self.opener, self.dir).await?,
-        };
-        self.snapshot.insert(snapshot).fill(position, page).await
+        let kept = self.listing.take().filter(|_| position > 0);
+        let listing = self.listing.insert(match kept {
+            Some(listing) => listing,
+            None => self.list(client).await?,
+        });
+        let dots = [(&b"."[..], self.dir), (b"..", listing.parent())];
+        let dots = dots.map(|(name, file)| (name, Entry { file, kind: Kind::Directory }));
+        loop {
+            let names = match position.checked_sub(dots.len() as u64) {
+                Some(position) => listing.read(position).await?,
+                None => dots[position as usize..].into(),
+            };
+            let mut is_full_with = |(name, Entry { file, kind }): &(&[u8], Entry)| {
+                position += 1;
+                page.add(
+                    INodeNo(file.0),
+                    position,
+                    convert::file_type(*kind),
+                    OsStr::from_bytes(name),
+                )
+            };
+            if names.is_empty() || names.iter().any(&mut is_full_with) {
+                return Ok(());
+            }
+        }
     }
-}
 
-impl Snapshot {
-    async fn take(client: &Client, caller: &Caller, dir: FileId) -> Result<Self, Errno> {
+    async fn list(&self, client: &Client) -> Result<Listing, Errno> {
+        let Self { dir, opener, memory, .. } = self;
         // The attributes go into the client's cache, where they answer the `stat`s of `ls -l`.
-        let rest = match client.list(caller, dir, true).await {
+        match client.list_within(memory, opener, *dir, Attributes::Cached).await {
+            // The right to read was checked at the open, and a later `chmod` does not end it.
+            Err(Errno::Denied) => {
+                client.list_within(memory, &Caller::root(), *dir, Attributes::Ignored).await
+            }
             // The C library takes ENOENT for the end of a directory that was removed while open.
-            Err(Errno::Stale) if client.parent(caller, dir).await == Err(Errno::Stale) => {
-                return Err(Errno::NotFound);
+            Err(Errno::Stale) if client.parent(opener, *dir).await == Err(Errno::Stale) => {
+                Err(Errno::NotFound)
             }
-            listing => listing?,
-        };
-        let dots = [(".", dir), ("..", rest.parent())];
-        let dots = dots.map(|(name, file)| (name.into(), Entry { file, kind: Kind::Directory }));
-        Ok(Self { rest, window: dots.into(), first: 0 })
-    }
-
-    async fn fill(&mut self, position: u64, page: &mut ReplyDirectory) -> Result<(), Errno> {
-        while self.first < position && self.reach(0).await? {
-            self.window.pop_front();
-            self.first += 1;
+            listing => listing,
         }
-        let mut index = 0;
-        while self.reach(index).await? {
-            let (name, Entry { file, kind }) = &self.window[index];
-            index += 1;
-            let (next, name) = (self.first + index as u64, OsStr::from_bytes(name));
-            let is_full = page.add(INodeNo(file.0), next, convert::file_type(*kind), name);
-            if is_full {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Extends the window to `index`. False if there are not so many names.
-    async fn reach(&mut self, index: usize) -> Result<bool, Errno> {
-        while index >= self.window.len()
-            && let Some(listed) = self.rest.next().await?
-        {
-            self.window.push_back((Bytes::copy_from_slice(listed.name.as_bytes()), listed.entry));
-        }
-        Ok(index < self.window.len())
     }
 }

@@ -20,15 +20,18 @@ impl Volume {
         (parent, name): Place,
     ) -> Result<Inode, Errno> {
         let dir = self.file(parent);
-        if let Some(inode) = self.handoffs.retrace(thread, caller, dir, &name) {
-            return Ok(self.placed(self.owned(caller, inode).await?, (parent, name)));
+        if let Some(attr) = self.handoffs.retrace(thread, caller, dir, &name) {
+            let attr = self.owned(caller, attr).await?;
+            let inode = Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO };
+            return Ok(self.placed(inode, (parent, name)));
         }
         let inode = self.walk(caller, dir, &name).await;
         let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
         let is_twin = trail.extend(dir, &name, found);
         trail.is_at_directory = inode.as_ref().is_ok_and(|it| it.attr.kind == FileType::Directory);
         self.walks.record(thread, trail);
-        let mut inode = self.owned(caller, inode?).await?;
+        let mut inode = inode?;
+        inode.attr = self.owned(caller, inode.attr).await?;
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
         // Had another client made the same rename in between, both would be told that they had
         // moved the file. So the kernel is shown two inodes, and the shard decides.
@@ -48,25 +51,6 @@ impl Volume {
         };
         // Even a file's are only as last committed, which is not good enough for a `stat`.
         Ok(Inode { attr, name_for: self.kernel_cache, attr_for: Duration::ZERO })
-    }
-
-    /// Gives an owner and a mode to a directory that was looked up.
-    async fn owned(&self, caller: &Caller, mut inode: Inode) -> Result<Inode, Errno> {
-        let FileAttr { ino, kind: FileType::Directory, uid, gid, perm, .. } = &mut inode.attr
-        else {
-            return Ok(inode);
-        };
-        // The kernel would refuse `O_NOATIME` to the real owner.
-        *uid = caller.uid;
-        // It asks again before it checks, but goes by this if another thread's lookup overtakes that.
-        if self.is_kernel_guard {
-            match self.client().directory_access(caller, FileId(ino.0)).await {
-                Ok(access) => (*uid, *gid, *perm) = (access.uid, access.gid, access.mode),
-                Err(Errno::Stale) => {}
-                Err(errno) => return Err(errno),
-            }
-        }
-        Ok(inode)
     }
 
     fn placed(&self, mut inode: Inode, place: Place) -> Inode {

@@ -14,8 +14,10 @@ use futures_util::future::join_all;
 use procfs::process::{Process, Syscall};
 use shoal_bypass::message::PATH_BYTES;
 use shoal_proto::{Caller, FileId, Name};
+use tokio::time::timeout;
 
 use crate::volume::Volume;
+use crate::walks::NOTICE_PERIOD;
 
 impl Volume {
     /// For the thread that has the lock of `dir`, and is about to wait for a shard.
@@ -25,12 +27,13 @@ impl Volume {
             return;
         }
         let (client, caller) = (self.client().clone(), caller.clone());
-        // A process's memory cannot be read while it is in `execve`, which may be waiting for us.
-        tokio::task::spawn_blocking(move || {
-            let names: Vec<_> = waiting.into_iter().filter_map(wanted_name).collect();
-            tokio::spawn(async move {
+        let user = self.users.get(caller.uid);
+        tokio::spawn(async move {
+            // A process's memory cannot be read while it is in `execve`, which may be waiting for us.
+            let read = move || Some(Vec::from_iter(waiting.into_iter().filter_map(wanted_name)));
+            if let Ok(Some(names)) = timeout(NOTICE_PERIOD, user.run_blocking(read)).await {
                 join_all(names.iter().map(|name| client.walk(&caller, dir, name))).await;
-            });
+            }
         });
     }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use shoal_client::Client;
 use shoal_proto::{Errno, FileId, HashMap};
 
+use crate::Options;
 use crate::bypass::{Door, Handoffs};
 use crate::caller::Callers;
 use crate::fence::Fence;
@@ -17,6 +18,7 @@ use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
+use crate::users::Users;
 use crate::walks::Walks;
 
 pub struct Volume {
@@ -27,6 +29,7 @@ pub struct Volume {
     pub is_kernel_guard: bool,
     /// Set once the kernel has said what it can do.
     pub pages: OnceLock<Pages>,
+    pub users: Users,
     pub callers: Callers,
     pub inodes: Mutex<Inodes>,
     pub walks: Walks,
@@ -40,12 +43,13 @@ pub struct Volume {
 }
 
 impl Volume {
-    pub fn new(kernel_cache: Duration, is_kernel_guard: bool) -> Self {
+    pub fn new(options: &Options) -> Self {
         Self {
             client: OnceLock::new(),
-            kernel_cache,
-            is_kernel_guard,
+            kernel_cache: options.kernel_cache,
+            is_kernel_guard: options.is_kernel_guard(),
             pages: OnceLock::new(),
+            users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
             callers: Callers::default(),
             inodes: Mutex::default(),
             walks: Walks::default(),

@@ -16,7 +16,7 @@ const MOST_TRAILS: usize = 1 << 16;
 const LONGEST_QUEUE: usize = 256;
 /// A thread that still queues after this long is noticed again. What was looked up for it is lost
 /// when the directory splits or a lease lapses, and a checkpoint brings both.
-const NOTICE_PERIOD: Duration = Duration::from_millis(100);
+pub const NOTICE_PERIOD: Duration = Duration::from_millis(100);
 
 /// By thread, oldest first.
 #[derive(Default)]

@@ -24,6 +24,8 @@ pub const LAYOUT_XATTR: &str = "shoal.layout";
 pub const STRIPES_XATTR: &str = "shoal.stripes";
 /// Shows every server's encoded `Disk`.
 pub const DISKS_XATTR: &str = "shoal.disks";
+/// What earlier releases of the preload library call [`BYPASS_XATTR`].
+const OLD_BYPASS_XATTR: &str = "shoal.bypass";
 
 /// Refuses ACLs, labels and capabilities, which nothing here would enforce. The kernel asks for
 /// the last before every write, so this must need no server.
@@ -31,7 +33,7 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
     let is_ours = matches!(
         str::from_utf8(name),
-        Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR)
+        Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR | OLD_BYPASS_XATTR)
     );
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
@@ -53,7 +55,7 @@ impl Volume {
             Ok(STRIPES_XATTR) => {
                 codec::encode(&self.client().dir_stripes(caller, file).await?).into()
             }
-            Ok(BYPASS_XATTR) => self.door.address()?,
+            Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => self.door.address()?,
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
             _ => self
                 .client()
@@ -87,8 +89,8 @@ impl Volume {
                 let count = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
                 self.client().split(caller, file, count.ok_or(Errno::Invalid)?).await
             }
-            Ok(BYPASS_XATTR) => {
-                self.door.vouch(thread, caller.clone(), file, &value.unwrap_or_default())
+            Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => {
+                self.vouch(thread, caller, file, &value.unwrap_or_default()).await
             }
             Ok(DISKS_XATTR) => Err(Errno::Unsupported),
             _ => self.client().set_xattr(caller, file, name, value, mode).await,

@@ -1,8 +1,9 @@
 //! The kernel's table of Shoal mounts. Reading it asks no daemon, so it works on a dead mount.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -21,8 +22,6 @@ pub struct Mounted {
     pub root: PathBuf,
     /// Major and minor, which a daemon's bind mounts share.
     pub device: (u32, u32),
-    /// Something else is mounted below `mountpoint`.
-    pub has_submounts: bool,
 }
 
 /// A mounted path, as a client of the cluster would name it.
@@ -35,7 +34,7 @@ pub struct Located {
 
 /// The Shoal mounts that this process can see, oldest first.
 pub fn mounts() -> io::Result<Vec<Mounted>> {
-    Ok(parse_table(&std::fs::read("/proc/self/mountinfo")?))
+    Ok(lines(&std::fs::read("/proc/self/mountinfo")?).filter_map(parse).collect())
 }
 
 /// Finds the cluster that `path` is in, or `None` if it is not on a Shoal mount.
@@ -61,21 +60,31 @@ pub fn detach(mountpoint: &Path) -> io::Result<()> {
     }
 }
 
-fn parse_table(table: &[u8]) -> Vec<Mounted> {
-    let lines = || table.split(|&byte| byte == b'\n');
-    let mut ours: Vec<_> = lines().filter_map(parse).collect();
-    for other in lines().filter_map(|line| line.split(|&byte| byte == b' ').nth(4)).map(unescape) {
-        for mount in &mut ours {
-            mount.has_submounts |=
-                other != mount.mountpoint && other.starts_with(&mount.mountpoint);
-        }
-    }
-    ours
+/// The last name of every mount point in `table`, a `mountinfo`, that may lie in a Shoal mount.
+pub fn covered_names(table: &[u8]) -> BTreeSet<Vec<u8>> {
+    let others = lines(table).filter(|line| parse(line).is_none());
+    let others: BTreeSet<_> = others.filter_map(|line| fields(line).next()).collect();
+    let name = |line| {
+        let mut fields = fields(line);
+        let (parent, mountpoint) = (fields.nth(1)?, fields.nth(2)?);
+        // After a `chroot` the parent may be missing from the table, and be ours.
+        let mountpoint = (!others.contains(parent)).then(|| unescape(mountpoint))?;
+        Some(mountpoint.file_name()?.as_bytes().to_vec())
+    };
+    lines(table).filter_map(name).collect()
+}
+
+fn lines(table: &[u8]) -> impl Iterator<Item = &[u8]> {
+    table.split(|&byte| byte == b'\n')
+}
+
+fn fields(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(|&byte| byte == b' ')
 }
 
 /// See proc_pid_mountinfo(5).
 fn parse(line: &[u8]) -> Option<Mounted> {
-    let mut fields = line.split(|&byte| byte == b' ');
+    let mut fields = fields(line);
     let (device, root, mountpoint) = (fields.nth(2)?, fields.next()?, fields.next()?);
     let (major, minor) = str::from_utf8(device).ok()?.split_once(':')?;
     let device = (major.parse().ok()?, minor.parse().ok()?);
@@ -86,7 +95,6 @@ fn parse(line: &[u8]) -> Option<Mounted> {
         config: unescape(source),
         root: unescape(root),
         device,
-        has_submounts: false,
     })
 }
 
@@ -113,17 +121,16 @@ mod tests {
             config: r"/etc/a\b.toml".into(),
             root: "/run7".into(),
             device: (0, 52),
-            has_submounts: false,
         };
         assert_eq!(parse(ours), Some(expected));
         assert_eq!(parse(b"92 29 0:53 / /remote rw - fuse.sshfs host: rw"), None);
     }
 
     #[test]
-    fn a_mount_on_top_or_beside_is_no_submount() {
-        let table = b"1 0 0:1 / /a rw - fuse.shoal c rw\n2 0 0:2 / /b rw - fuse.shoal c rw\n\
-            3 1 0:3 / /a rw - tmpfs t rw\n4 0 0:4 / /ab rw - tmpfs t rw\n5 2 0:5 / /b/c rw - tmpfs t rw";
-        let nested: Vec<_> = parse_table(table).iter().map(|mount| mount.has_submounts).collect();
-        assert_eq!(nested, [false, true]);
+    fn a_name_is_covered_by_a_mount_within_ours_or_within_one_that_is_out_of_sight() {
+        let table = b"1 0 0:1 / / rw - ext4 d rw\n2 1 0:2 / /ours rw - fuse.shoal c rw\n\
+            3 1 0:3 / /beside rw - tmpfs t rw\n4 2 0:2 /in /ours/job/in ro - fuse.shoal c rw\n\
+            5 3 0:5 / /beside/deep rw - tmpfs t rw\n6 9 0:6 / /jailed rw - tmpfs t rw\n";
+        assert_eq!(Vec::from_iter(covered_names(table)), [&b"in"[..], b"jailed"]);
     }
 }

@@ -1,14 +1,20 @@
 //! What a connected thread may ask. Only the kernel knows where a symlink or `..` leads, as they
-//! may leave the mount, so a path with either is declined.
+//! may leave the mount, so a path with either is declined. So is one that may lead into another mount.
+
+use std::sync::Arc;
 
 use shoal_bypass::message::{Nonce, Reply, Request, Stat};
 use shoal_client::{Create, OpenFlags};
-use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name};
 
 use super::handoff::Handoff;
 use crate::convert;
+use crate::files::is_anothers;
 use crate::volume::Volume;
 use crate::walks::Step;
+
+/// A path with more names is declined, as other users' calls may wait while we walk it.
+const MOST_STEPS: usize = 64;
 
 /// Who is connected, on the kernel's word.
 #[derive(Clone)]
@@ -19,6 +25,8 @@ pub struct Guest {
     pub caller: Caller,
     /// Where its paths start.
     pub dir: FileId,
+    /// The names on which it may have something mounted.
+    pub covered: Arc<[Name]>,
 }
 
 /// Why a call ends early.
@@ -60,6 +68,11 @@ impl Volume {
         let create = (flags & libc::O_CREAT != 0).then_some(create);
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
         let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
+        // The kernel will not know that the file is new, and would hold its mode against its maker.
+        let made = Access { mode, uid: guest.caller.uid, gid: guest.caller.gid };
+        if create.is_some() && made.check(Kind::File, &guest.caller, open.rights).is_err() {
+            return Err(Stop::Declined);
+        }
         let opening = self.client().open_at(&guest.caller, dir, &name, open);
         let file = match create {
             Some(_) => self.unless_fenced(guest.thread, opening).await,
@@ -67,6 +80,10 @@ impl Volume {
         };
         let file = match file {
             Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
+                return Err(Stop::Declined);
+            }
+            // The kernel must see the `O_CREAT`, to apply `fs.protected_regular`.
+            Ok(file) if create.is_some() && is_anothers(&file, &guest.caller) => {
                 return Err(Stop::Declined);
             }
             file => file?,
@@ -96,14 +113,17 @@ impl Volume {
         guest: &Guest,
         path: &[u8],
     ) -> Result<(Vec<Step>, FileId, Name), Stop> {
-        let name = |component: &[u8]| Name::new(component).map_err(|_| Stop::Declined);
+        let name = |component: &[u8]| {
+            let name = Name::new(component).ok().filter(|name| !guest.covered.contains(name));
+            name.ok_or(Stop::Declined)
+        };
         let mut components = path.split(|&byte| byte == b'/');
         let last = name(components.next_back().unwrap_or_default())?;
         let (mut steps, mut dir) = (Vec::new(), guest.dir);
         for component in components.filter(|component| !matches!(*component, b"" | b".")) {
             let name = name(component)?;
             let entry = self.client().lookup(&guest.caller, dir, &name).await?;
-            if entry.kind != Kind::Directory {
+            if entry.kind != Kind::Directory || steps.len() == MOST_STEPS {
                 return Err(Stop::Declined);
             }
             steps.push(Step { dir, name, found: entry.file });

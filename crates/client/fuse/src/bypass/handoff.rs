@@ -4,8 +4,6 @@
 //! shared. Its lookups are answered as they were the first time, so it gets this very file, and
 //! costs no request, whatever has happened to the name or the lease since.
 
-use std::time::Duration;
-
 use fuser::FileAttr;
 use parking_lot::Mutex;
 use shoal_client::File;
@@ -13,13 +11,20 @@ use shoal_proto::{Caller, FileId, HashMap, Kind, Name, Rights};
 
 use super::calls::Guest;
 use crate::convert;
-use crate::dispatch::Inode;
 use crate::walks::Step;
 
 pub struct Handoff {
     pub steps: Vec<Step>,
     pub file: File,
     pub rights: Rights,
+}
+
+impl Handoff {
+    fn attributes(&self, of: FileId) -> Option<FileAttr> {
+        let Self { file, .. } = self;
+        (of == file.id())
+            .then(|| FileAttr { size: file.size(), ..convert::attributes(file.attr()) })
+    }
 }
 
 /// By thread.
@@ -40,16 +45,31 @@ impl Handoffs {
 
     /// Answers a lookup on the way to the thread's file. The kernel may ask twice, and may first
     /// walk a part of the path that the daemon did not.
-    pub fn retrace(&self, thread: u32, caller: &Caller, dir: FileId, name: &Name) -> Option<Inode> {
-        let handoffs = self.0.lock();
-        let (_, Handoff { steps, file, .. }) =
-            handoffs.get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?;
-        let found = steps.iter().find(|step| step.dir == dir && step.name == *name)?.found;
-        let attr = match found == file.id() {
-            true => FileAttr { size: file.size(), ..convert::attributes(file.attr()) },
-            false => convert::bare_attributes(found, Kind::Directory),
-        };
-        Some(Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO })
+    pub fn retrace(
+        &self,
+        thread: u32,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+    ) -> Option<FileAttr> {
+        self.consult(thread, caller, |handoff| {
+            let found = handoff.steps.iter().find(|it| it.dir == dir && it.name == *name)?.found;
+            handoff.attributes(found).or(Some(convert::bare_attributes(found, Kind::Directory)))
+        })
+    }
+
+    /// Answers the kernel's check of the thread's right to its file.
+    pub fn attributes(&self, thread: u32, caller: &Caller, file: FileId) -> Option<FileAttr> {
+        self.consult(thread, caller, |handoff| handoff.attributes(file))
+    }
+
+    fn consult<T>(
+        &self,
+        thread: u32,
+        caller: &Caller,
+        ask: impl FnOnce(&Handoff) -> Option<T>,
+    ) -> Option<T> {
+        ask(&self.0.lock().get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?.1)
     }
 
     /// The thread's file, if this is the open that it was meant for. Any open ends the offer.

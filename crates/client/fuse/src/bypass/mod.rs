@@ -1,9 +1,11 @@
 //! The daemon's end of the bypass: programs that ask it directly, over a Unix socket.
 //!
 //! `socket` admits them, `calls` answers them, and `handoff` turns a file that one has opened here
-//! into a descriptor of the kernel's.
+//! into a descriptor of the kernel's. `connection` and `confinement` guard against those who mean harm.
 
 mod calls;
+mod confinement;
+mod connection;
 mod handoff;
 mod socket;
 

@@ -1,8 +1,7 @@
 //! The socket. Anybody may connect, and nobody is served before the kernel has vouched for them.
 
 use std::fs::{self, DirBuilder, Permissions};
-use std::io::{self, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -12,52 +11,74 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::net::{
-    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags,
-    SocketAddrUnix, SocketFlags, SocketType,
-};
-use serde::Serialize;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use shoal_bypass::message::{Greeting, MESSAGE_BYTES, Nonce, Reply, VERSION, user_namespace};
 use shoal_proto::{Caller, Errno, FileId, HashMap, codec};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::calls::Guest;
+use super::confinement::Confinement;
+use super::connection::{Closer, Connection, refuse_descriptors};
+use crate::caller::Thread;
+use crate::users;
 use crate::volume::Volume;
 
-/// Beyond this, connections are closed at once, and their programs go through the kernel.
-const MOST_CONNECTIONS: usize = 4096;
+/// Beyond this, programs go through the kernel. Each takes two of our descriptors.
+const MOST_CONNECTIONS: usize = 2 * users::CONNECTIONS;
 /// How long a thread has to be vouched for, and to fetch a file that it has opened.
 const PATIENCE: Duration = Duration::from_secs(60);
-const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
+/// How long it waits for us to read its mounts. It holds the lock of a directory meanwhile.
+const MOUNTS_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 
 /// What the mount tells of the socket, and hears for it.
-#[derive(Default)]
 pub struct Door {
     address: OnceLock<Bytes>,
-    waiting: Mutex<HashMap<Nonce, oneshot::Sender<Guest>>>,
+    /// One for each connection that we may yet accept.
+    slots: Arc<Semaphore>,
+    waiting: Mutex<HashMap<Nonce, oneshot::Sender<(Guest, Confinement)>>>,
+}
+
+impl Default for Door {
+    fn default() -> Self {
+        let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        Self { address: OnceLock::new(), slots, waiting: Mutex::default() }
+    }
 }
 
 impl Door {
+    /// Nobody is sent to a socket that is full.
     pub fn address(&self) -> Result<Bytes, Errno> {
-        self.address.get().cloned().ok_or(Errno::NoAttribute)
+        let address = self.address.get().filter(|_| self.slots.available_permits() > 0);
+        address.cloned().ok_or(Errno::NoAttribute)
     }
+}
 
-    /// The kernel says that `thread` has shown `nonce` at `dir`.
-    pub fn vouch(
+impl Volume {
+    /// The kernel says that `thread` has shown `nonce` at `dir`. Until we answer, it keeps that
+    /// mount writable.
+    pub async fn vouch(
         &self,
         thread: u32,
-        caller: Caller,
+        caller: &Caller,
         dir: FileId,
         nonce: &[u8],
     ) -> Result<(), Errno> {
         // Threads outside our namespace of process ids are all 0, and would get each other's files.
         let nonce = Nonce::try_from(nonce).ok().filter(|_| thread != 0).ok_or(Errno::Invalid)?;
-        let connection = self.waiting.lock().remove(&nonce).ok_or(Errno::Invalid)?;
-        connection.send(Guest { nonce, thread, caller, dir }).map_err(|_| Errno::Invalid)
+        let connection = self.door.waiting.lock().remove(&nonce).ok_or(Errno::Invalid)?;
+        let user = self.users.get(caller.uid);
+        let is_trusted = user.is_trusted;
+        let confinement = user.run_blocking(move || Confinement::of(thread, is_trusted));
+        let confinement = timeout(MOUNTS_TIMEOUT, confinement).await.ok().flatten();
+        let confinement = confinement.ok_or(Errno::NotPermitted)?;
+        let (caller, covered) = (caller.clone(), confinement.covered());
+        let guest = Guest { nonce, thread, caller, dir, covered };
+        connection.send((guest, confinement)).map_err(|_| Errno::Invalid)
     }
 }
 
@@ -65,6 +86,7 @@ impl Door {
 pub struct Listener {
     socket: AsyncFd<OwnedFd>,
     path: PathBuf,
+    closer: Closer,
     volume: Arc<Volume>,
 }
 
@@ -83,24 +105,31 @@ impl Listener {
         let path = dir.join(format!("shoal-{:032x}.sock", u128::from_le_bytes(nonce()?)));
         let socket = new_socket()?;
         net::sockopt::set_socket_passcred(&socket, true)?;
+        refuse_descriptors(&socket);
         net::bind(&socket, &SocketAddrUnix::new(&path)?)?;
         net::listen(&socket, MOST_CONNECTIONS as i32)?;
         fs::set_permissions(&path, Permissions::from_mode(0o666))?;
         volume.door.address.get_or_init(|| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
-        Ok(Self { socket: register(socket)?, path, volume })
+        Ok(Self { socket: register(socket)?, path, closer: Closer::start()?, volume })
     }
 
     pub async fn run(self) {
         let mut connections = JoinSet::new();
         loop {
+            let slot = self.volume.door.slots.clone().acquire_owned().await;
+            let slot = slot.expect("the semaphore is never closed");
             let accept = |socket: &OwnedFd| Ok(net::accept_with(socket, FLAGS)?);
             let accepted = self.socket.async_io(Interest::READABLE, accept).await;
             while connections.try_join_next().is_some() {}
             match accepted.and_then(register) {
-                Ok(socket) if connections.len() < MOST_CONNECTIONS => {
-                    connections.spawn(Connection(socket).serve(self.volume.clone()));
+                Ok(socket) => {
+                    let mut connection = Connection::new(socket, slot);
+                    let (volume, closer) = (self.volume.clone(), self.closer.clone());
+                    connections.spawn(async move {
+                        let _goes_through_the_kernel = connection.serve(&volume).await;
+                        closer.close(connection);
+                    });
                 }
-                Ok(_) => {}
                 Err(_out_of_descriptors) => sleep(Duration::from_millis(100)).await,
             }
         }
@@ -113,19 +142,19 @@ impl Drop for Listener {
     }
 }
 
-struct Connection(AsyncFd<OwnedFd>);
-
 impl Connection {
-    /// Whatever ends it, the program gets an error or goes through the kernel.
-    async fn serve(self, volume: Arc<Volume>) -> io::Result<()> {
-        let guest = self.admit(&volume.door).await?;
+    async fn serve(&mut self, volume: &Volume) -> io::Result<()> {
+        let charge = volume.users.get(self.peer()?).connections.charge(1);
+        self.charge = Some(charge.ok_or(io::ErrorKind::QuotaExceeded)?);
+        let (guest, confinement) = self.admit(&volume.door).await?;
+        self.confinement = Some(confinement);
         self.send(&Reply::Done)?;
-        let ended = self.converse(&volume, &guest).await;
+        let ended = self.converse(volume, &guest).await;
         volume.handoffs.withdraw(&guest);
         ended
     }
 
-    async fn admit(&self, door: &Door) -> io::Result<Guest> {
+    async fn admit(&self, door: &Door) -> io::Result<(Guest, Confinement)> {
         let (nonce, (voucher, vouched)) = (nonce()?, oneshot::channel());
         door.waiting.lock().insert(nonce, voucher);
         let admitted = async {
@@ -154,33 +183,22 @@ impl Connection {
             if sender != (guest.caller.uid, guest.caller.gid) {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
+            if !self.is_as_vouched(volume, guest).await {
+                return self.send_last(&Reply::Declined).map(drop);
+            }
             let request = codec::decode(&buffer[..length]).map_err(io::Error::other)?;
             self.send(&volume.answer(guest, request).await)?;
+            // A program that sends without waiting gets no more turns than the others.
+            yield_now().await;
         }
     }
 
-    /// Never waits: a program that reads its replies has room for them.
-    fn send(&self, message: &impl Serialize) -> io::Result<usize> {
-        Ok(net::send(&self.0, &codec::encode(message), SendFlags::NOSIGNAL)?)
-    }
-
-    /// A message's length, and its sender's user and group. There is room for credentials alone,
-    /// which come first, so the kernel discards any descriptors.
-    async fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, (u32, u32))> {
-        let receive = |socket: &OwnedFd| {
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
-            let mut control = RecvAncillaryBuffer::new(&mut space);
-            let buffers = &mut [IoSliceMut::new(buffer)];
-            let length =
-                net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
-            match control.drain().next() {
-                Some(RecvAncillaryMessage::ScmCredentials(sender)) => {
-                    Ok((length, (sender.uid.as_raw(), sender.gid.as_raw())))
-                }
-                _ => Err(io::ErrorKind::UnexpectedEof.into()),
-            }
-        };
-        self.0.async_io(Interest::READABLE, receive).await
+    /// Whether the thread's mounts and groups are still those that the kernel went by.
+    async fn is_as_vouched(&self, volume: &Volume, Guest { thread, caller, .. }: &Guest) -> bool {
+        let thread = Thread { id: *thread, uid: caller.uid, gid: caller.gid };
+        let now = volume.callers.identify(&volume.users, thread).await;
+        now.is_ok_and(|now| now.groups == caller.groups)
+            && self.confinement.as_ref().is_some_and(|mounts| !mounts.has_changed())
     }
 }
 
@@ -188,7 +206,7 @@ fn new_socket() -> io::Result<OwnedFd> {
     Ok(net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, FLAGS, None)?)
 }
 
-fn register(socket: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+pub(super) fn register(socket: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is owned.
     Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
 }

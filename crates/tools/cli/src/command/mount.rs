@@ -18,10 +18,12 @@ pub struct Args {
     config: PathBuf,
     /// An existing directory.
     mountpoint: PathBuf,
-    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, bg and
-    /// kernel_cache=SECONDS. With bg it mounts at once, and calls wait for as long as the managers
-    /// are away. The last lets the kernel answer lookups and stats by itself, which is much faster,
-    /// but may hide other clients' changes for that long.
+    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, bg,
+    /// single_user, listing_memory=MIB and kernel_cache=SECONDS. With bg it mounts at once, and
+    /// calls wait for as long as the managers are away. single_user makes paths quicker on a node
+    /// that runs one user's job, and stops guarding its users from each other. listing_memory is
+    /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups
+    /// and stats by itself, which is much faster, but may hide other clients' changes for that long.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,
 }
@@ -33,12 +35,16 @@ Examples:
 
 /// More threads than this only take turns at the client's cache.
 const MOST_THREADS: usize = 4;
+/// Room for some eight million names.
+const LISTING_MIB: u32 = 256;
 
 #[derive(Clone, PartialEq)]
 enum Setting {
     Flag(MountOption),
     AllowOther,
     Background,
+    SingleUser,
+    ListingMib(u32),
     Threads(usize),
     KernelCache(Duration),
 }
@@ -58,6 +64,8 @@ impl FromStr for Setting {
             ("sync", "") => Self::Flag(MountOption::Sync),
             ("allow_other", "") => Self::AllowOther,
             ("bg", "") => Self::Background,
+            ("single_user", "") => Self::SingleUser,
+            ("listing_memory", mib) => Self::ListingMib(mib.parse()?),
             ("threads", count) => Self::Threads(count.parse::<std::num::NonZero<usize>>()?.get()),
             ("kernel_cache", span) => {
                 Self::KernelCache(Duration::try_from_secs_f64(span.parse()?)?)
@@ -72,6 +80,8 @@ impl Args {
         let mut options = Options {
             config: self.config.clone(),
             allow_other: nix::unistd::geteuid().is_root(),
+            single_user: false,
+            listing_bytes: (LISTING_MIB as usize) << 20,
             kernel_cache: Duration::ZERO,
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS),
             flags: Vec::new(),
@@ -81,6 +91,8 @@ impl Args {
                 Setting::Flag(flag) => options.flags.push(flag),
                 Setting::AllowOther => options.allow_other = true,
                 Setting::Background => {}
+                Setting::SingleUser => options.single_user = true,
+                Setting::ListingMib(mib) => options.listing_bytes = (mib as usize) << 20,
                 Setting::Threads(count) => options.threads = count,
                 Setting::KernelCache(span) => options.kernel_cache = span,
             }

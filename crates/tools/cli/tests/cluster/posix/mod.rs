@@ -7,6 +7,7 @@ mod locks;
 pub mod programs;
 mod queue;
 pub mod suites;
+mod users;
 
 use std::ffi::OsStr;
 use std::io;

@@ -1,0 +1,121 @@
+//! What each local user may hold of the daemon.
+//!
+//! A user's limit leaves room for the others. All unprivileged users together have a limit as well,
+//! since with subordinate ids one person can be thousands of users.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_client::{Budget, Charge, ListingMemory};
+use shoal_proto::{Errno, HashMap};
+use tokio::sync::Semaphore;
+
+/// Open files and directories.
+const HANDLES: usize = 1 << 17;
+/// Connections to the bypass.
+pub const CONNECTIONS: usize = 2048;
+/// Threads that read `/proc` where a process can make them wait.
+const BLOCKING_THREADS: usize = 16;
+/// All unprivileged users together may hold this many times what one may.
+const SHARES: usize = 4;
+
+pub struct Users {
+    is_single_user: bool,
+    listing_bytes: usize,
+    all_listings: Budget,
+    all_handles: Budget,
+    known: Mutex<HashMap<u32, Arc<User>>>,
+}
+
+pub struct User {
+    /// Root, or anybody on a node that runs one user's job.
+    pub is_trusted: bool,
+    pub listings: ListingMemory,
+    pub connections: Budget,
+    handles: Budget,
+    blocking_threads: Arc<Semaphore>,
+}
+
+impl Users {
+    pub fn new(is_single_user: bool, listing_bytes: usize) -> Self {
+        Self {
+            is_single_user,
+            listing_bytes,
+            all_listings: Budget::new(listing_bytes.saturating_mul(SHARES)),
+            all_handles: Budget::new(HANDLES * SHARES),
+            known: Mutex::default(),
+        }
+    }
+
+    pub fn get(&self, uid: u32) -> Arc<User> {
+        self.known.lock().entry(uid).or_insert_with(|| Arc::new(self.admit(uid))).clone()
+    }
+
+    fn admit(&self, uid: u32) -> User {
+        let is_trusted = uid == 0 || self.is_single_user;
+        let unless_trusted = |budget| if is_trusted { Budget::unlimited() } else { budget };
+        User {
+            is_trusted,
+            listings: ListingMemory::new(unless_trusted(
+                self.all_listings.share(self.listing_bytes),
+            )),
+            connections: unless_trusted(Budget::new(CONNECTIONS)),
+            handles: unless_trusted(self.all_handles.share(HANDLES)),
+            blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREADS)),
+        }
+    }
+}
+
+impl User {
+    pub fn charge_handle(&self) -> Result<Charge, Errno> {
+        self.handles.charge(1).ok_or(Errno::TooManyOpen)
+    }
+
+    /// Runs `work`, which this user may be able to hold up for ever, on another thread. A process's
+    /// memory, say, may be mapped from a file system of its user's own.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let thread = self.blocking_threads.clone().acquire_owned().await.ok()?;
+        let work = move || {
+            let _until_done = thread;
+            work()
+        };
+        tokio::task::spawn_blocking(work).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::future::join_all;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[test]
+    fn a_user_who_hoards_descriptors_leaves_room_for_others_and_many_users_for_root() {
+        let users = Users::new(false, 0);
+        let hoard =
+            |uid| Vec::from_iter(std::iter::from_fn(|| users.get(uid).charge_handle().ok()));
+        let hoards = Vec::from_iter((1..=SHARES as u32).map(hoard));
+        assert!(hoards.iter().all(|hoard| hoard.len() == HANDLES));
+        assert!(users.get(1000).charge_handle().is_err() && users.get(0).charge_handle().is_ok());
+    }
+
+    #[tokio::test]
+    async fn work_that_a_user_holds_up_takes_only_that_users_threads() {
+        let (users, gate) = (Users::new(false, 0), Arc::new(tokio::sync::RwLock::new(0)));
+        let (attacker, victim, _shut) = (users.get(1000), users.get(1001), gate.write().await);
+        let stuck = (0..1000).map(|_| {
+            let gate = gate.clone();
+            let work = attacker.run_blocking(move || Some(*gate.blocking_read()));
+            timeout(Duration::from_millis(5), work)
+        });
+        assert!(join_all(stuck).await.iter().all(Result::is_err));
+        let served = timeout(Duration::from_secs(60), victim.run_blocking(|| Some(())));
+        assert_eq!(served.await, Ok(Some(())));
+    }
+}

@@ -1,0 +1,369 @@
+//! What an unprivileged user may try against the mount's daemon, and against other users.
+
+use std::ffi::CString;
+use std::fs::{self, File, Permissions};
+use std::io::{self, IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{CWD, FileType, Mode, inotify};
+use rustix::net::{
+    self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+    SocketAddrUnix, SocketType,
+};
+use rustix::thread::{Gid, Uid};
+use serde::de::DeserializeOwned;
+use shoal_bypass::message::{Greeting, Reply, Request, XATTR};
+use shoal_proto::codec;
+use shoal_proto::time::LEASE;
+use shoal_testkit::{TestCluster, cluster, eventually, run};
+
+use super::{errno, on_both, remount};
+use crate::library::Counts;
+
+const USER: u32 = 1000;
+const STRANGER: u32 = 1001;
+
+/// Changes the user of this thread alone.
+fn become_user(user: u32, groups: &[u32]) {
+    let (uid, gid) = (Uid::from_raw(user), Gid::from_raw(user));
+    let groups = Vec::from_iter(groups.iter().copied().map(Gid::from_raw));
+    rustix::thread::set_thread_groups(&groups).unwrap();
+    rustix::thread::set_thread_res_gid(gid, gid, gid).unwrap();
+    rustix::thread::set_thread_res_uid(uid, uid, uid).unwrap();
+}
+
+fn on_a_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join().unwrap())
+}
+
+fn as_user<T: Send>(user: u32, work: impl FnOnce() -> T + Send) -> T {
+    on_a_thread(|| {
+        become_user(user, &[]);
+        work()
+    })
+}
+
+fn give(path: &Path, owner: u32, group: u32, mode: u32) {
+    chown(path, Some(owner), Some(group)).unwrap();
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+fn users_directory(path: PathBuf, mode: u32) -> PathBuf {
+    fs::create_dir(&path).unwrap();
+    give(&path, USER, USER, mode);
+    path
+}
+
+/// A directory that has split, and that anybody may change.
+fn filled_directory(cluster: &TestCluster, names: usize) -> PathBuf {
+    let made = cluster.json(&format!("bench checkpoint --clients 20 --ranks {names} --bytes 0"));
+    let dir = cluster.mount(0).join(made["directory"].as_str().unwrap().trim_matches('/'));
+    give(&dir, 0, 0, 0o777);
+    dir
+}
+
+/// A connection to the daemon's socket, without the library's good manners.
+struct Intruder(OwnedFd);
+
+impl Intruder {
+    fn connect(dir: &Path) -> Self {
+        let address = xattr::get(dir, XATTR).unwrap().unwrap();
+        let socket = net::socket(AddressFamily::UNIX, SocketType::SEQPACKET, None).unwrap();
+        net::connect(&socket, &SocketAddrUnix::new(address).unwrap()).unwrap();
+        Self(socket)
+    }
+
+    fn enter(dir: &Path) -> io::Result<Self> {
+        let intruder = Self::connect(dir);
+        xattr::set(dir, XATTR, &intruder.receive::<Greeting>().unwrap().nonce)?;
+        intruder.receive::<Reply>().unwrap();
+        Ok(intruder)
+    }
+
+    fn receive<T: DeserializeOwned>(&self) -> Option<T> {
+        let mut message = [0; 256];
+        let (length, _) = net::recv(&self.0, &mut message, RecvFlags::empty()).ok()?;
+        codec::decode(&message[..length]).ok()
+    }
+
+    fn unlinks(&self, path: &str) -> bool {
+        let request = codec::encode(&Request::Unlink { path: path.as_bytes() });
+        net::send(&self.0, &request, SendFlags::NOSIGNAL).is_ok()
+            && matches!(self.receive(), Some(Reply::Done))
+    }
+}
+
+/// Gives this thread, and the commands that it runs, mounts of their own.
+fn unshare_mounts() {
+    // SAFETY: the table of descriptors stays shared.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+    run(Command::new("mount").args(["--make-rprivate", "/"]));
+}
+
+fn bind(path: &Path, options: &str) {
+    run(Command::new("mount").args(["-o", options]).args([path, path]));
+}
+
+#[test]
+fn groups_count_whatever_a_thread_is_called() {
+    let cluster = cluster!(mounts: 1);
+    let [granted, denied] = [0o640, 0o604].map(|mode| {
+        let path = cluster.mount(0).join(format!("{mode:o}"));
+        fs::write(&path, "text").unwrap();
+        give(&path, STRANGER, 77, mode);
+        path
+    });
+    for name in [c"half a \xe6\xb0", c"x\nGroups:\t5"] {
+        on_a_thread(|| {
+            rustix::thread::set_name(name).unwrap();
+            become_user(USER, &[77]);
+            assert_eq!(fs::read(&granted).unwrap(), b"text");
+            assert_eq!(errno(fs::read(&denied)), libc::EACCES);
+        });
+    }
+}
+
+#[test]
+fn modes_guard_watches_sockets_fifos_and_dots() {
+    let cluster = cluster!(mounts: 2);
+    let path = |name| cluster.mount(0).join(name);
+    let _listener = UnixListener::bind(path("socket")).unwrap();
+    rustix::fs::mknodat(CWD, path("fifo"), FileType::Fifo, Mode::empty(), 0).unwrap();
+    fs::create_dir(path("dir")).unwrap();
+    fs::write(path("file"), "").unwrap();
+    let attempts = || {
+        let watcher = inotify::init(inotify::CreateFlags::empty()).unwrap();
+        let watch = |name| inotify::add_watch(&watcher, path(name), inotify::WatchFlags::MODIFY);
+        let results = [
+            watch("dir").map(drop).map_err(Into::into),
+            watch("file").map(drop).map_err(Into::into),
+            UnixStream::connect(path("socket")).map(drop),
+            File::options().read(true).write(true).open(path("fifo")).map(drop),
+            path("dir/.").metadata().map(drop),
+            path("dir/..").metadata().map(drop),
+        ];
+        results.map(|result| result.err().and_then(|error| error.raw_os_error()))
+    };
+
+    // Another client changes the modes, so what the kernel has seen before must not count.
+    for (mode, strangers_error) in [(0o777, None), (0o700, Some(libc::EACCES)), (0o777, None)] {
+        for name in ["socket", "fifo", "dir", "file"] {
+            give(&cluster.mount(1).join(name), USER, USER, mode);
+        }
+        assert_eq!(as_user(STRANGER, attempts), [strangers_error; 6]);
+        assert_eq!(as_user(USER, attempts), [None; 6]);
+    }
+}
+
+#[test]
+fn an_open_directory_can_be_read_whatever_its_mode_has_become() {
+    let cluster = cluster!(mounts: 1);
+    let dir = users_directory(cluster.mount(0).join("dir"), 0o700);
+    as_user(USER, || {
+        fs::write(dir.join("file"), "").unwrap();
+        let stream = fs::read_dir(&dir).unwrap();
+        fs::set_permissions(&dir, Permissions::from_mode(0o000)).unwrap();
+        assert_eq!(Vec::from_iter(stream.map(|entry| entry.unwrap().file_name())), ["file"]);
+        assert_eq!(errno(fs::read_dir(&dir)), libc::EACCES);
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checking_permissions_in_a_split_directory_costs_no_request() {
+    const FILES: u64 = 10;
+    let cluster = cluster!(mounts: 1, meta: 4);
+    let (observer, dir) = (cluster.client().await, filled_directory(&cluster, 1000));
+    // A machine too busy to finish a round within a lease gets another.
+    for round in 0..100 {
+        let path = |number| dir.join(format!("{round}.{number}"));
+        let began = Instant::now();
+        File::create_new(path(FILES)).unwrap();
+        let before = Counts::take(&observer).await;
+        as_user(USER, || {
+            for number in 0..FILES {
+                File::create_new(path(number)).unwrap();
+                assert!(!dir.join(format!("{round}.absent")).exists());
+            }
+        });
+        let counts = Counts::take(&observer).await.since(&before);
+        if began.elapsed() < LEASE / 2 && round > 0 {
+            // One lookup for each new name, and one for the name that is absent.
+            return assert_eq!(counts, Counts::of([("lookup", FILES + 1), ("create", FILES)]));
+        }
+    }
+    panic!("no round was done within a lease");
+}
+
+#[test]
+fn a_stat_of_a_split_directory_is_exact_among_checks_of_its_permissions() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    fs::create_dir(&here).unwrap();
+    xattr::set(&here, "shoal.stripes", b"0").unwrap();
+    let (open, link) = (File::open(&here).unwrap(), cluster.scratch("link"));
+    std::os::unix::fs::symlink(&here, &link).unwrap();
+    thread::scope(|scope| {
+        let stats = scope.spawn(|| {
+            for names in 1..=100 {
+                fs::create_dir(there.join(names.to_string())).unwrap();
+                let by_path = [&here, &here.join("."), &here.join("1/.."), &link].map(fs::metadata);
+                for seen in by_path.into_iter().chain([open.metadata()]).map(Result::unwrap) {
+                    assert_eq!((seen.size(), seen.nlink()), (names, names + 2));
+                }
+            }
+        });
+        while !stats.is_finished() {
+            assert!(!here.join("absent").exists());
+        }
+    });
+}
+
+#[test]
+fn the_library_serves_a_user_from_roots_directory_but_makes_no_file_that_they_could_not_fetch() {
+    let cluster = cluster!(mounts: 1);
+    let dir = users_directory(cluster.mount(0).join("dir"), 0o700);
+    give(&cluster.mount(0), 0, 0, 0o711);
+    let path = |name| CString::new(format!("{}/{name}", dir.display())).unwrap();
+    let create = |name, mode| shoal_bypass::open(&path(name), libc::O_CREAT | libc::O_RDWR, mode);
+    as_user(USER, || {
+        let is_served = || shoal_bypass::stat(&path("absent"), true).is_some();
+        eventually("the library finds the mount", Duration::from_secs(60), is_served);
+        assert_eq!(create("read-only", 0o400), None);
+        // SAFETY: the descriptor is new, and ours.
+        drop(unsafe { OwnedFd::from_raw_fd(create("plain", 0o600).unwrap().unwrap()) });
+    });
+}
+
+#[test]
+fn the_socket_leads_past_no_mount() {
+    let cluster = cluster!(mounts: 1);
+    let job = users_directory(cluster.mount(0).join("job"), 0o700);
+    let [inputs, _] = ["inputs", "later"].map(|name| users_directory(job.join(name), 0o700));
+    for name in ["scratch", "bound", "inputs/file", "later/file"] {
+        fs::write(job.join(name), "").unwrap();
+    }
+    on_a_thread(|| {
+        unshare_mounts();
+        bind(&inputs, "bind,ro");
+        bind(&job.join("bound"), "bind,ro");
+        let intruder = as_user(USER, || {
+            assert_eq!(errno(Intruder::enter(&inputs)), libc::EROFS);
+            let intruder = Intruder::enter(&job).unwrap();
+            assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
+            assert!(intruder.unlinks("scratch"));
+            intruder
+        });
+        bind(&job.join("later"), "bind,ro");
+        assert!(!as_user(USER, || intruder.unlinks("later/file")));
+    });
+}
+
+#[test]
+fn a_connection_does_not_outlast_a_remount_for_reading_only() {
+    let cluster = cluster!(mounts: 1);
+    let job = users_directory(cluster.mount(0).join("job"), 0o700);
+    fs::write(job.join("file"), "").unwrap();
+    on_a_thread(|| {
+        unshare_mounts();
+        bind(&job, "bind");
+        let intruder = as_user(USER, || Intruder::enter(&job).unwrap());
+        bind(&job, "remount,bind,ro");
+        assert!(!as_user(USER, || intruder.unlinks("file")));
+    });
+}
+
+/// There a user may `chroot`, and so hide the mounts that confine them from their table.
+#[test]
+fn the_socket_serves_a_user_namespace_only_on_a_node_of_one_user() {
+    let cluster = cluster!(mounts: 1);
+    let enter = || {
+        let (mut child, dir) = (Command::new("/bin/true"), cluster.mount(0));
+        let enter = move || {
+            // SAFETY: this is the child's only thread.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWUSER) }, 0);
+            Intruder::enter(&dir).map(drop)
+        };
+        // SAFETY: it takes no lock but that of `malloc`, which `fork` leaves usable.
+        unsafe { child.uid(USER).gid(USER).pre_exec(enter) }.status()
+    };
+    assert_eq!(errno(enter()), libc::EPERM);
+    let _daemon = remount(&cluster, "single_user");
+    enter().unwrap();
+}
+
+#[test]
+fn a_descriptor_whose_close_lingers_holds_up_no_call() {
+    let cluster = cluster!(mounts: 1);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut clogged = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    clogged.set_nonblocking(true).unwrap();
+    while clogged.write(&[0; 1 << 16]).is_ok() {}
+    let intruder = as_user(USER, || Intruder::connect(&cluster.mount(0)));
+    intruder.receive::<Greeting>().unwrap();
+
+    // So that the daemon's close is the last.
+    cluster.pause("mount0");
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, passed) = (SendAncillaryBuffer::new(&mut space), [clogged.as_fd()]);
+    control.push(SendAncillaryMessage::ScmRights(&passed));
+    if net::sendmsg(&intruder.0, &[IoSlice::new(b"x")], &mut control, SendFlags::empty()).is_ok() {
+        net::sockopt::set_socket_linger(&clogged, Some(Duration::from_secs(3600))).unwrap();
+    }
+    drop(clogged);
+    cluster.resume("mount0");
+
+    let dir = cluster.mount(0);
+    let calls = thread::spawn(move || (0..100).try_for_each(|_| fs::write(dir.join("file"), "x")));
+    eventually("root's calls return", Duration::from_secs(60), || calls.is_finished());
+    calls.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_user_who_hoards_connections_leaves_room_for_another() {
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let greeted = || Some(Intruder::connect(&dir)).filter(|it| it.receive::<Greeting>().is_some());
+    let hoard = as_user(USER, || Vec::from_iter(std::iter::from_fn(greeted)));
+    assert!(hoard.len() >= 1024);
+    assert!(as_user(STRANGER, greeted).is_some());
+    drop(hoard);
+    eventually("they are given back", Duration::from_secs(60), || as_user(USER, greeted).is_some());
+}
+
+fn begun_stream(dir: &Path) -> io::Result<fs::ReadDir> {
+    let mut stream = fs::read_dir(dir)?;
+    stream.next().unwrap().map(|_| stream)
+}
+
+#[test]
+fn a_users_directory_streams_are_bounded_and_leave_room_for_others() {
+    let cluster = cluster!(mounts: 1);
+    let dir = filled_directory(&cluster, 20_000);
+    let _daemon = remount(&cluster, "listing_memory=4");
+    let hoard = as_user(USER, || {
+        // Streams of one state share its names.
+        let mut hoard = Vec::from_iter((0..100).map(|_| begun_stream(&dir).unwrap()));
+        let refusal = (0..1000).find_map(|number| {
+            File::create(dir.join(format!("a{number}"))).unwrap();
+            begun_stream(&dir).map(|stream| hoard.push(stream)).err()
+        });
+        assert_eq!(refusal.unwrap().raw_os_error(), Some(libc::ENOMEM));
+        hoard
+    });
+    let names = 20_000 + hoard.len() - 100 + 1;
+    let count = || fs::read_dir(&dir).unwrap().map(Result::unwrap).count();
+    assert_eq!((count(), as_user(STRANGER, count)), (names, names));
+
+    assert_eq!(hoard.into_iter().next().unwrap().map(Result::unwrap).count(), 20_000 - 1);
+    let has_room = || as_user(USER, || begun_stream(&dir).is_ok());
+    eventually("the memory is given back", Duration::from_secs(60), has_room);
+}
