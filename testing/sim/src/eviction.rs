@@ -6,12 +6,12 @@ use std::rc::Rc;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
-use shoal_proto::{Caller, Errno, FileId};
+use shoal_proto::{Caller, Errno, FileId, SessionId};
 
 use crate::cluster::Cluster;
 use crate::panics;
 use crate::user::User;
-use crate::world::Host;
+use crate::world::{Host, Millis};
 
 const FLOCK: FileLock = FileLock {
     family: LockFamily::Flock,
@@ -21,6 +21,11 @@ const FLOCK: FileLock = FileLock {
     first: 0,
     last: u64::MAX,
 };
+
+/// Too large to live with an inode.
+static BYTES: [u8; 100_000] = [7; 100_000];
+/// Long enough for an unlinked file that nobody reports to be reaped.
+const COLLECTION: Millis = 75_000;
 
 /// Tells `story` of a settled cluster of five metadata servers, a victim and another client.
 fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
@@ -65,5 +70,88 @@ fn a_leaderless_shard_does_not_delay_an_eviction_on_the_others() {
         assert!(
             cluster.world.run_until(40_000, || successor.try_recv().is_ok_and(|it| it.is_ok()))
         );
+    });
+}
+
+/// Has `writer` make a file, which `holder` opens and does not use.
+fn hold_open(cluster: &mut Cluster, holder: &User, writer: &User) -> Rc<File> {
+    writer.run(cluster, async |client| {
+        let file = open(client, "/held").await;
+        file.write(0, &BYTES).await.and(file.sync().await).unwrap();
+    });
+    holder.run(cluster, async |client| open(client, "/held").await)
+}
+
+async fn unlink(client: &Client) {
+    client.paths(&Caller::root()).unlink("/held").await.unwrap();
+}
+
+fn is_readable(cluster: &mut Cluster, holder: &User, file: Rc<File>) -> bool {
+    let read = holder.run(cluster, async move |_| file.read(0, BYTES.len()).await);
+    read.is_ok_and(|bytes| bytes == BYTES[..])
+}
+
+fn session(cluster: &mut Cluster, user: &User) -> SessionId {
+    user.run(cluster, async |client| client.session().id())
+}
+
+fn pause(cluster: &mut Cluster, user: &User, span: Millis) {
+    cluster.world.set_paused(user.host, true);
+    cluster.world.run_for(span);
+    cluster.world.set_paused(user.host, false);
+}
+
+#[test]
+fn an_idle_open_file_outlives_an_unlink_that_follows_an_eviction() {
+    tell(|cluster, victim, other| {
+        let (file, first) = (hold_open(cluster, victim, other), session(cluster, victim));
+        pause(cluster, victim, 40_000);
+        cluster.world.run_for(5000);
+        other.run(cluster, unlink);
+        cluster.world.run_for(COLLECTION);
+        assert!(is_readable(cluster, victim, file));
+        assert_ne!(session(cluster, victim), first);
+    });
+}
+
+#[test]
+fn an_unlinked_file_is_kept_for_a_client_that_only_the_managers_hear_until_it_is_evicted() {
+    for (cut, is_evicted) in [(52_000, false), (120_000, true)] {
+        tell(|cluster, victim, other| {
+            let (file, first) = (hold_open(cluster, victim, other), session(cluster, victim));
+            other.run(cluster, unlink);
+            let servers = cluster.hosts_of(Some(Role::Meta));
+            cluster.part(&[victim.host], &servers);
+            cluster.world.run_for(cut);
+            cluster.reunite(&[victim.host], &servers);
+            cluster.world.run_for(COLLECTION);
+            assert_eq!(session(cluster, victim) != first, is_evicted);
+            assert_eq!(is_readable(cluster, victim, file), !is_evicted);
+        });
+    }
+}
+
+#[test]
+fn an_unlinked_file_is_kept_for_a_silent_client_while_no_manager_is_there_to_evict_it() {
+    tell(|cluster, victim, other| {
+        let file = hold_open(cluster, victim, other);
+        other.run(cluster, unlink);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        pause(cluster, victim, COLLECTION);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
+        cluster.world.run_for(COLLECTION);
+        assert!(is_readable(cluster, victim, file));
+    });
+}
+
+#[test]
+fn a_client_that_reaches_only_the_managers_loses_its_locks() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        cluster.part(&[victim.host], &cluster.hosts_of(Some(Role::Meta)));
+        let mut successor = other.begin(take_flock);
+        let mut is_freed = || successor.try_recv().is_ok_and(|it| it.is_ok());
+        assert!(!cluster.world.run_until(50_000, &mut is_freed));
+        assert!(cluster.world.run_until(15_000, is_freed));
     });
 }

@@ -249,6 +249,8 @@ pub struct Orders {
     pub fences: Option<Arc<Fences>>,
     /// For a metadata server. Present along with `map`.
     pub duties: Option<Duties>,
+    /// Every open session has reached a metadata server within the eviction timeout.
+    pub is_every_session_heard: bool,
 }
 
 /// Where the shards should be. Each group's leader works towards it by itself.

@@ -21,12 +21,16 @@ pub const WRITER_SILENCE: Duration = Duration::from_secs(5);
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.
 pub const EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a session lives on the heartbeats that it sends to the managers itself. One that reaches
+/// no metadata server can neither use its locks nor give them back.
+pub const UNRELAYED_TIMEOUT: Duration = EVICTION_TIMEOUT.saturating_mul(2);
 /// The silence after which the managers mark a server down.
 pub const DOWN_AFTER: Duration = Duration::from_secs(3);
 /// How often a client reports the files that it has held open for this long.
 pub const OPEN_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long unlinked or overwritten data outlives the last sign of a reader. It outlasts a report
-/// period and an eviction together, so only an evicted reader can find its data gone.
+/// period and an eviction together, and shards reclaim nothing while an eviction may be overdue. So
+/// only an evicted reader can find its data gone.
 pub const READER_GRACE: Duration = Duration::from_secs(45);
 
 /// A reading of one node's monotonic clock, which counts suspension. It means nothing on another

@@ -35,6 +35,7 @@ use tokio::runtime::Handle;
 
 pub use budget::{Budget, Charge};
 use cache::Cache;
+use file::Reports;
 pub use file::{Create, File, OpenFlags};
 use flight::Flights;
 pub use inspect::{DirStripe, Disk};
@@ -73,6 +74,7 @@ struct Shared {
     tenure: RwLock<Arc<Tenure>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
+    reports: Reports,
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: Flights<(Caller, Question), Result<Answer, Errno>>,
@@ -101,6 +103,7 @@ impl Client {
             runtime,
             tenure: RwLock::new(tenure),
             is_closed: tokio::sync::Mutex::new(false),
+            reports: Reports::default(),
             space: Mutex::default(),
             questions: Flights::default(),
             probes: Flights::default(),

@@ -1,7 +1,6 @@
 //! The tasks that keep a session's time: heartbeats, and calls that are due again.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,28 +15,23 @@ use crate::{ManagerError, Managers};
 
 /// Shorter than any call waits for an answer, so a new call need not wake the keeper.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
-/// After so many heartbeats with no turn of its runtime, a client is stuck and not starved. It then
-/// falls silent, so that its locks are freed.
-const STUCK_BEATS: u32 = 60;
 
 pub async fn run(shared: Arc<Shared>) {
     // A heartbeat waits its turn on the relay's connection. If this runtime is too busy for that,
     // no relay vouches, and the last resort must not wait for it too.
-    let (pulse, beats_since_turn) = (shared.endpoint.env().pulse(), Arc::default());
-    let heartbeats = show_life(shared.clone(), Arc::clone(&beats_since_turn));
-    let _heartbeats = AbortOnDropHandle::new(pulse.spawn(heartbeats));
+    let pulse = shared.endpoint.env().pulse();
+    let _heartbeats = AbortOnDropHandle::new(pulse.spawn(show_life(shared.clone())));
     tokio::select! {
         biased;
         () = shared.ended.cancelled() => {}
         () = repeat_calls(&shared) => {}
-        () = tidy_links(&shared, &beats_since_turn) => {}
+        () = tidy_links(&shared) => {}
     }
 }
 
-async fn tidy_links(shared: &Shared, beats_since_turn: &AtomicU32) {
+async fn tidy_links(shared: &Shared) {
     loop {
         sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD)).await;
-        beats_since_turn.store(0, Relaxed);
         shared.with(Courier::tidy_links);
     }
 }
@@ -50,7 +44,7 @@ async fn repeat_calls(shared: &Shared) {
     }
 }
 
-async fn show_life(shared: Arc<Shared>, beats_since_turn: Arc<AtomicU32>) {
+async fn show_life(shared: Arc<Shared>) {
     // Sessions that were opened together must not beat together.
     sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD) - HEARTBEAT_PERIOD / 2).await;
     let (mut last_resort, mut is_in_danger) = (None, false);
@@ -58,8 +52,7 @@ async fn show_life(shared: Arc<Shared>, beats_since_turn: Arc<AtomicU32>) {
         shared.is_vouched_for.store(false, Relaxed);
         shared.with(Courier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
-        let is_stuck = beats_since_turn.fetch_add(1, Relaxed) >= STUCK_BEATS;
-        if is_in_danger && !is_stuck {
+        if is_in_danger {
             let managers =
                 last_resort.get_or_insert_with(|| shared.managers.patient(&shared.endpoint));
             // Boxed, because few sessions ever need room for it.

@@ -12,6 +12,7 @@ use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{Fences, Role};
+use shoal_proto::time::DOWN_AFTER;
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
@@ -37,6 +38,8 @@ const MAX_WAITING: usize = 1 << 15;
 pub struct Lead<Ticket> {
     term: Term,
     watch: Watch,
+    /// The last review, if it found that every session which it did not evict had been heard.
+    all_heard_at: Option<Time>,
     next_review: Time,
     next_publication: Time,
     /// The last map that was planned from. Planning is costly, and gives the same for the same.
@@ -66,6 +69,7 @@ impl<Ticket> Lead<Ticket> {
         Self {
             term,
             watch: Watch::new(now, me),
+            all_heard_at: None,
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
             planned_epoch: 0,
@@ -173,7 +177,7 @@ impl<Ticket> Lead<Ticket> {
 
     fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Result<(), Refusal> {
         state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
-        self.watch.hear_session(now, session);
+        self.watch.hear_session_directly(now, session);
         Ok(())
     }
 
@@ -182,7 +186,9 @@ impl<Ticket> Lead<Ticket> {
         if let Report::Meta(report) = &mut beat.report {
             for session in mem::take(&mut report.sessions) {
                 // One that is over learns so from its relay, which has the fences.
-                let _ = self.keep_alive(now, state, session);
+                if state.sessions.contains_key(&session) {
+                    self.watch.hear_session(now, session);
+                }
             }
         }
         let (map, fences) = (&cluster.map, &state.ledger.fences);
@@ -197,6 +203,7 @@ impl<Ticket> Lead<Ticket> {
             map: is_behind.then(|| map.clone()),
             fences: (is_meta && beat.seen.fences != fences.version).then(|| fences.clone()),
             duties: (is_meta && is_behind).then(|| cluster.duties()),
+            is_every_session_heard: self.all_heard_at.is_some_and(|at| now - at < DOWN_AFTER),
         };
         self.watch.hear_server(now, beat);
         Ok(Answer::Orders(Box::new(orders)))
@@ -279,14 +286,18 @@ impl<Ticket> Lead<Ticket> {
         // These are already forgotten, and would pass for silent.
         let closing = BTreeSet::from_iter(record.ended.iter().copied());
         let is_client = cluster.is_client();
-        for (&session, OpenSession { host, .. }) in &state.sessions {
-            if self.watch.is_overdue(now, session) && !closing.contains(&session) {
+        self.all_heard_at = Some(now);
+        let open = state.sessions.iter().filter(|(session, _)| !closing.contains(session));
+        for (&session, OpenSession { host, .. }) in open {
+            if self.watch.is_overdue(now, session) {
                 if is_client(host) {
                     tracing::warn!(%session, host, "evicting a silent client");
                     metrics::counter!("shoal_evictions_total").increment(1);
                 }
                 self.watch.forget_session(session);
                 record.ended.push(session);
+            } else if !self.watch.is_session_heard(now, session) {
+                self.all_heard_at = None;
             }
         }
     }

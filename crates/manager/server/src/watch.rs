@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::time::{DOWN_AFTER, EVICTION_TIMEOUT};
+use shoal_proto::time::{DOWN_AFTER, EVICTION_TIMEOUT, UNRELAYED_TIMEOUT};
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
 /// The silence after which what a server holds is made again elsewhere. It outlasts a restart.
@@ -30,7 +30,16 @@ pub struct Watch {
     hears_meta_since: Time,
     hears_object_since: Time,
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
-    sessions: HashMap<SessionId, Time>,
+    sessions: HashMap<SessionId, Heard>,
+}
+
+/// When a session last showed that it lives.
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    /// To a metadata server.
+    relayed: Option<Time>,
+    /// To us, for want of one.
+    directly: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +93,11 @@ impl Watch {
     }
 
     pub fn hear_session(&mut self, now: Time, session: SessionId) {
-        self.sessions.insert(session, now);
+        self.sessions.entry(session).or_default().relayed = Some(now);
+    }
+
+    pub fn hear_session_directly(&mut self, now: Time, session: SessionId) {
+        self.sessions.entry(session).or_default().directly = now;
     }
 
     pub fn forget_session(&mut self, session: SessionId) {
@@ -113,7 +126,14 @@ impl Watch {
     /// while those are not heard.
     pub fn is_overdue(&self, now: Time, session: SessionId) -> bool {
         let heard = self.sessions.get(&session).copied().unwrap_or_default();
-        now - heard.max(self.hears_meta_since) >= EVICTION_TIMEOUT
+        let relayed = heard.relayed.unwrap_or_default().max(self.hears_meta_since);
+        now - relayed.max(heard.directly) >= EVICTION_TIMEOUT || now - relayed >= UNRELAYED_TIMEOUT
+    }
+
+    /// Whether a session is known to have reached a metadata server within the eviction timeout.
+    pub fn is_session_heard(&self, now: Time, session: SessionId) -> bool {
+        let relayed = self.sessions.get(&session).and_then(|heard| heard.relayed);
+        relayed.is_some_and(|at| now - at < EVICTION_TIMEOUT)
     }
 
     /// A server's last heartbeat, however old.

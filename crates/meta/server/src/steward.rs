@@ -74,7 +74,11 @@ impl<'a, H: Home> Steward<'a, H> {
             self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.brief_replicas();
             let report = Report::Meta(self.report());
-            if let Some(orders) = self.reporter.report(self.space(), report).await {
+            let orders = self.reporter.report(self.space(), report).await;
+            if !orders.as_ref().is_some_and(|orders| orders.is_every_session_heard) {
+                self.tell_of_unheard_sessions();
+            }
+            if let Some(orders) = orders {
                 self.heard.clear();
                 self.obey(orders);
                 self.brief_replicas();
@@ -102,7 +106,7 @@ impl<'a, H: Home> Steward<'a, H> {
         MetaReport { sessions: self.heard.iter().copied().collect(), replicas: replicas.collect() }
     }
 
-    fn obey(&mut self, Orders { seen, map, fences, duties }: Orders) {
+    fn obey(&mut self, Orders { seen, map, fences, duties, .. }: Orders) {
         if let Some(map) = map {
             self.keep(Edition { formation: seen.formation, map });
         }
@@ -169,6 +173,12 @@ impl<'a, H: Home> Steward<'a, H> {
             if waits_in_vain {
                 self.replicas.vouch(group);
             }
+        }
+    }
+
+    fn tell_of_unheard_sessions(&self) {
+        for Status { group, .. } in self.replicas.statuses() {
+            let _repeated = self.replicas.submit(group, Priority::Urgent, Input::UnheardSessions);
         }
     }
 

@@ -1,14 +1,15 @@
 //! Keeps unlinked inodes and overwritten objects for as long as someone may be reading them.
 //!
 //! Opening a file is not logged, so nothing here is either: a new leader starts every grace
-//! period afresh.
+//! period afresh. A grace period is long enough only because a reader that stays silent throughout is
+//! evicted. So none ends while evictions may be late, as when the managers are away.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::time::READER_GRACE;
+use shoal_proto::time::{EVICTION_TIMEOUT, READER_GRACE};
 use shoal_proto::{FileId, HashMap, Time};
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub struct Collector {
     /// In order of time. An entry is out of date if the inode has since been kept.
     reaping: VecDeque<(Time, FileId)>,
     ripening: VecDeque<(Time, Object)>,
+    /// No grace period ends before this.
+    held_until: Time,
     /// Objects that may be deleted.
     ripe: BTreeMap<ObjectId, Object>,
     last_offered: Option<ObjectId>,
@@ -53,11 +56,17 @@ impl Collector {
         }
     }
 
+    /// A reader may be out of reach and not evicted. Should it return, it has as long to report its
+    /// files as one that returns just before its eviction.
+    pub fn hold(&mut self, now: Time) {
+        self.held_until = now + (READER_GRACE - EVICTION_TIMEOUT);
+    }
+
     /// Takes some of the unlinked inodes whose time is up.
     pub fn reap(&mut self, now: Time) -> Vec<FileId> {
-        let mut files = Vec::new();
+        let (mut files, is_due) = (Vec::new(), self.is_due(now));
         while files.len() < PAGE_ITEMS
-            && let Some((due, file)) = self.reaping.pop_front_if(|(due, _)| *due <= now)
+            && let Some((due, file)) = self.reaping.pop_front_if(|(due, _)| is_due(*due))
         {
             if self.unlinked.get(&file) == Some(&due) {
                 self.unlinked.remove(&file);
@@ -81,7 +90,8 @@ impl Collector {
     /// Some objects that may be deleted. Offers go round, so that objects on a dead server do not
     /// keep the rest waiting.
     pub fn offer(&mut self, now: Time) -> Vec<Object> {
-        let ripened = std::iter::from_fn(|| self.ripening.pop_front_if(|(due, _)| *due <= now));
+        let is_due = self.is_due(now);
+        let ripened = std::iter::from_fn(|| self.ripening.pop_front_if(|(due, _)| is_due(*due)));
         self.ripe.extend(ripened.take(PAGE_ITEMS).map(|(_, object)| (object.id, object)));
         let offered: Vec<Object> = match self.last_offered {
             Some(last) => self.ripe.range(last..).chain(self.ripe.range(..last)),
@@ -97,5 +107,10 @@ impl Collector {
     /// Forgets these deleted objects, and leaves in the list only those that were due.
     pub fn sweep(&mut self, objects: &mut Vec<ObjectId>) {
         objects.retain(|id| self.ripe.remove(id).is_some());
+    }
+
+    fn is_due(&self, now: Time) -> impl Fn(Time) -> bool + use<> {
+        let held_until = self.held_until;
+        move |due| due.max(held_until) <= now
     }
 }

@@ -64,6 +64,8 @@ pub enum Input {
     /// From another shard.
     Peer(ShardId, PeerMessage),
     Fences(Arc<Fences>),
+    /// Some session may have been out of reach for the eviction timeout, and not been evicted.
+    UnheardSessions,
     /// There are now at least this many shards.
     Shards(u16),
     /// Every relay has answered the [`Output::RollCall`] of this time.
@@ -142,6 +144,7 @@ impl Machine for Shard {
         match (input, self.turn(cx)) {
             (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::UnheardSessions, Some(turn)) => turn.leader.collector.hold(turn.cx.now),
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
             (Input::Fences(fences), turn) => {
                 if let Some(mut turn) = turn {

@@ -1,14 +1,13 @@
 //! What a session has to do by the clock while it has files open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use shoal_proto::meta::{PAGE_ITEMS, Query};
-use shoal_proto::time::{LEASE, OPEN_REPORT_PERIOD, WRITER_SILENCE};
+use shoal_proto::meta::Query;
+use shoal_proto::time::{LEASE, WRITER_SILENCE};
 use shoal_proto::{Caller, FileId, ShardId, Time};
 use tokio::time::{Instant, sleep_until};
 
@@ -25,8 +24,6 @@ enum Chore {
     /// The shard has forgotten the `Write` lock, as after a failover.
     Relock(FileId),
     Renew(ShardId),
-    /// Keeps these files readable if they are unlinked.
-    Report(ShardId, Vec<FileId>),
 }
 
 /// When a writer shows that it lives. It may keep no lease, or its renewals may be held up.
@@ -53,7 +50,6 @@ impl Signs {
 /// Runs until the last file is closed. Chores run side by side, so that a shard without a leader
 /// costs no lease with the others.
 pub async fn keep(tenure: Arc<Tenure>) {
-    let mut next_report = tenure.now() + OPEN_REPORT_PERIOD;
     let mut next_tick = Instant::now() + TICK;
     let mut signs = Signs { looked: tenure.now(), quiet_since: tenure.now() };
     let (mut begun, mut running) = (BTreeSet::new(), FuturesUnordered::new());
@@ -75,10 +71,6 @@ pub async fn keep(tenure: Arc<Tenure>) {
             tenure.session.release(shard, Vec::new());
         }
         let mut chores: Vec<_> = open.iter().filter_map(|inode| due(&tenure, inode)).collect();
-        if tenure.now() >= next_report {
-            next_report = tenure.now() + OPEN_REPORT_PERIOD;
-            chores.extend(reports(&open));
-        }
         chores.retain(|chore| begun.insert(chore.clone()));
         running.extend(chores.into_iter().map(|chore| Box::pin(run(&tenure, chore))));
     }
@@ -103,17 +95,8 @@ fn due(tenure: &Tenure, inode: &OpenInode) -> Option<Chore> {
     })
 }
 
-fn reports(open: &[Arc<OpenInode>]) -> impl Iterator<Item = Chore> + use<> {
-    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-    for inode in open {
-        by_shard.entry(inode.file.shard()).or_default().push(inode.file);
-    }
-    by_shard.into_iter().map(|(shard, files)| Chore::Report(shard, files))
-}
-
 /// A chore that fails is simply due again.
 async fn run(tenure: &Tenure, chore: Chore) -> Chore {
-    let renew = |shard, open| tenure.query(shard, &Caller::root(), Query::Renew { open });
     match &chore {
         Chore::Commit(file) => {
             if let Some(inode) = tenure.files.get(*file) {
@@ -126,9 +109,8 @@ async fn run(tenure: &Tenure, chore: Chore) -> Chore {
                 tenure.files.unlock_if_closed(tenure, *file);
             }
         }
-        Chore::Renew(shard) => drop(renew(*shard, Vec::new()).await),
-        Chore::Report(shard, files) => {
-            join_all(files.chunks(PAGE_ITEMS).map(|files| renew(*shard, files.to_vec()))).await;
+        Chore::Renew(shard) => {
+            drop(tenure.query(*shard, &Caller::root(), Query::Renew { open: Vec::new() }).await)
         }
     }
     chore

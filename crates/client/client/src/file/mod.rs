@@ -7,6 +7,7 @@ mod keeper;
 mod latest;
 mod lock;
 mod open;
+mod reports;
 mod table;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::Client;
 use crate::tenure::Tenure;
 pub(crate) use inode::Permit;
 pub use open::{Create, OpenFlags, Opening};
+pub use reports::Reports;
 use table::Binding;
 pub use table::OpenFiles;
 
@@ -67,6 +69,7 @@ impl Client {
         attr.size = binding.inode.data.size();
         let state =
             Mutex::new(State { binding: Arc::new(binding), is_lost: false, write_backs: 0 });
+        self.begin_reporting(attr.file);
         Ok(File { client: self.clone(), flags, attr, is_new: false, opened_in, state })
     }
 }
@@ -201,6 +204,7 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
+        self.client.end_reporting(self.id());
         let binding = &self.state.get_mut().binding;
         let is_unsettled = binding.permit.may_write() && binding.inode.is_unsettled();
         if is_unsettled || binding.holds_locks() {
