@@ -94,7 +94,8 @@ fn errno<T>(result: io::Result<T>) -> i32 {
 fn every_test_that_the_semantics_page_names_exists() {
     let page = std::fs::read_to_string(project().join("docs/semantics.md")).unwrap();
     let mut search = Command::new("grep");
-    let functions = run(search.args(["-rhoE", r"fn \w+"]).arg(project().join("crates")));
+    let functions =
+        run(search.args(["-rhoE", r"fn \w+"]).args(["crates", "testing"]).current_dir(project()));
     let quoted = page.split('`').skip(1).step_by(2);
     for test in quoted.filter(|word| word.matches('_').count() >= 4) {
         assert!(functions.contains(&format!("fn {test}\n")), "there is no test {test}");
