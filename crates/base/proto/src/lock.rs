@@ -79,7 +79,7 @@ pub enum LockFamily {
 }
 
 /// What an owner is to have of a range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
     Exclusive,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, SEGMENT_BYTES};
+use shoal_proto::lock::HeldLock;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered, SetTime};
 use shoal_proto::{
@@ -13,12 +14,13 @@ use shoal_proto::{
 use shoal_state_machine::{Read, Store};
 
 use crate::content::{self, Budget, Editor};
+use crate::file_locks::FileLocks;
 use crate::replies::Replies;
 use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
 use crate::{
     Applied, Change, Discards, Fact, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket,
-    TxnId, Update, View, file_locks,
+    TxnId, Update, View,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -32,13 +34,15 @@ pub struct Namespace {
     header: Option<Header>,
     fences: Arc<Fences>,
     replies: Replies,
+    locks: FileLocks,
 }
 
 impl Namespace {
     pub fn load(shard: ShardId, name_key: NameKey, store: &dyn Read) -> Self {
         let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
         let replies = Replies::load(store, &fences);
-        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies }
+        let locks = FileLocks::load(store, &fences);
+        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies, locks }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -59,6 +63,16 @@ impl Namespace {
 
     pub fn inodes(&self) -> u64 {
         self.header.unwrap_or_default().inodes
+    }
+
+    /// A file lock of another owner that stands in the way of `wanted`.
+    pub fn lock_conflict(&self, file: FileId, wanted: HeldLock) -> Option<HeldLock> {
+        self.locks.conflict(file, wanted)
+    }
+
+    /// Whether there is work for a [`Record::FreeLocks`].
+    pub fn has_locks_to_free(&self) -> bool {
+        self.locks.has_departed()
     }
 
     /// What became of this request, unless it is new to the shard.
@@ -111,6 +125,7 @@ impl Writer<'_> {
             Record::Forget(txns) => txns.iter().for_each(|txn| DECISIONS.delete(self.store, txn)),
             Record::Format => self.format(),
             Record::Fence(fences) => self.fence(fences),
+            Record::FreeLocks => self.shard.locks.free_departed(self.store),
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Accessed(readings) => {
                 for reading in readings {
@@ -183,7 +198,7 @@ impl Writer<'_> {
     /// may have gone meanwhile. That is no harm to a step which only expects it.
     fn has_kept(&self, step: &Step) -> bool {
         matches!(step, Step::Expect(_, Fact::Node(Some(node))) if node.is_unlinked)
-            || step.check(self.view(), &self.shard.fences).is_ok()
+            || step.check(self.view(), &self.shard.locks).is_ok()
     }
 
     fn format(&mut self) {
@@ -202,7 +217,9 @@ impl Writer<'_> {
         let mut merged = Fences::clone(&self.shard.fences);
         for settled in fences.settled.iter() {
             for new in merged.settled.gaps(settled) {
-                self.shard.replies.forget(SessionId(new.start)..SessionId(new.end));
+                let sessions = SessionId(new.start)..SessionId(new.end);
+                self.shard.replies.forget(sessions.clone());
+                self.shard.locks.depart(sessions);
             }
         }
         merged.version = fences.version;
@@ -213,7 +230,7 @@ impl Writer<'_> {
     }
 
     fn check(&self, steps: &[Step]) -> Result<(), Obstacle> {
-        steps.iter().try_for_each(|step| step.check(self.view(), &self.shard.fences))
+        steps.iter().try_for_each(|step| step.check(self.view(), &self.shard.locks))
     }
 
     /// Takes a step that has been checked. Some have an outcome that no plan could foretell.
@@ -248,16 +265,7 @@ impl Writer<'_> {
                     (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
                 });
             }
-            Step::Lock(file, wanted) => {
-                let locks =
-                    file_locks::set(self.view().file_locks(&self.shard.fences, file), wanted);
-                if locks.is_empty() {
-                    FILE_LOCKS.delete(self.store, &file);
-                } else if let Some(inode) = self.view().inode(file) {
-                    FILE_LOCKS.put(self.store, &file, &locks);
-                    INODES.put(self.store, &file, &Inode { has_extras: true, ..inode });
-                }
-            }
+            Step::Lock(file, wanted) => self.shard.locks.set(self.store, file, wanted),
             Step::Split { dir, stripes, .. } => self.split(dir, stripes),
             Step::AddStripe { mut attr, names } => {
                 (attr.size, attr.links) = (0, 2);
@@ -431,7 +439,6 @@ impl Writer<'_> {
         INODES.delete(self.store, &file);
         if inode.has_extras {
             XATTRS.delete(self.store, &file);
-            FILE_LOCKS.delete(self.store, &file);
             inode.dropped.insert(0..size / SEGMENT_BYTES + 1, version + 1);
             self.dismantle(inode, SessionId(0));
         } else if stored > 0 {

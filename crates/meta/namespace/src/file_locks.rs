@@ -1,56 +1,221 @@
-//! The rules of `flock` and `fcntl` locks.
+//! `flock` and `fcntl` locks.
+//!
+//! Every rank of a job may hold a lock on one file, so no call may look at all of a file's locks.
+//! Each is a row of its own. The rows are read only when a replica starts: it finds an owner's
+//! locks, and those that overlap a range, by two indexes in memory.
 
-use shoal_proto::lock::{FileLock, HeldLock, LockMode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
 
-/// A file's locks are one row, so their number is bounded.
-pub const MAX_LOCKS: usize = 1 << 16;
+use iset::IntervalMap;
+use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
+use shoal_proto::map::Fences;
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::{Errno, FileId, HashMap, SessionId};
+use shoal_state_machine::{Read, Store};
 
-pub fn conflict(held: &HeldLock, wanted: &HeldLock) -> bool {
-    let modes = [held.lock.mode, wanted.lock.mode];
-    overlap(held, wanted)
-        && !same_owner(held, wanted)
-        && modes.contains(&LockMode::Exclusive)
-        && !modes.contains(&LockMode::Unlocked)
+use crate::tables::FILE_LOCKS;
+
+/// The most locks of one owner on one file. One unlock may end them all.
+const OWNER_LOCKS: usize = 1 << 16;
+/// The most locks on a shard, for the sake of its memory.
+const SHARD_LOCKS: usize = 1 << 22;
+
+/// Whose locks, on what. Those of one owner never overlap, and never conflict with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Owner {
+    pub session: SessionId,
+    pub file: FileId,
+    pub family: LockFamily,
+    pub id: u64,
 }
 
-/// Gives the owner of `wanted` that mode over that range, whatever it had there. Its other locks
-/// are trimmed or split around the range, or joined with it if they have the same mode.
-pub fn set(locks: Vec<HeldLock>, mut wanted: HeldLock) -> Vec<HeldLock> {
-    let mut after = Vec::with_capacity(locks.len() + 2);
-    for held in locks {
-        let (old, new) = (held.lock, wanted.lock);
-        let touches =
-            old.first <= new.last.saturating_add(1) && new.first <= old.last.saturating_add(1);
-        if !same_owner(&held, &wanted) || !touches {
-            after.push(held);
-        } else if old.mode == new.mode {
-            wanted.lock.first = old.first.min(new.first);
-            wanted.lock.last = old.last.max(new.last);
-        } else {
-            let left = (old.first < new.first).then(|| FileLock { last: new.first - 1, ..old });
-            let right = (old.last > new.last).then(|| FileLock { first: new.last + 1, ..old });
-            after.extend(left.into_iter().chain(right).map(|lock| HeldLock { lock, ..held }));
+/// A shard's locks.
+#[derive(Default)]
+pub struct FileLocks {
+    /// By owner and first byte, as the rows are.
+    by_owner: BTreeMap<(Owner, u64), FileLock>,
+    by_range: HashMap<(FileId, LockFamily, LockMode), IntervalMap<u128, BTreeSet<Owner>>>,
+    counts: HashMap<Owner, usize>,
+    /// The sessions that have settled and still have locks.
+    departed: BTreeSet<SessionId>,
+}
+
+impl Owner {
+    fn of(file: FileId, HeldLock { session, lock }: HeldLock) -> Self {
+        Self { session, file, family: lock.family, id: lock.owner }
+    }
+
+    /// The key before those of all of a session's locks.
+    fn first_key(session: SessionId) -> (Self, u64) {
+        (Self { session, file: FileId(0), family: LockFamily::Flock, id: 0 }, 0)
+    }
+}
+
+impl FileLocks {
+    pub fn load(store: &dyn Read, fences: &Fences) -> Self {
+        let mut locks = Self::default();
+        FILE_LOCKS.scan(store, &(), &(), |_, (file, held)| {
+            locks.index(Owner::of(file, held), held.lock);
+            locks.departed.extend(fences.has_settled(held.session).then_some(held.session));
+            ControlFlow::Continue(())
+        });
+        locks
+    }
+
+    /// A lock of another owner that stands in the way of `wanted`.
+    pub fn conflict(&self, file: FileId, wanted: HeldLock) -> Option<HeldLock> {
+        let (asker, lock) = (Owner::of(file, wanted), wanted.lock);
+        let rivals: &[LockMode] = match lock.mode {
+            _ if lock.first > lock.last => &[],
+            LockMode::Unlocked => &[],
+            LockMode::Shared => &[LockMode::Exclusive],
+            LockMode::Exclusive => &[LockMode::Exclusive, LockMode::Shared],
+        };
+        let trees = rivals.iter().filter_map(|mode| self.by_range.get(&(file, lock.family, *mode)));
+        trees.flat_map(|tree| tree.iter(span(lock))).find_map(|(range, owners)| {
+            let owner = *owners.iter().find(|owner| **owner != asker)?;
+            let lock = self.by_owner[&(owner, range.start as u64)];
+            Some(HeldLock { session: owner.session, lock })
+        })
+    }
+
+    /// Whether [`Self::set`] may follow.
+    pub fn check(&self, file: FileId, wanted: HeldLock) -> Result<(), Errno> {
+        if self.conflict(file, wanted).is_some() {
+            return Err(Errno::WouldBlock);
+        }
+        let owner = Owner::of(file, wanted);
+        let before = self.touching(owner, wanted.lock);
+        // Unlocking the middle of a range adds a lock too.
+        let added = overlay(&before, wanted.lock).len().saturating_sub(before.len());
+        let is_full = self.counts.get(&owner).is_some_and(|count| count + added > OWNER_LOCKS)
+            || self.by_owner.len() + added > SHARD_LOCKS;
+        if is_full { Err(Errno::NoLocks) } else { Ok(()) }
+    }
+
+    /// Gives the owner of `wanted` that mode over that range, whatever it had there.
+    pub fn set(&mut self, store: &mut dyn Store, file: FileId, wanted: HeldLock) {
+        let owner = Owner::of(file, wanted);
+        let before = self.touching(owner, wanted.lock);
+        before.iter().for_each(|lock| self.remove(store, owner, *lock));
+        for lock in overlay(&before, wanted.lock) {
+            FILE_LOCKS.put(store, &(owner, lock.first), &(file, HeldLock { lock, ..wanted }));
+            self.index(owner, lock);
         }
     }
-    after.extend((wanted.lock.mode != LockMode::Unlocked).then_some(wanted));
+
+    /// These sessions have settled. Their locks stand until [`Self::free_departed`] gets to them.
+    pub fn depart(&mut self, mut sessions: Range<SessionId>) {
+        while let Some(session) = self.next_holder(sessions.start).filter(|it| *it < sessions.end) {
+            self.departed.insert(session);
+            sessions.start = SessionId(session.0 + 1);
+        }
+    }
+
+    pub fn has_departed(&self) -> bool {
+        !self.departed.is_empty()
+    }
+
+    /// Ends a page of the locks of sessions that have settled.
+    pub fn free_departed(&mut self, store: &mut dyn Store) {
+        for _ in 0..PAGE_ITEMS {
+            let Some(&session) = self.departed.first() else { return };
+            let first = self.by_owner.range(Owner::first_key(session)..).next();
+            let (&(owner, _), &lock) = first.expect("a departed session has a lock");
+            self.remove(store, owner, lock);
+            if self.next_holder(session) != Some(session) {
+                self.departed.remove(&session);
+            }
+        }
+    }
+
+    /// The first session from this one on that has a lock.
+    fn next_holder(&self, from: SessionId) -> Option<SessionId> {
+        self.by_owner.range(Owner::first_key(from)..).next().map(|((owner, _), _)| owner.session)
+    }
+
+    /// The owner's locks that overlap `lock`, or adjoin it.
+    fn touching(&self, owner: Owner, lock: FileLock) -> Vec<FileLock> {
+        let earlier = self.by_owner.range((owner, 0)..=(owner, lock.last.saturating_add(1)));
+        let backwards = earlier.rev().map(|(_, held)| *held);
+        backwards.take_while(|held| held.last.saturating_add(1) >= lock.first).collect()
+    }
+
+    fn index(&mut self, owner: Owner, lock: FileLock) {
+        self.by_owner.insert((owner, lock.first), lock);
+        *self.counts.entry(owner).or_default() += 1;
+        let tree = self.by_range.entry((owner.file, lock.family, lock.mode)).or_default();
+        tree.entry(span(lock)).or_default().insert(owner);
+    }
+
+    fn remove(&mut self, store: &mut dyn Store, owner: Owner, lock: FileLock) {
+        const INDEXED: &str = "every lock is in every index";
+        FILE_LOCKS.delete(store, &(owner, lock.first));
+        self.by_owner.remove(&(owner, lock.first)).expect(INDEXED);
+        let count = self.counts.get_mut(&owner).expect(INDEXED);
+        *count -= 1;
+        if *count == 0 {
+            self.counts.remove(&owner);
+        }
+        let key = (owner.file, lock.family, lock.mode);
+        let tree = self.by_range.get_mut(&key).expect(INDEXED);
+        let owners = tree.get_mut(span(lock)).expect(INDEXED);
+        owners.remove(&owner);
+        if owners.is_empty() {
+            tree.remove(span(lock));
+        }
+        if tree.is_empty() {
+            self.by_range.remove(&key);
+        }
+    }
+}
+
+/// A lock may cover the last byte that a `u64` can number.
+fn span(lock: FileLock) -> Range<u128> {
+    lock.first.into()..u128::from(lock.last) + 1
+}
+
+/// What becomes of one owner's locks that touch `new`. They are trimmed or split around it, or
+/// joined with it if they have the same mode.
+fn overlay(touching: &[FileLock], new: FileLock) -> Vec<FileLock> {
+    let (mut after, mut joined) = (Vec::new(), new);
+    for &old in touching {
+        if old.mode == new.mode {
+            (joined.first, joined.last) = (joined.first.min(old.first), joined.last.max(old.last));
+        } else {
+            after.extend((old.first < new.first).then(|| FileLock { last: new.first - 1, ..old }));
+            after.extend((old.last > new.last).then(|| FileLock { first: new.last + 1, ..old }));
+        }
+    }
+    after.extend((new.mode != LockMode::Unlocked).then_some(joined));
     after
-}
-
-fn same_owner(a: &HeldLock, b: &HeldLock) -> bool {
-    (a.session, a.lock.family, a.lock.owner) == (b.session, b.lock.family, b.lock.owner)
-}
-
-fn overlap(a: &HeldLock, b: &HeldLock) -> bool {
-    a.lock.family == b.lock.family && a.lock.first <= b.lock.last && b.lock.first <= a.lock.last
 }
 
 #[cfg(test)]
 mod tests {
     use LockMode::*;
-    use shoal_proto::SessionId;
-    use shoal_proto::lock::LockFamily;
+    use shoal_state_machine::MemoryStore;
 
     use super::*;
+
+    const FILE: FileId = FileId::ROOT;
+
+    #[derive(Default)]
+    struct Shard {
+        locks: FileLocks,
+        store: MemoryStore,
+    }
+
+    impl Shard {
+        fn set(&mut self, wanted: HeldLock) -> Result<(), Errno> {
+            self.locks.check(FILE, wanted).map(|()| self.locks.set(&mut self.store, FILE, wanted))
+        }
+
+        fn rows(&self) -> Vec<HeldLock> {
+            FILE_LOCKS.all(&self.store, &()).into_iter().map(|(_, held)| held).collect()
+        }
+    }
 
     fn lock(session: u64, mode: LockMode, first: u64, last: u64) -> HeldLock {
         let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first, last };
@@ -59,18 +224,74 @@ mod tests {
 
     #[test]
     fn unlocking_the_middle_leaves_both_ends_and_locking_it_joins_them() {
-        let whole = vec![lock(1, Exclusive, 0, u64::MAX)];
-        let ends = set(whole.clone(), lock(1, Unlocked, 10, 19));
-        assert_eq!(ends, [lock(1, Exclusive, 0, 9), lock(1, Exclusive, 20, u64::MAX)]);
-        assert_eq!(set(ends, lock(1, Exclusive, 10, 19)), whole);
+        let (mut shard, whole) = (Shard::default(), lock(1, Exclusive, 0, u64::MAX));
+        shard.set(whole).and(shard.set(lock(1, Unlocked, 10, 19))).unwrap();
+        assert_eq!(shard.rows(), [lock(1, Exclusive, 0, 9), lock(1, Exclusive, 20, u64::MAX)]);
+        shard.set(lock(1, Exclusive, 10, 19)).unwrap();
+        assert_eq!(shard.rows(), [whole]);
     }
 
     #[test]
     fn only_another_owners_overlapping_exclusive_lock_conflicts() {
-        let held = lock(1, Shared, 10, 19);
-        assert!(conflict(&held, &lock(2, Exclusive, 19, 30)));
-        assert!(!conflict(&held, &lock(2, Exclusive, 20, 30)));
-        assert!(!conflict(&held, &lock(2, Shared, 10, 19)));
-        assert!(!conflict(&held, &lock(1, Exclusive, 10, 19)));
+        let (mut shard, held) = (Shard::default(), lock(1, Shared, 10, 19));
+        shard.set(held).unwrap();
+        let conflict = |wanted| shard.locks.conflict(FILE, wanted);
+        assert_eq!(conflict(lock(2, Exclusive, 19, 30)), Some(held));
+        assert_eq!(conflict(lock(2, Exclusive, 20, 30)), None);
+        assert_eq!(conflict(lock(2, Shared, 10, 19)), None);
+        assert_eq!(conflict(lock(1, Exclusive, 10, 19)), None);
+    }
+
+    #[test]
+    fn an_owner_with_all_the_locks_it_may_have_can_lose_one_but_not_have_one_cut_in_two() {
+        let mut shard = Shard::default();
+        for nth in 0..OWNER_LOCKS as u64 {
+            shard.set(lock(1, Shared, 4 * nth, 4 * nth + 2)).unwrap();
+        }
+        assert_eq!(shard.set(lock(1, Unlocked, 1, 1)), Err(Errno::NoLocks));
+        assert_eq!(shard.set(lock(1, Unlocked, 0, 2)), Ok(()));
+    }
+
+    #[test]
+    fn random_locks_agree_with_a_table_of_bytes_also_after_a_restart() {
+        let (mut shard, mut random) = (Shard::default(), fastrand::Rng::with_seed(1));
+        let mut model = [[Unlocked; 40]; 4];
+        for turn in 0..20_000 {
+            let (session, first) = (random.usize(..4), random.usize(..40));
+            let last = random.usize(first..40.min(first + 12));
+            let mode = [Shared, Exclusive, Unlocked][random.usize(..3)];
+            let bars =
+                |held| ![mode, held].contains(&Unlocked) && [mode, held].contains(&Exclusive);
+            let mut others = (0..4).filter(|other| *other != session);
+            let is_barred =
+                others.any(|other| model[other][first..=last].iter().copied().any(bars));
+            let result = shard.set(lock(session as u64, mode, first as u64, last as u64));
+            assert_eq!(result, if is_barred { Err(Errno::WouldBlock) } else { Ok(()) });
+            if !is_barred {
+                model[session][first..=last].fill(mode);
+            }
+            if turn % 100 == 0 {
+                shard.locks = FileLocks::load(&shard.store, &Fences::default());
+            }
+        }
+    }
+
+    #[test]
+    fn a_whole_job_shares_one_lock_and_gives_it_up_a_page_at_a_time() {
+        const RANKS: u64 = 400_000;
+        let (mut shard, writer) = (Shard::default(), lock(0, Exclusive, 0, u64::MAX));
+        for rank in 0..RANKS {
+            let mut reader = lock(1 + rank / 20, Shared, 0, u64::MAX);
+            reader.lock.owner = rank;
+            shard.set(reader).unwrap();
+        }
+        shard.locks.depart(SessionId(1)..SessionId(RANKS));
+        let mut pages = 0;
+        while shard.set(writer).is_err() {
+            assert!(shard.locks.has_departed());
+            shard.locks.free_departed(&mut shard.store);
+            pages += 1;
+        }
+        assert_eq!((pages, shard.rows()), (RANKS.div_ceil(PAGE_ITEMS as u64), vec![writer]));
     }
 }

@@ -38,6 +38,8 @@ pub enum Record {
     /// Every other shard in these transactions has resolved them.
     Forget(Vec<TxnId>),
     Fence(Arc<Fences>),
+    /// Ends some more of the file locks of sessions that have settled.
+    FreeLocks,
     /// Nobody can have these unlinked inodes open any more.
     Reap(Vec<FileId>),
     Accessed(Vec<Reading>),

@@ -5,11 +5,10 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{HeldLock, LockKey, LockMode};
-use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
-use crate::file_locks::{self, MAX_LOCKS};
+use crate::file_locks::FileLocks;
 use crate::segment::Root;
 use crate::{Fact, Probe, View, content};
 
@@ -22,7 +21,7 @@ pub struct Inode {
     pub attr: Attr,
     /// What a symlink points to.
     pub target: Bytes,
-    /// It may have rows beyond one segment: objects, extended attributes or file locks. Most
+    /// It may have rows beyond one segment: objects or extended attributes. Most
     /// inodes never do, and are deleted without searching for any.
     pub(crate) has_extras: bool,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
@@ -129,7 +128,7 @@ pub(crate) fn without_privileges(mode: u16) -> u16 {
 
 impl Step {
     /// All of a record's steps are checked before any is taken. Taking one cannot fail.
-    pub(crate) fn check(&self, view: View<'_>, fences: &Fences) -> Result<(), Obstacle> {
+    pub(crate) fn check(&self, view: View<'_>, locks: &FileLocks) -> Result<(), Obstacle> {
         let holds = |is_true: bool| is_true.then_some(()).ok_or(Obstacle::Outdated);
         let existing = |file: &FileId| view.attr(*file).ok_or(Errno::Stale);
         match self {
@@ -148,12 +147,7 @@ impl Step {
                 if wanted.lock.mode != LockMode::Unlocked {
                     existing(file)?;
                 }
-                if view.lock_conflict(fences, *file, wanted.session, wanted.lock).is_some() {
-                    return Err(Errno::WouldBlock.into());
-                }
-                // Unlocking the middle of a range adds a lock too.
-                let after = file_locks::set(view.file_locks(fences, *file), *wanted);
-                (after.len() <= MAX_LOCKS).then_some(()).ok_or(Errno::NoLocks.into())
+                Ok(locks.check(*file, *wanted)?)
             }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
@@ -186,31 +180,5 @@ fn check_xattr(
         (Some(_), XattrMode::Create) if exists => Err(Errno::Exists),
         (Some(value), _) if held + name.len() + value.len() > XATTR_BYTES => Err(Errno::NoSpace),
         _ => Ok(()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shoal_proto::lock::{FileLock, LockFamily};
-    use shoal_state_machine::MemoryStore;
-
-    use super::*;
-    use crate::tables::FILE_LOCKS;
-
-    #[test]
-    fn a_file_with_all_the_locks_it_may_have_can_lose_one_but_not_have_one_cut_in_two() {
-        let lock = |mode, first, last| HeldLock {
-            session: SessionId(1),
-            lock: FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first, last },
-        };
-        let held = (0..MAX_LOCKS as u64).map(|nth| lock(LockMode::Shared, 4 * nth, 4 * nth + 2));
-        let mut store = MemoryStore::default();
-        FILE_LOCKS.put(&mut store, &FileId::ROOT, &held.collect());
-        let unlock = |first, last| {
-            Step::Lock(FileId::ROOT, lock(LockMode::Unlocked, first, last))
-                .check(View(&store), &Fences::default())
-        };
-        assert_eq!(unlock(1, 1), Err(Errno::NoLocks.into()));
-        assert_eq!(unlock(0, 2), Ok(()));
     }
 }

@@ -14,6 +14,7 @@ use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
+use crate::file_locks::Owner;
 use crate::segment::Root;
 use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
 
@@ -24,7 +25,8 @@ pub const FENCES: Table<(), Fences> = Table::new(b'f');
 pub const INODES: Table<FileId, Inode> = Table::new(b'i');
 pub const NAMES: Table<(FileId, Name), Entry> = Table::new(b'n');
 pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
-pub const FILE_LOCKS: Table<FileId, Vec<HeldLock>> = Table::new(b'l');
+/// By owner and first byte. They outlast their file, until their owner unlocks or is gone.
+pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
 
@@ -90,6 +92,7 @@ keys! {
     SessionId => |session| [session.0];
     Slot => |slot| [slot.0];
     ObjectId => |id| [id.file.0, id.session.0, id.serial];
+    Owner => |owner| [owner.session.0, owner.file.0, owner.family as u8, owner.id];
     TxnId => |txn| [txn.coordinator.0, txn.stamp.term.0, txn.stamp.serial];
 }
 

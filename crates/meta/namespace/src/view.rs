@@ -7,15 +7,14 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
-use shoal_proto::lock::{FileLock, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
-use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
+use shoal_proto::{Attr, Entry, FileId, Name};
 use shoal_state_machine::Read;
 
 use crate::segment::Root;
 use crate::tables::{self, *};
-use crate::{Decision, Discards, Inode, Prepared, TxnId, file_locks};
+use crate::{Decision, Discards, Inode, Prepared, TxnId};
 
 /// What a segment's row costs a reader, beside the bytes of its extents.
 const SEGMENT_WEIGHT: u64 = 256;
@@ -88,25 +87,6 @@ impl View<'_> {
         let Attr { file, stored, .. } = inode.attr;
         let root = (stored > 0).then(|| SEGMENTS.get(self.0, &(file, index)))?;
         root.filter(|root| !inode.has_dropped(root))
-    }
-
-    /// The first lock of another owner that stands in the way of `lock`.
-    pub fn lock_conflict(
-        self,
-        fences: &Fences,
-        file: FileId,
-        session: SessionId,
-        lock: FileLock,
-    ) -> Option<HeldLock> {
-        let wanted = HeldLock { session, lock };
-        self.file_locks(fences, file).into_iter().find(|held| file_locks::conflict(held, &wanted))
-    }
-
-    /// The locks of a session that has settled count for nothing, and go with the next write.
-    pub(crate) fn file_locks(self, fences: &Fences, file: FileId) -> Vec<HeldLock> {
-        let mut locks = FILE_LOCKS.get(self.0, &file).unwrap_or_default();
-        locks.retain(|held| !fences.has_settled(held.session));
-        locks
     }
 
     /// Each ground for [`Verdict::Dead`] is one on which a commit of the object would be refused,

@@ -81,6 +81,8 @@ pub struct Leader {
     pub readings: Readings,
     fences_proposed: u64,
     fences_reported: u64,
+    /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
+    locks_freed_at: u64,
     pub tally: Tally,
 }
 
@@ -123,6 +125,7 @@ impl Leader {
             readings: Readings::default(),
             fences_proposed: namespace.fences().version,
             fences_reported: namespace.fences().version,
+            locks_freed_at: 0,
             tally: Tally::default(),
         }
     }
@@ -262,6 +265,10 @@ impl Turn<'_, '_> {
         let leader = &mut *self.leader;
         if let Some(readings) = leader.readings.take_due(self.cx.now) {
             leader.log.note(Record::Accessed(readings));
+        }
+        if self.namespace.has_locks_to_free() && leader.log.has_applied(leader.locks_freed_at) {
+            leader.log.note(Record::FreeLocks);
+            leader.locks_freed_at = leader.log.end();
         }
         leader.collector.load_page(self.cx.now, View(self.cx.store));
         let files = leader.collector.reap(self.cx.now);

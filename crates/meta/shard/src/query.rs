@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_locks::Scope;
 use shoal_namespace::{Inode, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
-use shoal_proto::lock::{FileLock, LockKey};
+use shoal_proto::lock::{FileLock, HeldLock, LockKey};
 use shoal_proto::meta::{Answer, CutId, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time};
 use smallvec::{SmallVec, smallvec};
@@ -363,7 +363,7 @@ impl Turn<'_, '_> {
         wait: bool,
     ) -> Answering {
         let conflict =
-            self.view().lock_conflict(self.namespace.fences(), file, reader.asker.session, lock);
+            self.namespace.lock_conflict(file, HeldLock { session: reader.asker.session, lock });
         let until = reader.arrived + LOCK_WAIT;
         match conflict {
             Some(held) if wait && self.cx.now < until => {
