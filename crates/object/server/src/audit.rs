@@ -31,13 +31,18 @@ const OWNERS_AT_ONCE: usize = 64;
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
     while !session.is_ended() {
-        let (began, due) = (Instant::now(), server.duties.lock().due_audits());
+        let (mut rest, due) = (PAUSE, server.duties.lock().due_audits());
         for shard in due {
+            let began = Instant::now();
             if let Some(audit) = audit(server, session, shard).await {
+                // Time spent waiting for a shard that was away is no reason to spare it.
+                if !audit.failed.is_empty() {
+                    rest += began.elapsed() * REST_FACTOR;
+                }
                 server.duties.lock().note_audit(audit);
             }
         }
-        sleep(PAUSE + began.elapsed() * REST_FACTOR).await;
+        sleep(rest).await;
     }
 }
 
