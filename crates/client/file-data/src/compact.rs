@@ -24,18 +24,20 @@ impl Data {
     /// Compacts a segment, unless it changes meanwhile. This gives up no earlier objects of the
     /// file, so it may run beside writes that have some yet to commit.
     pub async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
-        let Some(batch) = self.rewrite(link, due).await? else { return Ok(()) };
+        let Some(batch) = self.rewrite(link, due, u64::MAX).await? else { return Ok(()) };
         match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
             Ok(_) | Err(Errno::WouldBlock) => Ok(()),
             Err(errno) => Err(errno),
         }
     }
 
-    /// The writes that would compact a segment, if that is worth it.
+    /// The writes that would compact a segment, if that is worth it. It is not if the segment has
+    /// changed since the file's `version`: others are writing there, and would spoil the attempt.
     pub(crate) async fn rewrite(
         &self,
         link: &impl Link,
         due: &Scattered,
+        version: u64,
     ) -> Result<Option<Batch>, Errno> {
         let index = due.segment;
         let page = link.segments(index, 1).await?;
@@ -43,7 +45,7 @@ impl Data {
             return Ok(None);
         };
         let chosen = worth_rewriting(&segment.extents, &due.thin);
-        if chosen.is_empty() {
+        if chosen.is_empty() || segment.version > version {
             return Ok(None);
         }
         let mode = CommitMode::Compact { segment: index, version: segment.version };

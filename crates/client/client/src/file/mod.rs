@@ -155,6 +155,10 @@ impl File {
         if !self.is_writable() {
             return Ok(());
         }
+        // Group commit: the handles that are ready to write get into this commit, and need no other.
+        if self.bound().has_fellow_writers() {
+            tokio::task::yield_now().await;
+        }
         let binding = self.intact()?;
         binding.inode.commit_and_part(&binding.permit.tenure).await
     }

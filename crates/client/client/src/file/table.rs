@@ -108,6 +108,11 @@ impl Binding {
         Self { inode, permit, handle }
     }
 
+    /// Whether several of the session's handles have the file open to write.
+    pub fn has_fellow_writers(&self) -> bool {
+        self.permit.tenure.files.0.lock().rows[&self.inode.file].writers > 1
+    }
+
     pub fn has_ended(&self) -> bool {
         self.permit.tenure.session.is_ended()
     }

@@ -36,7 +36,7 @@ impl FileData {
             scattered.rotate_left(first);
         }
         for due in scattered {
-            if let Err(errno) = Box::pin(self.compact(link, &due)).await {
+            if let Err(errno) = Box::pin(self.compact(link, &due, attr.version)).await {
                 tracing::debug!(file = %self.file, due.segment, %errno, "compaction gave way");
             }
         }
@@ -119,8 +119,8 @@ impl FileData {
         Ok(version)
     }
 
-    async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
-        if let Some(batch) = self.data.rewrite(link, due).await? {
+    async fn compact(&self, link: &impl Link, due: &Scattered, version: u64) -> Result<(), Errno> {
+        if let Some(batch) = self.data.rewrite(link, due, version).await? {
             self.send(link, &batch).await?;
             self.state.lock().committed.forget();
         }

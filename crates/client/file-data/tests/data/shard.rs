@@ -24,6 +24,8 @@ pub struct File {
     pub extents: BTreeMap<u64, Extent>,
     pub commits: Vec<Commit>,
     pub refusal: Option<Errno>,
+    /// Another client writes the same bytes again right after each commit.
+    pub is_contended: bool,
 }
 
 impl Shard {
@@ -139,6 +141,9 @@ impl Link for Shard {
         tokio::task::yield_now().await;
         let mut file = self.file();
         let result = file.apply(&commit);
+        if file.is_contended {
+            let _ = file.apply(&commit);
+        }
         file.commits.push(commit);
         result
     }

@@ -171,6 +171,20 @@ async fn a_file_of_small_interleaved_records_is_not_compacted_by_every_writer() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_does_not_begin_to_compact_a_segment_that_another_has_since_written_in() {
+    let (servers, shard, bytes) = (Servers::start(6), Shard::new(1), noise(1, 1024 * KIB));
+    let [even, odd] = [(); 2].map(|()| Handle::open(&servers, &shard));
+    for (index, record) in bytes.chunks(KIB).enumerate() {
+        [&even, &odd][index % 2].write(index * KIB, record).await.unwrap();
+    }
+    even.commit().await.unwrap();
+    shard.file().is_contended = true;
+    odd.commit().await.unwrap();
+    assert_eq!((shard.file().extents.len(), servers.bytes_read()), (1024, 0));
+    Handle::open(&servers, &shard).assert_holds(&bytes).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_riddled_with_tiny_holes_has_them_filled_before_it_outgrows_its_shard() {
     let (servers, shard) = (Servers::start(6), Shard::new(1));
     let (handle, mut bytes) = (Handle::open(&servers, &shard), noise(1, 70_000 * 16 - 8));

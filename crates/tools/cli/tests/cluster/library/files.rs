@@ -157,6 +157,23 @@ async fn an_evicted_client_loses_its_unflushed_writes_and_its_locks_and_goes_on(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ranks_of_one_client_that_write_and_close_together_share_a_commit() {
+    let cluster = cluster!();
+    let client = cluster.client().await;
+    write_new(&client, "/shared", b"").await;
+    let paths = root(&client);
+    let files = join_all((0..8).map(|_| paths.open("/shared", OpenFlags::READ_WRITE))).await;
+    let ranks = (0..).zip(files).map(async |(rank, file)| {
+        let file = file?;
+        file.write(rank, b"x").await?;
+        file.close().await
+    });
+    assert_eq!(join_all(ranks).await, [Ok(()); 8]);
+    let attr = paths.stat("/shared").await.unwrap();
+    assert_eq!((attr.size, attr.version), (8, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn clients_that_crowd_a_segment_with_interleaved_records_all_get_their_turn() {
     const WRITERS: usize = 12;
     const RECORDS: usize = 80_000;
