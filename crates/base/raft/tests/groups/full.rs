@@ -115,10 +115,9 @@ fn deleting_makes_room(bytes: usize) {
 
     let (kept, doomed): (Vec<_>, Vec<_>) = (0..rows).partition(|it| *it < rows / 4 || it % 3 == 0);
     doomed.into_iter().for_each(|number| table.delete(&number.to_be_bytes()));
-    eventually(|| {
-        save(&mut *table);
-        (!disk.is_short_of_space()).then_some(())
-    });
+    // A save waits for the one before. After these nothing is written, as in a shard that is full.
+    (0..10).for_each(|_| save(&mut *table));
+    eventually(|| (!disk.is_short_of_space()).then_some(()));
     assert!(kept.into_iter().map(row).all(|(key, value)| table.get(&key) == Some(value.into())));
 }
 

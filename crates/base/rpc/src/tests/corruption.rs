@@ -72,7 +72,8 @@ async fn call_with_flip(
         }
     };
     let call = async move { remote.call(&Duration::from_secs(1), sent.clone()).await };
-    let (outcome, ()) = tokio::join!(call, route);
+    let both = tokio::time::timeout(Duration::from_secs(60), async { tokio::join!(call, route) });
+    let (outcome, ()) = both.await.expect("the call hangs");
     (flips == [None; 2]).then(|| outcome.map(|((), echoed)| echoed))
 }
 
