@@ -9,8 +9,6 @@ use shoal_proto::manager::Space;
 /// A value of this size is kept out of the tree, so that compaction does not copy it, and the
 /// blocks that lookups read are all names and inodes.
 const BLOB_BYTES: u64 = 1000;
-/// The most that one compaction takes in, by RocksDB's default.
-const COMPACTION_FILES: u64 = 25;
 
 /// Memory is bounded by the memtables and the cache, 768 MiB together, and about two bytes of
 /// filter and index for each key.
@@ -29,7 +27,10 @@ pub fn options(disk_bytes: u64) -> Options {
     options.set_memtable_prefix_bloom_ratio(0.03);
     options.set_memtable_whole_key_filtering(true);
     options.set_target_file_size_base(memtable_bytes);
-    options.set_max_bytes_for_level_base(8 * memtable_bytes);
+    // A compaction frees nothing until it ends, so each must fit in what a full disk has left: twice
+    // the reserve, which is four memtables or more. One from level 0 may rewrite all of the next.
+    options.set_max_compaction_bytes(3 * memtable_bytes);
+    options.set_max_bytes_for_level_base(3 * memtable_bytes);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_enable_blob_files(true);
     options.set_min_blob_size(BLOB_BYTES);
@@ -87,12 +88,7 @@ impl BlobCollector {
             compaction.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         }
         self.set_cutoff(db, cutoff.min(1.0))?;
-        // A compaction frees nothing until it ends, so the tree is taken in steps that fit too.
-        let limit_steps =
-            |bytes: u64| db.set_options(&[("max_compaction_bytes", &bytes.to_string())]);
-        limit_steps((space.free_bytes / 4).max(file_bytes))?;
         db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &compaction);
-        limit_steps(COMPACTION_FILES * file_bytes)?;
         Ok(dead_bytes(db)? > 0)
     }
 
