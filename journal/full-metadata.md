@@ -13,6 +13,12 @@ RocksDB to report dead blobs, which it learns of only by compacting. And `df` sh
 With that, the same three clusters (400 MB disks, 4,600 files of 60 KB) had made 200 new files 45, 46 and 47 s after the deleting. Unlinked data is kept for 45 s for its readers, so
 nearly all of the wait is that.
 
+**A test that could not fail, and the bug behind it.** Our first tests passed with the cure taken out: they went on saving while they waited, and those writes started
+compactions. Once they waited in silence, a disk full of *names* stayed full, five times in five, **with** the cure. A small file of tombstones covers much
+of the level below, and RocksDB cannot compact less than one file. That compaction ran out of space, and was refused ever after. Limiting compactions only while space was
+short came too late, as the file had been written by then. Now every compaction, and the level that level 0 goes into, is limited to three memtables, where they were 25 and 8.
+What that costs under a lasting load has not been measured.
+
 **Left open.** RocksDB copies blob files only by age, and each round rewrites the tree. On a large disk whose deleted files are all young and scattered, many rounds pass before they are reached.
 That was not measured.
 
