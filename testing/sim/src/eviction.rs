@@ -6,7 +6,7 @@ use std::rc::Rc;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
-use shoal_proto::{Caller, Errno, FileId, SessionId};
+use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -53,17 +53,55 @@ async fn take_flock(client: &Client) -> Result<Rc<File>, Errno> {
     file.lock(FLOCK, pending()).await.map(|()| file)
 }
 
+/// A majority of some shard, but not of the root's.
+fn majority_of_another_shard(cluster: &mut Cluster, user: &User) -> (ShardId, Vec<Host>) {
+    let shards = user.run(cluster, async |client| client.map().shards.clone());
+    let home = &shards[usize::from(FileId::ROOT.shard().0)];
+    let mut majorities = (0..).map(ShardId).zip(shards.iter().map(|members| &members[..2]));
+    let (shard, two) = majorities
+        .find(|(_, two)| !two.iter().all(|server| home.contains(server)))
+        .expect("the story needs another seed");
+    (shard, two.iter().map(|server| Host(server.0 as usize)).collect())
+}
+
+#[test]
+fn a_holder_changes_nothing_after_its_eviction_on_a_shard_that_has_not_heard_of_it() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        let (shard, mut island) = majority_of_another_shard(cluster, other);
+        let guarded = victim.run(cluster, async move |client| {
+            for number in 0.. {
+                let dir = client.paths(&Caller::root()).mkdir(format!("/{number}"), 0o755).await;
+                if dir.unwrap().file.shard() == shard {
+                    return open(client, &format!("/{number}/guarded")).await;
+                }
+            }
+            unreachable!()
+        });
+        island.push(victim.host);
+        let mut mainland = cluster.hosts_of(None);
+        mainland.retain(|host| !island.contains(host));
+        cluster.part(&island, &mainland);
+        let mut successor = other.begin(take_flock);
+        assert!(
+            cluster.world.run_until(60_000, || successor.try_recv().is_ok_and(|it| it.is_ok()))
+        );
+
+        let mut saved =
+            victim.begin(async move |_| guarded.write(0, b"late").await.and(guarded.sync().await));
+        cluster.world.run_for(30_000);
+        cluster.reunite(&island, &mainland);
+        cluster.world.run_for(15_000);
+        assert_eq!(saved.try_recv(), Ok(Err(Errno::Io)));
+    });
+}
+
 #[test]
 fn a_leaderless_shard_does_not_delay_an_eviction_on_the_others() {
     tell(|cluster, victim, other| {
         let _held = victim.run(cluster, take_flock).unwrap();
-        let shards = other.run(cluster, async |client| client.map().shards.clone());
-        let home = &shards[usize::from(FileId::ROOT.shard().0)];
-        let quorums = shards.iter().flat_map(|members| members.windows(2));
-        let mut spare = quorums.filter(|two| !two.iter().all(|server| home.contains(server)));
-        for server in spare.next().expect("the story needs another seed") {
-            cluster.kill(Host(server.0 as usize));
-        }
+        let (_, servers) = majority_of_another_shard(cluster, other);
+        servers.into_iter().for_each(|host| cluster.kill(host));
         cluster.world.set_paused(victim.host, true);
 
         let mut successor = other.begin(take_flock);

@@ -72,19 +72,26 @@ impl Tenure {
         self.learn(shard, topic, self.session.query(shard, caller.clone(), released, query))
     }
 
-    /// Sends at once, and the change goes on if the future is dropped.
-    pub fn change<'a>(
-        &'a self,
+    /// Once sent, the change goes on if the future is dropped.
+    ///
+    /// A shard that is cut off from the managers may not hear of our eviction, while our file locks
+    /// on other shards pass to new holders. So what those locks may guard needs the session's lease.
+    pub async fn change(
+        &self,
         shard: ShardId,
         caller: &Caller,
         change: Change,
-    ) -> impl Future<Output = Result<Answer, Refusal>> + use<'a> {
+    ) -> Result<Answer, Refusal> {
+        let may_be_guarded = || !matches!(change, Change::Lock { .. }) && self.files.has_locks();
+        if !self.session.has_lease() && may_be_guarded() {
+            Box::pin(self.session.await_lease()).await?;
+        }
         let topic = Topic::of_change(&change);
         let released = self.with_cache(|cache, _| {
             cache.make_way_for(&change);
             cache.take_releases(shard)
         });
-        self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change))
+        self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change)).await
     }
 
     /// What the cache knows of a name. Leases are kept up only from here, so an idle client sends

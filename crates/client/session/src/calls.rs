@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::Outcome;
 
 /// Twice what a failover may take.
-const GIVE_UP: Duration = Duration::from_secs(120);
+pub const GIVE_UP: Duration = Duration::from_secs(120);
 /// The slots from here on are for commits alone. Or two sessions could fill theirs with changes
 /// that await each other's commits.
 const COMMITS_ONLY: Slot = Slot(Slot::COUNT - 32);

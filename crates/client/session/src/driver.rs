@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Managers;
 use crate::courier::{Courier, Wires};
+use crate::lease::SessionLease;
 use crate::links::SETTLED;
 use crate::transfers::Transfers;
 
@@ -44,6 +45,7 @@ pub struct Shared {
     pub rescheduled: Notify,
     /// Set when a relay answers that a heartbeat keeps the session from eviction.
     pub is_vouched_for: AtomicBool,
+    pub lease: watch::Sender<SessionLease>,
     pub sent: AtomicU64,
     relinked: Notify,
     /// Dropped when the session ends, and with it every connection, waiter and recall to come.
@@ -81,6 +83,7 @@ impl Shared {
             ended: CancellationToken::new(),
             rescheduled: Notify::new(),
             is_vouched_for: false.into(),
+            lease: watch::Sender::new(SessionLease::new(now)),
             sent: 0.into(),
             relinked: Notify::new(),
             courier: Mutex::new(None),
@@ -183,7 +186,10 @@ impl Shared {
                 self.with(|courier, _| courier.wires.recalls.try_send((shard, locks)));
             }
             FromRelay::Map => self.learn_map(codec::decode(&payload)?),
-            FromRelay::Heartbeat { is_safe: true } => self.is_vouched_for.store(true, Relaxed),
+            FromRelay::Heartbeat { is_safe: true } => {
+                self.is_vouched_for.store(true, Relaxed);
+                self.lease.send_modify(SessionLease::renew);
+            }
             FromRelay::Heartbeat { is_safe: false } => {
                 self.with(|courier, now| courier.flee(now, server));
             }

@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::courier::Courier;
 use crate::driver::Shared;
+use crate::lease::SessionLease;
 use crate::{ManagerError, Managers};
 
 /// Shorter than any call waits for an answer, so a new call need not wake the keeper.
@@ -50,6 +51,7 @@ async fn show_life(shared: Arc<Shared>) {
     let (mut last_resort, mut is_in_danger) = (None, false);
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
+        shared.lease.send_modify(|lease| lease.note_heartbeat(shared.endpoint.env().now()));
         shared.with(Courier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
@@ -69,6 +71,7 @@ async fn show_life(shared: Arc<Shared>) {
 async fn tell_managers(shared: &Shared, managers: &Managers) {
     match managers.round(&Request::KeepAlive).await {
         Ok(_) => {
+            shared.lease.send_modify(SessionLease::renew);
             let known = shared.map.borrow().epoch;
             if let Ok(Answer::Map(map)) = managers.round(&Request::Map { known }).await {
                 shared.learn_map(map);

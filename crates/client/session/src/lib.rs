@@ -14,6 +14,7 @@ mod driver;
 mod gossip;
 mod inspect;
 mod keeper;
+mod lease;
 mod links;
 mod managers;
 mod opening;
@@ -34,14 +35,14 @@ use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Release};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
-use shoal_proto::{Caller, SessionId, ShardId, Time, manager};
+use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
 
-use crate::calls::{Ask, Errand};
+use crate::calls::{Ask, Errand, GIVE_UP};
 use crate::courier::Courier;
 use crate::driver::{Recall, Shared};
 use crate::transfers::{TransferId, Transfers};
@@ -299,6 +300,22 @@ impl Session {
 
     pub async fn ended(&self) {
         self.0.shared.ended.cancelled().await;
+    }
+
+    /// Whether it has been vouched for so lately that it cannot have been evicted for its silence.
+    pub fn has_lease(&self) -> bool {
+        self.0.shared.lease.borrow().holds(self.env().now())
+    }
+
+    /// Waits for [`Self::has_lease`], as long as a call would for its answer.
+    pub async fn await_lease(&self) -> Result<(), Refusal> {
+        let mut lease = self.0.shared.lease.subscribe();
+        tokio::select! {
+            biased;
+            () = self.ended() => Err(Refusal::Evicted),
+            _ = lease.wait_for(|lease| lease.holds(self.env().now())) => Ok(()),
+            () = sleep(GIVE_UP) => Err(Errno::TimedOut.into()),
+        }
     }
 
     /// How many messages have gone to metadata servers: requests, repeats, releases, heartbeats.

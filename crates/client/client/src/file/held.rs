@@ -52,6 +52,10 @@ pub struct Turn<'a> {
 }
 
 impl HeldLocks {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().owners.is_empty()
+    }
+
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
         let table = self.0.lock();

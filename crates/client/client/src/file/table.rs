@@ -43,6 +43,11 @@ impl OpenFiles {
         self.0.lock().rows.get(&file).map(|row| row.inode.clone())
     }
 
+    /// Whether the session may hold a `flock` or `fcntl` lock.
+    pub fn has_locks(&self) -> bool {
+        self.0.lock().rows.values().any(|row| !row.inode.locks.is_empty())
+    }
+
     /// Takes in the outcome of our own change to a file's bytes or size.
     pub fn note(&self, now: Time, attr: &Attr) {
         self.0.lock().latest.note(now, attr.clone());

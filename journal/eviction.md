@@ -1,0 +1,81 @@
+# What an eviction takes, and what it must leave
+
+**The problem.** From the customer's measurements of c160246: SQLite lost committed rows in 3 of 4 databases when a mount was
+evicted in mid-transaction, and in 2 to 4 of 32 when it was evicted at no special moment. Stores into a mapping were written
+after the eviction, over another mount's synced bytes. Open files were lost by mounts that had recovered, or had never been
+evicted. A dead program's `flock` stayed for good if its node reached only the managers. And one shard without a leader kept
+every evicted client's locks, on all shards.
+
+Our tests had evicted a client, and then made the one call that we expected to fail.
+
+## A lost lock
+
+We had let a descriptor write again once it had locked again, thinking that a program which locks will also read afresh. But
+SQLite takes one lock after another within a transaction, and each passed over the loss.
+
+| way | verdict |
+|---|---|
+| The descriptor fails for good | Needed, and not enough. After `BEGIN EXCLUSIVE` SQLite writes its *journal* first, from stale pages. It then gets its error, and the next reader plays that journal back. |
+| Kill the holder, as `SIGLOST` once did | Certain, but the program cannot say why it died. Not built. |
+| Fail the whole mount until it is remounted | Takes every other job on the node with it. Not built. |
+| **Fence the process** (`fuse::fence`) | Chosen. Every change and new lock of its fails, until it unlocks or closes the file. |
+
+Unflushed writes fence only their descriptors: nobody else has been let in because of them.
+
+**Who holds a `flock`?** In `exec 3>lock; flock 3` the process that took it is gone at once, and in `flock lock make` it does no
+work. The kernel does not tell which processes share an open file. So a holder is whoever has the file open, by `/proc`, and
+descends from its opener or its locker. That also lifts the fence at `close`, and not at the release, which comes later. It errs
+towards fencing a child that has opened the file anew, and misses a daemon that has left both ancestors, whose descriptor fails all the same.
+Nothing is read from `/proc` unless a lost lock is still open on the mount.
+
+**The first request is the dangerous one.** A mount that wakes does not know that it is evicted. A create that waited in the
+kernel passes the fence, learns of the eviction from its lookup, and would go on in the next session. So the fence is checked again
+the moment that the session ends.
+
+A surprise: SQLite reports `EIO` from a read as "database disk image is malformed". The database is whole.
+
+## Mappings
+
+The daemon cannot see which pages are dirty, and dropping pages writes the dirty ones back first. So the write-back itself is
+refused, if its descriptor was open, and the inode had pages, before the eviction. The kernel hands that error to `msync`. The
+price: a mapping that was clean at the eviction cannot be stored into afterwards either. A descriptor that is first mapped later can.
+
+## Open files and zombies
+
+Three reports had one root. The 45 s for which an unlinked file is kept rested on a sum, "a report period and an eviction", and
+nothing made its terms true.
+
+| what broke the sum | cure |
+|---|---|
+| Reports ended with the session, and an idle descriptor joined the next only when it was used. | They are the client's (`file::reports`), and open a session if need be. |
+| Heartbeats sent straight to the managers kept a session for ever. | They count for 60 s from the last that came by a relay. That replaced the client's own five minutes for a stuck runtime. |
+| With the managers away, or newly elected, nobody is evicted on time. We found this one by reading. | See below. |
+
+| way to keep the files | verdict |
+|---|---|
+| Drop the heartbeats to the managers, so that eviction always comes at 30 s | It brings back the [evictions of busy clients](starving.md), and does nothing for the third row. |
+| A longer grace | Space comes back later for everybody, and no length outlasts absent managers. |
+| Each shard tracks who has what open | A close would have to tell it: a third request for each file of a checkpoint. |
+| **The managers say whether every session has been heard in time, and shards reclaim only then** | Chosen. One bit in a reply that is sent anyway. |
+
+The price: while the managers are away no space of deleted files comes back, and one cut-off client delays it by up to 45 s.
+On real mounts, cuts of 15, 40 and 58 s from the metadata servers now cost no file, one of 75 s ends in an eviction, and a zombie's lock was freed after 60 s.
+
+## A shard without a leader
+
+File locks were freed only when *every* shard had logged the fence, and for a reason: a lock on one file guards others.
+
+| way | verdict |
+|---|---|
+| Free a lock when its own shard has the fence | Shards hear of it up to a heartbeat apart, so every eviction would have a moment with two writers. Not built. |
+| The new holder carries the fence's version, and shards wait for it, as CephFS's epoch barrier has them do | Exact for the new holder, but not for those whom it tells. It costs a field in every request, and the holder's cache. Not built. |
+| **Wait for the shards that have a leader.** The others' replicas keep the fences, and a new leader logs them first | Chosen (23769e6). |
+
+**That opened a hole, which we first meant only to write down.** To the managers, a shard whose majority is cut off from them looks
+leaderless, though it works. With the evicted holder on that side too, the simulator had it `fsync` a guarded file *after* its lock had
+passed on. No server there can know, so the client must: a session with file locks begins no change unless it has been vouched
+for within 20 s (`session::lease`). Sessions without locks are not held back, or a cluster that had lost its managers and half its
+relays would stop for all.
+
+**Left.** A change that was begun under the lease is repeated until it is answered. It could still be applied after the eviction, by a
+shard that was down until then, and whose servers have since heard from no manager. The new holder would have to be using that shard too.
