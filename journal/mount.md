@@ -96,6 +96,8 @@ another mount, or files without a name; nor in 4,000 rewrites among evictions, o
 
 ### Why a hole can still be undone
 
+This and the next section have been overtaken: see [old-kernels.md](old-kernels.md).
+
 One thread wrote, punched and read back 8 bytes, 2,999 times. Another kept storing into the page's first byte, and reading the
 file, which has the page written back. In three runs 51, 90 and 56 holes were undone; without that reading, none.
 

@@ -1,28 +1,24 @@
 //! Open files.
+//!
+//! A *direct* descriptor's reads and writes come to us as they are. A *cached* one's go through the
+//! kernel's pages, which we check before each read. Before Linux 6.6 only a cached one can be mapped
+//! shared, and an open does not tell whether it will be.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Charge, Create, File, OpenFlags};
-use shoal_proto::{Caller, Errno, FileId, Name};
+use shoal_proto::{Caller, Errno, FileId, Name, Rights};
 
 use crate::convert;
 use crate::dispatch::{Inode, Opened};
-use crate::mappings::Mapping;
+use crate::mappings::{Contents, Mapping};
+use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::removed::Walker;
 use crate::volume::Volume;
-
-/// How the kernel's page cache is kept from giving old bytes to a `read`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pages {
-    /// Reads and writes pass it by, and only mappings use it. Needs Linux 6.6.
-    Bypassed,
-    /// Before each read the kernel asks for the attributes, unless it may cache those, and drops
-    /// its pages if they have changed.
-    Revalidated,
-}
 
 pub struct OpenFile {
     pub file: File,
@@ -31,8 +27,9 @@ pub struct OpenFile {
     /// The process that last locked through it, or zero.
     pub locker: AtomicU32,
     mapping: Arc<Mapping>,
-    /// Whether only a mapping has the kernel fetch pages. If not, a write may fill one.
-    is_bypassed: bool,
+    page_cache: PageCache,
+    is_direct: bool,
+    is_writable: bool,
     _charge: Charge,
 }
 
@@ -98,16 +95,51 @@ impl Volume {
         access.is_ok_and(|access| u32::from(access.mode) & libc::S_ISVTX != 0)
     }
 
+    /// The kernel asks for attributes through a descriptor before a cached read, and for `SEEK_END`.
+    pub async fn revalidate(&self, walker: &Walker, handle: FileHandle) -> Result<Inode, Errno> {
+        let open = self.files.get(handle)?;
+        let writes = open.mapping.overtaken.lock().writes();
+        let attr = self.client().stat(&walker.caller, open.file.id()).await?;
+        if open.is_direct && !open.is_writable {
+            return Ok(self.inode(&attr));
+        }
+        // Held to the end, so that no reader goes on while another is still correcting the kernel.
+        let mut validated = open.mapping.validated.lock().await;
+        let has_pages = open.mapping.overtaken.lock().has_pages();
+        let current = Some(Contents { version: attr.version, size: attr.size, writes });
+        let is_first_look = validated.is_none() && !has_pages && !open.is_writable;
+        let is_changed = *validated != current && !is_first_look;
+        let refresh_size = open.page_cache.refresh_size(walker.thread, &attr, &open.mapping.turn);
+        if is_changed && refresh_size.await.is_err() {
+            // All that is left is this reply, which an invalidation would have the kernel discard.
+            return Ok(self.inode(&attr));
+        }
+        // A writer must see other clients' writes also before their commit changes the version.
+        if has_pages && (is_changed || (open.is_writable && !open.is_direct)) {
+            open.page_cache.invalidate(open.mapping.inode, WHOLE_FILE).await?;
+        }
+        *validated = current;
+        Ok(self.inode(&attr))
+    }
+
     fn keep(&self, opener: u32, inode: INodeNo, file: File, flags: i32, _charge: Charge) -> Opened {
-        let (mapping, is_bypassed) =
-            (self.mappings.of(inode), self.pages.get() == Some(&Pages::Bypassed));
-        // Only we know where an append lands, so the kernel must not put it in a page.
-        let is_direct = is_bypassed || flags & libc::O_APPEND != 0;
+        let rights = convert::open_flags(flags).rights;
+        // A descriptor that cannot read cannot be mapped. Only we know where an append lands.
+        let is_direct = self.is_all_direct.get() == Some(&true)
+            || rights == Rights::WRITE
+            || flags & (libc::O_APPEND | libc::O_DIRECT) != 0;
+        let handle = self.files.insert(OpenFile {
+            file,
+            opener,
+            locker: AtomicU32::new(0),
+            mapping: self.mappings.of(inode),
+            page_cache: self.page_cache().clone(),
+            is_direct,
+            is_writable: rights.contains(Rights::WRITE),
+            _charge,
+        });
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
-        let flags = if is_direct { direct } else { FopenFlags::empty() };
-        let open =
-            OpenFile { file, opener, locker: AtomicU32::new(0), mapping, is_bypassed, _charge };
-        Opened { handle: self.files.insert(open), flags }
+        Opened { handle, flags: if is_direct { direct } else { FopenFlags::empty() } }
     }
 }
 
@@ -118,30 +150,56 @@ pub fn is_anothers(file: &File, caller: &Caller) -> bool {
 
 impl OpenFile {
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
-    pub async fn write(&self, offset: u64, bytes: &[u8], flags: i32) -> Result<u32, Errno> {
-        let turn = self.mapping.turn.read().await;
-        if flags & libc::O_APPEND != 0 {
-            self.file.append(bytes).await?;
+    pub async fn write(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        flags: i32,
+        is_direct: bool,
+    ) -> Result<u32, Errno> {
+        let write = async {
+            let start = match flags & libc::O_APPEND {
+                0 => self.file.write(offset, bytes).await.and(Ok(offset))?,
+                _ => self.file.append(bytes).await?,
+            };
+            Ok(start..start + bytes.len() as u64)
+        };
+        if is_direct {
+            self.pass_pages_by(write).await?;
         } else {
-            self.file.write(offset, bytes).await?;
+            let _turn = self.mapping.turn.read().await;
+            let written = write.await?;
+            self.mapping.overtaken.lock().write_through(written);
+            self.mapping.first_fetch.get_or_init(|| self.file.session());
         }
-        self.mapping.overtaken.lock().write(offset..offset + bytes.len() as u64);
-        drop(turn);
         if flags & libc::O_DSYNC != 0 {
             self.file.sync().await?;
         }
         Ok(bytes.len() as u32)
     }
 
+    /// Makes a change of which the kernel's pages know nothing, and has it drop those that it covers.
+    async fn pass_pages_by(
+        &self,
+        change: impl Future<Output = Result<Range<u64>, Errno>>,
+    ) -> Result<(), Errno> {
+        let turn = self.mapping.turn.read().await;
+        let changed = change.await?;
+        let is_cached = self.mapping.overtaken.lock().write(changed.clone());
+        drop(turn);
+        if is_cached {
+            self.page_cache.invalidate(self.mapping.inode, changed).await?;
+        }
+        Ok(())
+    }
+
     /// Reads into the page cache.
     pub async fn fetch_pages(&self, offset: u64, len: u32) -> Result<Bytes, Errno> {
-        if self.is_bypassed {
-            self.mapping.overtaken.lock().fetch(offset..offset + u64::from(len));
-        }
+        // A cached write may have been copied into a page that was dropped since.
+        drop(self.mapping.turn.write().await);
+        self.mapping.overtaken.lock().fetch(offset..offset + u64::from(len));
         let bytes = self.file.read(offset, len as usize).await?;
-        if self.is_bypassed {
-            self.mapping.first_fetch.get_or_init(|| self.file.session());
-        }
+        self.mapping.first_fetch.get_or_init(|| self.file.session());
         Ok(bytes)
     }
 
@@ -161,7 +219,11 @@ impl OpenFile {
         const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         match mode {
             0 => self.file.allocate(offset + length).await,
-            PUNCH => self.file.punch(offset, length).await,
+            PUNCH => {
+                let hole = offset..offset + length;
+                self.pass_pages_by(async { self.file.punch(offset, length).await.and(Ok(hole)) })
+                    .await
+            }
             _ => Err(Errno::Unsupported),
         }
     }

@@ -20,7 +20,6 @@ use shoal_proto::{Errno, Kind, Rights};
 
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
-use crate::files::Pages;
 use crate::listing::OpenDirectory;
 use crate::removed::Walker;
 use crate::volume::Volume;
@@ -121,8 +120,7 @@ impl Filesystem for Kernel {
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
         let is_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
             && self.names.volume.kernel_cache.is_zero();
-        let pages = if is_direct { Pages::Bypassed } else { Pages::Revalidated };
-        self.names.volume.pages.get_or_init(|| pages);
+        self.names.volume.is_all_direct.get_or_init(|| is_direct);
         Ok(())
     }
 
@@ -151,7 +149,7 @@ impl Filesystem for Kernel {
     ) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
             match open {
-                Some(_) => volume.stat(&walker, inode).await,
+                Some(handle) => volume.revalidate(&walker, handle).await,
                 None => volume.attributes(walker, inode).await,
             }
         });
@@ -341,7 +339,7 @@ impl Filesystem for Kernel {
         bytes: &[u8],
         origin: WriteFlags,
         flags: OpenFlags,
-        _: Option<LockOwner>,
+        writer: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (bytes, thread) = (Bytes::copy_from_slice(bytes), request.pid());
@@ -349,7 +347,11 @@ impl Filesystem for Kernel {
             let open = volume.files.get(handle)?;
             match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => open.write_back(offset, &bytes).await,
-                false => volume.unless_fenced(thread, open.write(offset, &bytes, flags.0)).await,
+                false => {
+                    // The page cache writes through in nobody's name.
+                    let write = open.write(offset, &bytes, flags.0, writer.is_some());
+                    volume.unless_fenced(thread, write).await
+                }
             }
         });
     }

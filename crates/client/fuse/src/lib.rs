@@ -1,11 +1,12 @@
 //! The mount: the kernel's requests, answered by a client.
 //!
-//! The kernel is allowed to cache nothing that another client could change: no name, no attribute,
-//! and no page outside a mapping. So there is nothing to call back from it, which could deadlock
+//! The kernel must ask before it uses anything that another client could change: a name, an attribute,
+//! or a page outside a mapping. So no shard's callback need reach it, which could deadlock
 //! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
+//! `page_cache` corrects what the kernel keeps all the same, and `watchdog` makes that safe.
 //! `fence` stops a process that has lost a lock. `queue` works ahead for threads that wait in
 //! the kernel. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
@@ -22,12 +23,14 @@ mod listing;
 mod locks;
 mod mappings;
 mod names;
+mod page_cache;
 mod permissions;
 mod queue;
 mod removed;
 mod users;
 mod volume;
 mod walks;
+mod watchdog;
 mod xattrs;
 
 use std::io;
@@ -38,6 +41,7 @@ use std::time::Duration;
 pub use fuser::MountOption;
 use fuser::{Session, SessionACL};
 use kernel::Kernel;
+use page_cache::PageCache;
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -111,6 +115,9 @@ impl Mount {
         ]);
         let names = runtimes.names.clone();
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
+        let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
+        let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
+        volume.page_cache.get_or_init(|| PageCache { notifier: session.notifier(), device });
         Ok(Self { mountpoint, volume, names, session })
     }
 
@@ -122,7 +129,13 @@ impl Mount {
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
         let (end, ended) = oneshot::channel();
-        std::thread::Builder::new().name("mount".into()).spawn(move || end.send(session.run()))?;
+        let (_, minor) = volume.page_cache().device;
+        std::thread::Builder::new().name("mount".into()).spawn(move || {
+            let _watchdog = watchdog::start(minor).inspect_err(|error| {
+                tracing::warn!(%error, "no watchdog: if killed, this daemon may leave its mount hanging");
+            });
+            end.send(session.run())
+        })?;
         tokio::select! {
             biased;
             ended = ended => ended.map_err(io::Error::other)?,

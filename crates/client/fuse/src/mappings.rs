@@ -1,9 +1,9 @@
-//! Keeps a mapping's page from undoing a `write` that passed the page cache by.
+//! What we know of the kernel's pages of an inode, so that none undoes a change that passed it by.
 //!
-//! The kernel drops its pages before such a write and again after it. In between, a store may fetch
-//! a page that lacks the write, and dirty it. The second drop then writes that page back whole. So
-//! bytes that were written since their page was last fetched are left out of its writing back. A
-//! store into those very bytes came before the `write` returned, and counts as overwritten.
+//! The pages under a direct write or a punch are dropped before the call returns. One that a mapping
+//! has dirtied is first written back, whole and without the change. So bytes that were changed since
+//! their page was last fetched are left out of its writing back. A store into those very bytes came
+//! before the call returned, and counts as overwritten.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
@@ -27,19 +27,37 @@ pub struct Mapping {
     /// Writing back holds this alone, and a write shares it until it is in `overtaken`.
     pub turn: RwLock<()>,
     pub overtaken: Mutex<Overtaken>,
-    /// The session before which the kernel had no page to store into, if that is known.
+    /// The session before which the kernel had no page to store into.
     pub first_fetch: OnceLock<SessionId>,
-    inode: INodeNo,
+    /// What the file held when the kernel's pages and size were last made right.
+    pub validated: tokio::sync::Mutex<Option<Contents>>,
+    pub inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
+}
+
+/// Differs after any change of a file that a read-only descriptor must see, and that does not itself
+/// drop the pages under it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Contents {
+    pub version: u64,
+    pub size: u64,
+    /// See [`Overtaken::writes`].
+    pub writes: u64,
 }
 
 impl Mappings {
     pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
         let mut all = self.0.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (turn, overtaken, first_fetch) = Default::default();
-            let mapping =
-                Arc::new(Mapping { turn, overtaken, first_fetch, inode, all: self.0.clone() });
+            let (turn, overtaken, first_fetch, validated) = Default::default();
+            let mapping = Arc::new(Mapping {
+                turn,
+                overtaken,
+                first_fetch,
+                validated,
+                inode,
+                all: self.0.clone(),
+            });
             all.insert(inode, Arc::downgrade(&mapping));
             mapping
         })
@@ -59,11 +77,28 @@ impl Drop for Mapping {
 #[derive(Default)]
 pub struct Overtaken {
     has_pages: bool,
+    writes: u64,
     young: RangeSet<u64>,
     old: RangeSet<u64>,
 }
 
 impl Overtaken {
+    pub fn has_pages(&self) -> bool {
+        self.has_pages
+    }
+
+    /// How many writes have gone through the pages. They may have left some wrong: an append lands
+    /// where we say, and a page may be dropped and fetched again before its write reaches us.
+    pub fn writes(&self) -> u64 {
+        self.writes
+    }
+
+    /// Once a write that the kernel has put in its pages can be read.
+    pub fn write_through(&mut self, range: Range<u64>) {
+        self.writes += 1;
+        self.fetch(range);
+    }
+
     /// Before pages are read.
     pub fn fetch(&mut self, range: Range<u64>) {
         self.has_pages = true;
@@ -73,14 +108,16 @@ impl Overtaken {
         }
     }
 
-    /// Once a write can be read, and before it is answered.
-    pub fn write(&mut self, range: Range<u64>) {
+    /// Once a write can be read, and before it is answered. True if the kernel may have pages of it.
+    pub fn write(&mut self, range: Range<u64>) -> bool {
         if self.young.len() >= REMEMBERED_WRITES {
             self.old = std::mem::take(&mut self.young);
         }
-        if self.has_pages && !range.is_empty() {
+        let is_cached = self.has_pages && !range.is_empty();
+        if is_cached {
             self.young.insert(range);
         }
+        is_cached
     }
 
     /// What of these pages may be written back.

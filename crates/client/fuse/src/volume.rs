@@ -13,11 +13,12 @@ use crate::Options;
 use crate::bypass::{Door, Handoffs};
 use crate::caller::Callers;
 use crate::fence::Fence;
-use crate::files::{OpenFile, Pages};
+use crate::files::OpenFile;
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
+use crate::page_cache::PageCache;
 use crate::users::Users;
 use crate::walks::Walks;
 
@@ -27,8 +28,10 @@ pub struct Volume {
     pub kernel_cache: Duration,
     /// The kernel checks permissions too.
     pub is_kernel_guard: bool,
-    /// Set once the kernel has said what it can do.
-    pub pages: OnceLock<Pages>,
+    /// Whether any descriptor may pass the page cache by. Set once the kernel has said what it can do.
+    pub is_all_direct: OnceLock<bool>,
+    /// Set once it is mounted.
+    pub page_cache: OnceLock<PageCache>,
     pub users: Users,
     pub callers: Callers,
     pub inodes: Mutex<Inodes>,
@@ -48,7 +51,8 @@ impl Volume {
             client: OnceLock::new(),
             kernel_cache: options.kernel_cache,
             is_kernel_guard: options.is_kernel_guard(),
-            pages: OnceLock::new(),
+            is_all_direct: OnceLock::new(),
+            page_cache: OnceLock::new(),
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
             callers: Callers::default(),
             inodes: Mutex::default(),
@@ -65,6 +69,10 @@ impl Volume {
 
     pub fn client(&self) -> &Client {
         self.client.get().expect("nothing is served without a client")
+    }
+
+    pub fn page_cache(&self) -> &PageCache {
+        self.page_cache.get().expect("nothing is served before it is mounted")
     }
 
     pub fn file(&self, inode: INodeNo) -> FileId {

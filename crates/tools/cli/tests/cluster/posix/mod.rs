@@ -4,6 +4,7 @@ mod calls;
 mod coherence;
 mod eviction;
 mod locks;
+mod page_cache;
 pub mod programs;
 mod queue;
 pub mod suites;

@@ -1,0 +1,138 @@
+//! Nothing that the kernel keeps of an open file, a page or its size, gives an old answer.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use memmap2::{Mmap, MmapMut};
+use nix::fcntl::{FallocateFlags, fallocate};
+use shoal_testkit::{cluster, eventually};
+
+use super::on_both;
+
+fn open(path: &Path) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+fn number_at(file: &File, offset: u64) -> u64 {
+    let mut found = [0; 8];
+    file.read_exact_at(&mut found, offset).unwrap();
+    u64::from_le_bytes(found)
+}
+
+fn punch(file: &File, offset: i64, len: i64) -> nix::Result<()> {
+    let mode = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+    fallocate(file, mode, offset, len)
+}
+
+/// Does `work` while another thread repeats `chore`.
+fn beside(mut chore: impl FnMut() + Send, work: impl FnOnce() + Send) {
+    let is_done = AtomicBool::new(false);
+    thread::scope(|threads| {
+        threads.spawn(|| {
+            while !is_done.load(SeqCst) {
+                chore();
+            }
+        });
+        let worked = threads.spawn(work).join();
+        is_done.store(true, SeqCst);
+        worked.unwrap();
+    });
+}
+
+#[test]
+fn a_seek_finds_the_end_that_another_mount_has_made_while_the_name_is_looked_up() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, mut seeker) = (open(&there), open(&here));
+    let look_up = || drop(File::options().read(true).custom_flags(libc::O_PATH).open(&here));
+    beside(look_up, || {
+        for round in 1..=300 {
+            let end = match round % 10 {
+                0 => writer.set_len(round).and(Ok(round)),
+                _ => writer.write_all_at(b"!", 100 * round).and(Ok(100 * round + 1)),
+            };
+            assert_eq!(seeker.seek(SeekFrom::End(0)).unwrap(), end.unwrap());
+        }
+    });
+}
+
+/// Each of the neighbour's writes has the kernel discard the attributes that it is waiting for.
+#[test]
+fn a_read_finds_another_mounts_bytes_and_end_while_a_neighbour_writes() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, reader, neighbour) = (open(&there), open(&here), open(&here));
+    let write = || neighbour.write_all_at(b"!", 0).unwrap();
+    beside(write, || {
+        for round in 1..=200_u64 {
+            let offsets = [8, 5000 * round];
+            for offset in offsets {
+                writer.write_all_at(&round.to_le_bytes(), offset).unwrap();
+            }
+            reader.metadata().unwrap();
+            assert_eq!(offsets.map(|offset| number_at(&reader, offset)), [round; 2]);
+        }
+    });
+}
+
+#[test]
+fn a_mapping_and_a_reader_show_their_own_mounts_writes_through_any_descriptor() {
+    let cluster = cluster!(mounts: 1);
+    let path = cluster.mount(0).join("file");
+    fs::write(&path, [0; 8]).unwrap();
+    let reader = File::open(&path).unwrap();
+    let writers = [open(&path), File::options().write(true).open(&path).unwrap()];
+    // SAFETY: the file keeps its size, and this thread alone changes it.
+    let page = unsafe { Mmap::map(&reader) }.unwrap();
+    for (count, writer) in (1..100_u64).zip(writers.iter().cycle()) {
+        writer.write_all_at(&count.to_le_bytes(), 0).unwrap();
+        assert_eq!(std::hint::black_box(&page[..]), count.to_le_bytes());
+        assert_eq!(number_at(&reader, 0), count);
+    }
+}
+
+#[test]
+fn a_store_through_a_mapping_undoes_no_hole_in_other_bytes_of_its_page() {
+    let cluster = cluster!(mounts: 1);
+    let file = open(&cluster.mount(0).join("page"));
+    file.set_len(4096).unwrap();
+    // SAFETY: the file keeps its size, and its first byte is changed only through the mapping.
+    let mut page = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    let store = || {
+        page[0] = page[0].wrapping_add(1);
+        // This has the page written back.
+        number_at(&file, 0);
+    };
+    beside(store, || {
+        for count in 1..2000_u64 {
+            file.write_all_at(&count.to_le_bytes(), 8).unwrap();
+            punch(&file, 8, 8).unwrap();
+            assert_eq!(number_at(&file, 8), 0);
+        }
+    });
+}
+
+/// Each punch has a thread of the daemon wait in the kernel until the daemon has written a page back.
+#[test]
+fn a_daemon_that_is_killed_while_it_drops_pages_leaves_no_call_hanging() {
+    let cluster = cluster!(mounts: 1);
+    let program = cluster.scratch("punch_and_store");
+    let source = super::fixture("punch_and_store.c");
+    shoal_testkit::run(Command::new("cc").arg(source).arg("-pthread").arg("-o").arg(&program));
+    for round in 0..10 {
+        let path = cluster.mount(0).join(round.to_string());
+        let mut program = Command::new(&program).arg(&path).spawn().unwrap();
+        eventually("it stores", Duration::from_secs(60), || {
+            fs::read(&path).is_ok_and(|bytes| bytes.first() > Some(&0))
+        });
+        cluster.kill("mount0");
+        eventually("it ends", Duration::from_secs(60), || program.try_wait().unwrap().is_some());
+        cluster.up();
+    }
+}
