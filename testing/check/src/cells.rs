@@ -4,13 +4,15 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, fallocate, fcntl};
+use procfs::KernelVersion;
 use serde::{Deserialize, Serialize};
 use shoal_bench::pattern;
 
@@ -22,6 +24,10 @@ use crate::blocks::Stamp;
 pub const HOLE: Stamp = 0;
 /// What a cell is taken to name that no one write has filled.
 pub const TORN: Stamp = 1;
+
+/// Before Linux 6.6 a descriptor that could be mapped must go through the page cache.
+static IS_OLD_KERNEL: LazyLock<bool> =
+    LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it < KernelVersion::new(6, 6, 0)));
 
 /// Offsets and lengths are in cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +90,7 @@ pub struct Descriptor<'a> {
     actor: &'a Actor,
     path: String,
     cell_bytes: u64,
+    is_direct: bool,
     file: RefCell<Option<File>>,
     mapping: RefCell<Option<MmapMut>>,
 }
@@ -91,7 +98,13 @@ pub struct Descriptor<'a> {
 impl<'a> Descriptor<'a> {
     /// It is not open yet.
     pub fn new(actor: &'a Actor, path: String, cell_bytes: u64) -> Self {
-        Self { actor, path, cell_bytes, file: RefCell::default(), mapping: RefCell::default() }
+        let (file, mapping) = Default::default();
+        Self { actor, path, cell_bytes, is_direct: false, file, mapping }
+    }
+
+    /// On an old kernel, has it opened with `O_DIRECT`. Then its calls are atomic, but it cannot be mapped.
+    pub fn direct_if(self, is_wanted: bool) -> Self {
+        Self { is_direct: is_wanted && *IS_OLD_KERNEL, ..self }
     }
 
     /// Makes a call and records it. False if it failed.
@@ -108,6 +121,8 @@ impl<'a> Descriptor<'a> {
         if let Call::Open { creates, truncates } = call {
             let mut options = File::options();
             options.read(true).write(true).create(creates).truncate(truncates);
+            options.custom_flags(if self.is_direct { OFlag::O_DIRECT.bits() } else { 0 });
+            got.is_paged = *IS_OLD_KERNEL && !self.is_direct;
             *file = Some(options.open(root.join(self.path.trim_start_matches('/')))?);
         }
         let (mut open, bytes) = (file.as_ref().ok_or(Errno::EBADF)?, self.cell_bytes);

@@ -94,6 +94,11 @@ pub struct Subject<'a> {
 }
 
 impl Subject<'_> {
+    /// Whether a read may show part of a change that it overlaps in time, as it may on ext4.
+    fn is_paged(&self) -> bool {
+        self.records.iter().any(|record| record.outcome.is_paged)
+    }
+
     /// The last call of the audit, if there was one.
     fn audit(&self) -> Option<&Record> {
         self.records.last().copied().filter(|record| record.client == OUTSIDER)

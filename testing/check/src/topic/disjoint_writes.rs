@@ -70,7 +70,8 @@ impl Pattern {
         while player.tick(TICK) {
             let era = player.era(self.life);
             let path = format!("{}/{}-{era}", Topic::DisjointWrites.directory(), self.name);
-            let file = Descriptor::new(actor, path.clone(), self.cell_bytes);
+            let file = Descriptor::new(actor, path.clone(), self.cell_bytes)
+                .direct_if(!self.is_mapped && era.is_multiple_of(2));
             let is_maker = era % company == own;
             if !file.call(Call::Open { creates: is_maker, truncates: false }) {
                 continue;
@@ -142,7 +143,7 @@ fn patches<'a>(subject: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
 }
 
 pub fn judge(subject: &Subject, verdict: &mut Verdict) {
-    let patches = patches(subject);
+    let (patches, is_paged) = (patches(subject), subject.is_paged());
     let unlink = subject.records.iter().find(|it| matches!(it.action, Action::Name(_)));
     // When each client last began a call that brings others' writes.
     let mut refreshed = HashMap::new();
@@ -172,8 +173,9 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
             let newer = &begun[due.map_or(0, |due| due + 1)..];
             // A commit shows whole. But a store shows page by page, and a read may be two requests.
             let at = (cell - first) * cell_bytes;
-            let may_tear =
-                cell_bytes == PAGES.cell_bytes || (at < CUT.end && CUT.start < at + cell_bytes);
+            let may_tear = is_paged
+                || cell_bytes == PAGES.cell_bytes
+                || (at < CUT.end && CUT.start < at + cell_bytes);
             let is_right = found == due.map_or(HOLE, |due| begun[due].stamp)
                 || newer.iter().any(|patch| found == patch.stamp || (found == TORN && may_tear));
             if !is_right {

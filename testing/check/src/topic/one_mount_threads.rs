@@ -21,6 +21,7 @@ use crate::history::{NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
 pub const SEARCHED: &str = "files of many threads searched by Porcupine";
+const PAGED_LOOKS: &str = "reads and sizes judged of such files in the page cache";
 const FILE_LIFE: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(10);
 const SEARCH_LIMIT: Duration = Duration::from_secs(60);
@@ -41,9 +42,10 @@ fn shape(path: &str) -> (u64, u64) {
 
 pub fn play(player: &mut Player) {
     while player.tick(TICK) {
-        let path = file_of(player.actor.number, player.era(FILE_LIFE));
+        let era = player.era(FILE_LIFE);
+        let path = file_of(player.actor.number, era);
         let (cell_bytes, first) = shape(&path);
-        let descriptor = Descriptor::new(player.actor, path, cell_bytes);
+        let descriptor = Descriptor::new(player.actor, path, cell_bytes).direct_if(era % 4 < 2);
         if !descriptor.call(Call::Open { creates: true, truncates: player.chance(0.2) }) {
             continue;
         }
@@ -140,12 +142,27 @@ fn since(subject: &Subject, call: &Record) -> Nanos {
     earlier.filter(|it| it.end > call.start).find(is_longer).map_or(call.start, |it| it.start)
 }
 
-pub fn judge(subject: &Subject, verdict: &mut Verdict) {
-    let bears_on_it = |record: &&&Record| match record.action {
-        Action::Cells { call: Call::Size | Call::Read { .. }, .. } => record.is_ok(),
+fn is_change(record: &Record) -> bool {
+    match record.action {
         Action::Cells { call: Call::Open { truncates, .. }, .. } => truncates,
-        Action::Cells { call, .. } => !matches!(call, Call::Close | Call::Sync),
+        Action::Cells { call, .. } => {
+            !matches!(call, Call::Size | Call::Read { .. } | Call::Close | Call::Sync)
+        }
         _ => false,
+    }
+}
+
+pub fn judge(subject: &Subject, verdict: &mut Verdict) {
+    let is_paged = subject.is_paged();
+    let overlaps_a_change = |look: &Record| {
+        let mut changes = subject.records.iter().filter(|it| is_change(it));
+        changes.any(|change| change.start < look.end && look.start < change.acknowledged())
+    };
+    let bears_on_it = |record: &&&Record| match record.action {
+        Action::Cells { call: Call::Size | Call::Read { .. }, .. } => {
+            record.is_ok() && !(is_paged && overlaps_a_change(record))
+        }
+        _ => is_change(record),
     };
     let step = |&record: &&Record| Operation::<LocalFile> {
         client_id: None,
@@ -156,6 +173,9 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
     };
     let steps = Vec::from_iter(subject.records.iter().filter(bears_on_it).map(step));
     verdict.count(SEARCHED, 1);
+    if is_paged {
+        verdict.count(PAGED_LOOKS, steps.iter().filter(|it| !is_change(&it.op)).count() as u64);
+    }
     match check_operations_info_timeout(&steps, SEARCH_LIMIT) {
         (CheckResult::Ok, _) => {}
         (CheckResult::Unknown, _) => {
