@@ -7,7 +7,9 @@ CORES := $(shell nproc)
 
 BUILD_PACKAGES := g++ libclang-dev fuse3
 TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr gfortran pkg-config \
-	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev prometheus curl systemd
+	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev libpnetcdf-dev \
+	prometheus curl systemd
+EMULATOR_PACKAGES := qemu-system-x86 busybox-static cpio kmod
 TEST_CRATES := pjdfstest@0.2.2 fsx@0.3.2
 
 # RocksDB's C++ takes half an hour of one core, and cargo would compile it again for the tests and
@@ -25,7 +27,7 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb demo test quick lint rocksdb test-tools
+.PHONY: build deb demo test test-kernel quick lint rocksdb test-tools
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
@@ -53,6 +55,16 @@ quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 		--test layers --test stories --test routing --test data
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --test groups -- stories:: moves::
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --test seeds -- replays once_failed
+
+# The tests that depend on the kernel, under one of Debian's in an emulator. Debian 12's own is 6.1.
+KERNEL ?= linux-image-amd64
+KERNEL_TESTS ?= posix::page_cache ranks_on_two_mounts mapping appends_from_two_mounts \
+	a_reader_follows_a_file fallocate_extends in_a_short_run posix::suites::pjdfstest that_share_a_file
+test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+	$(call install-packages,$(EMULATOR_PACKAGES))
+	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \
+		--config 'target."cfg(unix)".runner = ["$(CURDIR)/testing/kernel/boot", "$(TARGET)/kernels", "$(KERNEL)"]' \
+		-- --test-threads 1 --include-ignored $(KERNEL_TESTS)
 
 $(TARGET)/rocksdb:
 	$(MAKE) rocksdb

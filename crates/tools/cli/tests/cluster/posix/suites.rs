@@ -26,6 +26,12 @@ fn fsx_finds_no_wrong_byte_in_100_000_operations() {
     fsx(&Launcher::default());
 }
 
+#[test]
+#[ignore = "for `make test-kernel`, where the long run would take hours"]
+fn fsx_finds_no_wrong_byte_in_a_short_run() {
+    exercise(&Launcher::default(), &cluster!(mounts: 1), 2000);
+}
+
 /// Kernels before 6.6 take this way too.
 #[test]
 fn fsx_finds_no_wrong_byte_through_the_page_cache() {
