@@ -63,7 +63,7 @@ impl Cluster {
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
             strain: match seed {
                 _ if crate::JOB_SEEDS.contains(&seed) => Some(Strain::draw_for_job(rng)),
-                crate::FIRST_STRAINED_SEED.. => Some(Strain::draw(rng)),
+                crate::FIRST_STRAINED_SEED..crate::FIRST_PARTIAL_SEED => Some(Strain::draw(rng)),
                 _ => None,
             },
         };

@@ -43,6 +43,11 @@ pub enum Fault {
     Drain,
     /// A manager's or metadata server's table is damaged, and its log is not.
     LostTable,
+    /// This and the rest last for as long as the run's work, and are drawn by `partial`.
+    LastingCut,
+    LargePacketLoss,
+    PacketLoss,
+    DiskErrors,
 }
 
 impl Fault {
@@ -212,6 +217,9 @@ impl Nemesis {
                     }
                     _ => return,
                 }
+            }
+            Fault::LastingCut | Fault::LargePacketLoss | Fault::PacketLoss | Fault::DiskErrors => {
+                unreachable!("they are in no repertoire")
             }
             Fault::WallClockJump => cluster.world.step_wall_clock(victim, rng.i64(-86_400..86_400)),
         }

@@ -21,6 +21,7 @@ mod model;
 #[cfg(test)]
 mod outages;
 mod panics;
+mod partial;
 #[cfg(test)]
 mod patience;
 mod perform;
@@ -54,6 +55,8 @@ pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
+/// From this seed on, a run has one lasting partial fault in place of the others.
+pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
 /// How long faults are drawn for.
 const STORM: Millis = 20_000;
@@ -76,6 +79,10 @@ pub enum Failure {
     Checkpoint(String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
+    #[error("work did not go on under {fault}: {call}")]
+    Hindered { fault: String, call: String },
+    #[error("the status does not name {fault}: {problems:?}")]
+    Unnamed { fault: String, problems: Option<Vec<String>> },
     #[error("not healthy, though the faults are over: {0}")]
     Unhealthy(String),
     #[error("fsck finds damage: {0}")]
@@ -156,8 +163,13 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
-    let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
-    nemesis.run(&mut cluster, STORM);
+    let faults = if seed >= FIRST_PARTIAL_SEED {
+        partial::run(&mut cluster).map(|fault| [(fault, 1)].into())
+    } else {
+        let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
+        nemesis.run(&mut cluster, STORM);
+        Ok(nemesis.counts)
+    };
     let aftermath = wind_down(&mut cluster, is_patient);
 
     let history = cluster.workload.history.borrow();
@@ -169,6 +181,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         return Err(Failure::LockRefused(call.to_string()));
     }
     let checkpointed = job.map_or(Ok(0), |job| job.verdict())?;
+    let faults = faults?;
     aftermath?;
     let count = |test: fn(&history::Call) -> bool| {
         history.calls.iter().filter(|it| test(it)).count() as u64
@@ -179,8 +192,8 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         changes: count(history::Call::has_changed),
         checkpointed,
         unknown: count(|call| call.outcome.is_none()),
-        faults: nemesis.counts,
         marks: BTreeMap::new(),
+        faults,
         digest: cluster.world.network.digest(),
     })
 }

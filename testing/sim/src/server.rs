@@ -62,6 +62,7 @@ pub struct Drive {
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
     is_starved: Arc<AtomicBool>,
+    refuses_writes: Arc<AtomicBool>,
     strain: Option<Strain>,
 }
 
@@ -73,6 +74,7 @@ impl Drive {
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
             is_starved: Arc::default(),
+            refuses_writes: Arc::default(),
             strain: None,
         }
     }
@@ -88,6 +90,7 @@ impl Drive {
             fragments,
             sync_time: Arc::default(),
             is_starved: Arc::default(),
+            refuses_writes: Arc::default(),
             strain: None,
         }
     }
@@ -118,6 +121,11 @@ impl Drive {
         self.fragments.used_bytes()
     }
 
+    /// Has every write to the replicas' log fail. As on a real disk, it is tried until it succeeds.
+    pub fn refuse_writes(&self, refuses: bool) {
+        self.refuses_writes.store(refuses, Relaxed);
+    }
+
     /// Flips a bit of some fragment.
     pub fn rot(&self, rng: &mut Rng) {
         self.fragments.flip(rng.u64(..1 << 32));
@@ -131,7 +139,9 @@ impl Drive {
         loop {
             std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;
             sleep(Duration::from_millis(self.sync_time.load(Relaxed))).await;
-            self.replicas.sync();
+            if !self.refuses_writes.load(Relaxed) {
+                self.replicas.sync();
+            }
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use fastrand::Rng;
-pub use net::Network;
+pub use net::{Impairment, Network};
 use shoal_proto::{Time, Timestamp};
 use shoal_rpc::{Clock, Env};
 use tokio::runtime::{Builder, Runtime};

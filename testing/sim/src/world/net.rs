@@ -19,6 +19,20 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Host, Millis};
 
+/// The most that one packet carries, where that matters.
+const PACKET_BYTES: usize = 9000;
+/// Linux's least retransmission timeout, which doubles with each loss in a row.
+const LEAST_RTO: Millis = 200;
+
+/// What is wrong with a link that is not cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Impairment {
+    /// Packets of more bytes are dropped, as with a wrong MTU.
+    LargerThan(usize),
+    /// So many packets in a hundred are dropped.
+    Loss(u8),
+}
+
 #[derive(Clone)]
 pub struct Network(Arc<Mutex<State>>);
 
@@ -36,6 +50,7 @@ struct State {
     listeners: BTreeMap<String, Backlog>,
     /// Senders and receivers between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
+    impairments: BTreeMap<(Host, Host), Impairment>,
     dark: BTreeSet<Host>,
     digest: u64,
     /// How often each host has been connected to by each other.
@@ -51,6 +66,26 @@ struct Pipe {
     arrived: VecDeque<Bytes>,
     reader: Option<Waker>,
     is_closed: bool,
+    /// How often the first of `in_flight` has been lost.
+    losses: u32,
+}
+
+impl Pipe {
+    fn new(from: Host, to: Host) -> Self {
+        let (in_flight, arrived) = Default::default();
+        Self { from, to, in_flight, arrived, reader: None, is_closed: false, losses: 0 }
+    }
+
+    /// Takes what is due, as far as it fits in `room`.
+    fn pop_due(&mut self, now: Millis, room: &mut usize) -> Option<Bytes> {
+        let (_, first) = self.in_flight.front_mut().filter(|(due, _)| *due <= now && *room > 0)?;
+        let segment = match first.len() > *room {
+            true => first.split_to(*room),
+            false => self.in_flight.pop_front()?.1,
+        };
+        *room -= segment.len();
+        Some(segment)
+    }
 }
 
 struct Backlog {
@@ -62,6 +97,15 @@ struct Backlog {
 impl State {
     fn is_cut(&self, from: Host, to: Host) -> bool {
         self.cuts.contains(&(from, to)) || self.dark.contains(&from) || self.dark.contains(&to)
+    }
+
+    /// Whether an impairment takes a packet of this size.
+    fn drops(&mut self, from: Host, to: Host, bytes: usize) -> bool {
+        match self.impairments.get(&(from, to)) {
+            Some(Impairment::LargerThan(most)) => bytes > *most,
+            Some(Impairment::Loss(percent)) => self.rng.u8(..100) < *percent,
+            None => false,
+        }
     }
 
     fn send(&mut self, id: PipeId, segment: Bytes) {
@@ -98,6 +142,7 @@ impl Network {
             arrivals: BTreeSet::new(),
             listeners: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            impairments: BTreeMap::new(),
             dark: BTreeSet::new(),
             digest: 0,
             #[cfg(test)]
@@ -116,6 +161,14 @@ impl Network {
     pub fn set_cut(&self, from: Host, to: Host, is_cut: bool) {
         let cuts = &mut self.0.lock().cuts;
         _ = if is_cut { cuts.insert((from, to)) } else { cuts.remove(&(from, to)) };
+    }
+
+    pub fn set_impairment(&self, from: Host, to: Host, impairment: Option<Impairment>) {
+        let impairments = &mut self.0.lock().impairments;
+        match impairment {
+            Some(impairment) => impairments.insert((from, to), impairment),
+            None => impairments.remove(&(from, to)),
+        };
     }
 
     /// A dark host neither sends nor receives, as when it has no power.
@@ -161,12 +214,23 @@ impl Network {
                 state.arrivals.insert((now + state.rng.u64(1..2 * RETRANSMISSION), id));
                 continue;
             }
+            let (link, due) = ((pipe.from, pipe.to), |it: &&(Millis, Bytes)| it.0 <= now);
+            let bytes = pipe.in_flight.iter().take_while(due).map(|(_, it)| it.len()).sum();
+            let is_lost = state.drops(link.0, link.1, bytes);
             let pipe = state.pipes.get_mut(&id).expect("it was there just now");
-            while let Some((_, segment)) = pipe.in_flight.pop_front_if(|(due, _)| *due <= now) {
+            if is_lost {
+                state.arrivals.insert((now + (LEAST_RTO << pipe.losses.min(6)), id));
+                pipe.losses += 1;
+                continue;
+            }
+            pipe.losses = 0;
+            let is_impaired = state.impairments.contains_key(&link);
+            let mut room = if is_impaired { PACKET_BYTES } else { usize::MAX };
+            while let Some(segment) = pipe.pop_due(now, &mut room) {
                 state.digest = xxh3_64_with_seed(&segment, state.digest ^ now);
                 pipe.arrived.push_back(segment);
             }
-            state.arrivals.extend(pipe.in_flight.front().map(|(due, _)| (*due, id)));
+            state.arrivals.extend(pipe.in_flight.front().map(|(due, _)| (*due.max(&(now + 1)), id)));
             pipe.reader.take().into_iter().for_each(Waker::wake);
             receivers.push(pipe.to);
         }
@@ -193,15 +257,15 @@ impl Port {
         if state.is_cut(self.host, peer) || state.is_cut(peer, self.host) {
             return None;
         }
+        if state.drops(self.host, peer, 0) || state.drops(peer, self.host, 0) {
+            return None;
+        }
         #[cfg(test)]
         state.connections.entry((self.host, peer)).and_modify(|count| *count += 1).or_insert(1);
         let incoming = state.next_pipe;
         state.next_pipe += 2;
         for (id, from, to) in [(incoming, peer, self.host), (incoming ^ 1, self.host, peer)] {
-            let (in_flight, arrived) = (VecDeque::new(), VecDeque::new());
-            state
-                .pipes
-                .insert(id, Pipe { from, to, in_flight, arrived, reader: None, is_closed: false });
+            state.pipes.insert(id, Pipe::new(from, to));
         }
         let backlog = state.listeners.get_mut(address).expect("it was there just now");
         backlog.waiting.push_back(incoming ^ 1);
