@@ -5,7 +5,7 @@
 //! What every client needs it asks of a **deputy**: any metadata server, which asks the managers on
 //! behalf of many. Of the managers only the leader answers, except to say who the deputies are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::sync::Arc;
 use std::time::Duration;
@@ -126,6 +126,8 @@ pub struct Heartbeat {
     /// The default, until it has had some.
     pub seen: Seen,
     pub space: Space,
+    /// The peers whose probes have been late or lost for seconds.
+    pub suspects: BTreeSet<NodeId>,
     pub report: Report,
 }
 

@@ -1,6 +1,6 @@
 //! What the managers tell everyone: who the servers are, and which sessions are over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rangemap::RangeSet;
@@ -23,24 +23,33 @@ pub struct ClusterMap {
     /// It tells a server that has lost its own record of a move that the earlier ones are over.
     pub moves: BTreeMap<ShardId, Membership>,
     pub groups: Groups,
+    /// Metadata servers that work badly with others. They keep their replicas, but leave leading
+    /// and relaying to the rest wherever those can do it.
+    pub stood_down: BTreeSet<NodeId>,
 }
 
 impl ClusterMap {
     /// A map of no servers.
     pub fn blank(epoch: u64, name_key: NameKey) -> Self {
-        let (nodes, shards, moves, groups) = Default::default();
-        Self { epoch, name_key, nodes, shards, moves, groups }
+        let (nodes, shards, moves, groups, stood_down) = Default::default();
+        Self { epoch, name_key, nodes, shards, moves, groups, stood_down }
     }
 
     pub fn is_up(&self, server: NodeId) -> bool {
         self.nodes.get(&server).is_some_and(|node| node.up)
     }
 
-    /// The addresses of the metadata servers that are up or, if none is, of all: some may be back.
+    /// Whether it is up, and not stood down.
+    pub fn is_fit(&self, server: NodeId) -> bool {
+        self.is_up(server) && !self.stood_down.contains(&server)
+    }
+
+    /// The addresses of the metadata servers that are fit or, if none is, of all: some may be back.
     pub fn deputies(&self) -> Vec<String> {
-        let metas = self.nodes.values().filter(|node| node.role == Role::Meta);
-        let is_any_up = metas.clone().any(|node| node.up);
-        metas.filter(|node| node.up == is_any_up).map(|node| node.address.clone()).collect()
+        let metas = self.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
+        let is_any_fit = metas.clone().any(|(&id, _)| self.is_fit(id));
+        let chosen = metas.filter(|&(&id, _)| self.is_fit(id) == is_any_fit);
+        chosen.map(|(_, node)| node.address.clone()).collect()
     }
 }
 

@@ -56,6 +56,8 @@ pub enum FromRelay {
     Heartbeat { is_safe: bool },
     /// A request waits for a leader that this relay has not heard for long. Another relay may.
     Stranded,
+    /// This server works badly with others. Any other relay is better.
+    StoodDown,
     /// The session is over.
     Ended,
 }

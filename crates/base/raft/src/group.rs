@@ -1,5 +1,6 @@
 //! A Raft group, and who ought to be in it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ impl fmt::Display for GroupId {
 pub struct Placement {
     /// The first should lead.
     pub members: Vec<NodeId>,
+    /// These work badly, and lead only while no other can. Members may differ on who they are.
+    pub stood_down: BTreeSet<NodeId>,
     /// Nobody has used the group, so members that are all empty may found it. Until this is false
     /// the members must not change, or two sets of them could each found their own.
     pub is_new: bool,

@@ -161,6 +161,10 @@ pub(crate) struct Echo {
     /// Absent until the follower has made up for whatever a restart may have cost it.
     pub applied: Option<u64>,
     pub has_space: bool,
+    /// Whether the follower has itself as stood down, and whether it has the leader so. The news
+    /// may not reach a leader in any other way.
+    pub is_stood_down: bool,
+    pub is_leader_stood_down: bool,
 }
 
 /// The rows of a snapshot from one key up to another.

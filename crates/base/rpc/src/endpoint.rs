@@ -37,13 +37,15 @@ pub enum Lane {
     Session,
     Manager,
     Object,
-    /// To a metadata server, for it to ask the managers: from clients, and from other metadata
+    /// To a metadata server, for it to ask the managers: from clients, and from other
     /// servers that cannot reach them.
     Deputy,
     /// From a server that cannot reach the managers to one that may have a later map.
     Gossip,
     /// Raft's answers to entries.
     Receipt,
+    /// Between servers, to try their links.
+    Probe,
 }
 
 impl Lane {
@@ -66,7 +68,7 @@ impl Lane {
             | Self::Control
             | Self::Forward
             | Self::Bulk
-            | Self::Gossip => {
+            | Self::Gossip | Self::Probe => {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),

@@ -213,9 +213,10 @@ impl<W: Wires> Courier<W> {
         stranded.into_iter().for_each(|seq| self.send_again(now, seq));
     }
 
-    /// Gives up a relay that the managers do not hear. They hear most, so a few tries find one.
+    /// Gives up a server that the managers do not hear, or have stood down. Most are neither, so a
+    /// few tries find one.
     pub fn flee(&mut self, now: Time, server: NodeId) {
-        if server == self.links.relay && self.links.may_move_again(now) {
+        if server != self.links.relay || self.links.may_move_again(now) {
             self.lost(now, server, false);
         }
     }
@@ -266,7 +267,7 @@ impl<W: Wires> Courier<W> {
             self.adopt_relay(now, rightful, Duration::ZERO);
         }
         if self.routes.is_always_direct() {
-            for (server, _) in routes::relays(&map).filter(|(_, is_up)| *is_up) {
+            for (server, _) in routes::relays(&map).filter(|(_, is_fit)| *is_fit) {
                 self.connect(now, server, Duration::ZERO);
             }
             return;

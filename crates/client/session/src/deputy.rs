@@ -4,9 +4,9 @@
 //! all of them, so a crowd of any size waits at the many deputies, and the three managers see a few
 //! large requests.
 //!
-//! It also passes on the calls of other metadata servers that cannot reach the managers. Such a
-//! server may well go on leading its shards. Were it left without orders, they would log no fences,
-//! and so no evicted client's locks would be freed anywhere.
+//! It also passes on the calls of other servers that cannot reach the managers. An object server
+//! would else be marked down while clients can use it. A metadata server may well go on leading its
+//! shards: without orders they would log no fences, and no evicted client's locks would be freed.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -190,7 +190,7 @@ impl Shared {
                 self.is_vouched_for.store(true, Relaxed);
                 self.lease.send_modify(SessionLease::renew);
             }
-            FromRelay::Heartbeat { is_safe: false } => {
+            FromRelay::Heartbeat { is_safe: false } | FromRelay::StoodDown => {
                 self.with(|courier, now| courier.flee(now, server));
             }
             FromRelay::Stranded => {

@@ -4,7 +4,8 @@
 //! The `courier` decides, with the help of `calls`, `links` and `routes`; `bulk` and `transfers`
 //! hold file data back in a crowd. The `driver` and the `keeper` give it connections and time.
 //!
-//! Servers have the managers' other callers here too: the [`Reporter`] and the [`Deputy`].
+//! Servers have the managers' other callers here too: the [`Reporter`], with the [`Prober`] whose
+//! findings it sends, and the [`Deputy`].
 
 mod bulk;
 mod calls;
@@ -18,8 +19,10 @@ mod lease;
 mod links;
 mod managers;
 mod opening;
+mod probe;
 mod reporter;
 mod routes;
+mod suspicion;
 mod transfers;
 mod uplink;
 
@@ -30,6 +33,7 @@ use std::time::Duration;
 pub use deputy::Deputy;
 pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
+pub use probe::Prober;
 pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Release};

@@ -8,10 +8,11 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::{
     Answer, Heartbeat, Orders, Profile, REPORT_PERIOD, Report, Request, Seen, Space,
 };
-use shoal_rpc::Endpoint;
+use shoal_proto::map::{ClusterMap, Role};
+use shoal_rpc::{Endpoint, Listener};
 use tokio::time::sleep;
 
-use crate::{ManagerError, Uplink};
+use crate::{ManagerError, Prober, Uplink};
 
 /// How long one heartbeat is tried before a fresher one takes its place.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -20,6 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// act on one's orders *before* it looks at its state for the next.
 pub struct Reporter {
     uplink: Uplink,
+    prober: Prober,
     id: NodeId,
     profile: Profile,
     seen: Seen,
@@ -29,10 +31,11 @@ pub struct Reporter {
 
 impl Reporter {
     /// `formation` is that of the file system which the server's disk is from, if it is known.
-    pub fn new(endpoint: &Endpoint, config: &NodeConfig, formation: Option<u64>) -> Self {
+    pub fn new(endpoint: &Endpoint, listener: &Listener, config: &NodeConfig, formation: Option<u64>) -> Self {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
             uplink: Uplink::new(endpoint, &config.managers),
+            prober: Prober::start(endpoint, listener, config.id, config.role),
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
@@ -42,6 +45,18 @@ impl Reporter {
 
     pub fn uplink(&self) -> &Uplink {
         &self.uplink
+    }
+
+    pub fn prober(&self) -> &Prober {
+        &self.prober
+    }
+
+    /// Learns whom to probe, and who may pass heartbeats on. It does so itself from its orders.
+    pub fn set_map(&self, map: &ClusterMap) {
+        self.prober.set_map(map);
+        let others = map.nodes.iter().filter(|&(&id, _)| id != self.id && map.is_fit(id));
+        let deputies = others.filter(|(_, node)| node.role == Role::Meta);
+        self.uplink.set_detours(deputies.map(|(_, node)| &*node.address).collect());
     }
 
     /// Waits until the next heartbeat is due.
@@ -54,13 +69,16 @@ impl Reporter {
         gauge!("shoal_disk_total_bytes").set(space.total_bytes as f64);
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
-        let request = Request::Heartbeat(Box::new(Heartbeat { id, profile, seen, space, report }));
+        let suspects = self.prober.suspects();
+        let heartbeat = Heartbeat { id, profile, seen, space, suspects, report };
+        let request = Request::Heartbeat(Box::new(heartbeat));
         let error = match self.uplink.call_within(PATIENCE, &request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
                 }
                 self.seen = orders.seen;
+                orders.map.iter().for_each(|map| self.set_map(map));
                 return Some(*orders);
             }
             Ok(_) => ManagerError::Unexpected,

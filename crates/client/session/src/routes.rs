@@ -102,22 +102,22 @@ impl Streak {
     }
 }
 
-/// The metadata servers that are not on their way out, and whether each is up.
+/// The metadata servers that are not on their way out, and whether each is fit.
 pub fn relays(map: &ClusterMap) -> impl Iterator<Item = (NodeId, bool)> {
     let metas = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta && node.stays());
-    metas.map(|(id, node)| (*id, node.up))
+    metas.map(|(&id, _)| (id, map.is_fit(id)))
 }
 
-/// The relay that gives every server the same share of sessions, if it is up.
+/// The relay that gives every server the same share of sessions, if it is fit.
 pub fn rightful_relay(session: SessionId, map: &ClusterMap) -> Option<NodeId> {
     let turn = session.0.checked_rem(relays(map).count() as u64)?;
-    relays(map).nth(turn as usize).and_then(|(id, is_up)| is_up.then_some(id))
+    relays(map).nth(turn as usize).and_then(|(id, is_fit)| is_fit.then_some(id))
 }
 
 /// Any relay but `lost`, by chance, so that its sessions scatter. With no other, `lost` again.
 pub fn other_relay(map: &ClusterMap, lost: Option<NodeId>, chance: u64) -> Option<NodeId> {
     let metas = map.nodes.iter().filter(|(id, node)| node.role == Role::Meta && Some(**id) != lost);
-    let (likely, unlikely): (Vec<_>, Vec<_>) = metas.partition(|(_, node)| node.up && node.stays());
+    let (likely, unlikely): (Vec<_>, Vec<_>) = metas.partition(|&(&id, node)| map.is_fit(id) && node.stays());
     let candidates = if likely.is_empty() { unlikely } else { likely };
     let turn = chance.checked_rem(candidates.len() as u64);
     turn.map(|turn| *candidates[turn as usize].0).or(lost)

@@ -6,6 +6,7 @@ use shoal_proto::manager::{ReplicaState, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
+use crate::links::BadLinks;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::watch::Watch;
@@ -41,6 +42,14 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
+    for (culprit, peers) in BadLinks::reported(map, fresh.servers.values().copied()).culprits(map) {
+        let (culprit, peers) = (cluster.names(&[culprit]), cluster.names(&Vec::from_iter(peers)));
+        problems.push(format!("packets are lost or slow between {culprit} and {peers}"));
+    }
+    for &server in map.stood_down.iter().filter(|&&server| map.is_up(server)) {
+        let name = cluster.names(&[server]);
+        problems.push(format!("{name} is stood down: others take its leads and its clients"));
+    }
     if cluster.born() == 0 {
         problems.push("the file system is still forming".to_owned());
     }
@@ -54,7 +63,8 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     let mut shards = Vec::new();
     for (shard, seats) in cluster.numbered() {
         let group = fresh.shard(shard);
-        let mut troubles = doctor.examine(&group, &seats.members, Some(seats.members[0]));
+        let heir = Some(seats.members[0]).filter(|heir| !map.stood_down.contains(heir));
+        let mut troubles = doctor.examine(&group, &seats.members, heir);
         if troubles.is_empty() && (seats.moving.is_some() || shards.len() >= cluster.born()) {
             troubles.push("is being placed".to_owned());
         }

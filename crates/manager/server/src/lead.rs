@@ -255,6 +255,7 @@ impl<Ticket> Lead<Ticket> {
             health::publish(&health::status(cluster, &self.watch, &survey, state));
         }
         review::mark_servers(cluster, &self.watch, now);
+        review::stand_down(cluster, &self.watch);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
         let born = review::count_born(cluster, &survey, state.ledger.settled_version);

@@ -7,6 +7,7 @@ mod capacity;
 mod cluster;
 mod health;
 mod lead;
+mod links;
 mod machine;
 mod review;
 mod roll;

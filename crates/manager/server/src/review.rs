@@ -5,6 +5,7 @@ use shoal_proto::map::Role;
 use shoal_proto::{NodeId, Position, ShardId, Time};
 
 use crate::cluster::Cluster;
+use crate::links::BadLinks;
 use crate::survey::Survey;
 use crate::watch::{Presence, Watch};
 
@@ -22,6 +23,17 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
             Presence::Down => node.up = false,
             Presence::Gone => (node.up, node.gone) = (false, true),
         }
+    }
+}
+
+/// Stands down the servers that work badly, and restores those that are well again.
+pub fn stand_down(cluster: &mut Cluster, watch: &Watch) {
+    let map = &cluster.map;
+    let metas = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta && node.up);
+    // A new leader must hear them all first, or it would restore a server for want of reports.
+    let reports: Option<Vec<_>> = metas.map(|(&id, _)| watch.last_heartbeat(id)).collect();
+    if let Some(reports) = reports {
+        cluster.map_mut().stood_down = BadLinks::reported(map, reports.into_iter()).stood_down(map);
     }
 }
 
@@ -97,6 +109,10 @@ pub fn narrate(before: &Cluster, after: &Cluster) {
             let (up, gone, draining) = (node.up, node.gone, node.draining);
             tracing::info!(server = node.name, up, gone, draining, "server changed");
         }
+    }
+    if before.map.stood_down != after.map.stood_down {
+        let servers = after.names(&Vec::from_iter(after.map.stood_down.clone()));
+        tracing::warn!(servers, "the servers that are stood down have changed");
     }
     for (shard, seats) in after.numbered() {
         if before.shards.get(usize::from(shard.0)).is_none_or(|was| was.members != seats.members) {

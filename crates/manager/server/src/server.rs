@@ -1,5 +1,6 @@
 //! A manager's process: one replica of the [`Manager`], and the calls that come for it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::vec::Drain;
 
@@ -45,8 +46,11 @@ pub async fn serve(
     let replicas = Arc::new(Replicas::start(config.id, platform, host));
     // Nobody can tell the managers whether they are new. If they only seem so, the servers find
     // out: see `Seen::formation`.
-    let members = managers.map(|manager| manager.id).collect();
-    replicas.place(GROUP, Placement { members, is_new: true });
+    let members: Vec<_> = managers.map(|manager| manager.id).collect();
+    let place = |stood_down| {
+        replicas.place(GROUP, Placement { members: members.clone(), stood_down, is_new: true });
+    };
+    place(BTreeSet::new());
     tracing::info!(address = config.address(), "serving");
 
     let called = replicas.clone();
@@ -61,9 +65,13 @@ pub async fn serve(
             (reply, Bytes::new())
         }
     });
+    let mut reporter = Reporter::new(&endpoint, &listener, config, None);
     let heartbeats = async {
-        let mut reporter = Reporter::new(&endpoint, config, None);
         loop {
+            // A leader that works badly could not log its own standing down, so each manager goes
+            // by its own probes.
+            let prober = reporter.prober();
+            place(if prober.is_cut_off() { [config.id].into() } else { prober.suspects() });
             let state =
                 replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
             reporter.report(space(), Report::Manager(state)).await;

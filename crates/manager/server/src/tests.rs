@@ -164,6 +164,7 @@ impl World {
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());
         let heartbeat = Heartbeat {
+            suspects: Default::default(),
             id: NodeId(id),
             profile: profile(id),
             seen: server.seen,

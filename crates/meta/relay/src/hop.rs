@@ -39,6 +39,10 @@ pub enum Hop {
     Leading(Vec<(ShardId, Term)>),
     /// The managers have not answered the sender for long.
     OutOfTouch,
+    /// The map of this epoch has the receiver stood down. A map may be too large to reach it.
+    StoodDown {
+        epoch: u64,
+    },
     /// With the time on the sender's clock. Answered with `Present`, which repeats it.
     RollCall(Duration),
     Present(Duration),

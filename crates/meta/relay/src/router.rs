@@ -123,6 +123,10 @@ pub struct Router<W> {
     /// Releases have no reply, so they count as load until the next tick.
     releases: usize,
     map: Option<(u64, Bytes)>,
+    /// According to `map`.
+    stood_down: BTreeSet<NodeId>,
+    /// It has been told so since the last tick.
+    is_stood_down: bool,
     fences: Arc<Fences>,
     touch: Touch,
     attendance: Attendance,
@@ -143,6 +147,8 @@ impl<W: Wires> Router<W> {
             heard: HashSet::default(),
             releases: 0,
             map: None,
+            stood_down: BTreeSet::new(),
+            is_stood_down: false,
             fences: Arc::default(),
             touch: Touch::default(),
             attendance: Attendance::default(),
@@ -267,6 +273,7 @@ impl<W: Wires> Router<W> {
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
             Hop::OutOfTouch => self.touch.hear_complaint(now, server),
+            Hop::StoodDown { epoch } => self.is_stood_down |= epoch >= self.epoch(),
             Hop::RollCall(called) if self.attendance.may_answer(now) => {
                 let wire = Wire::Accepted(server, lane);
                 self.pass(now, wire, Hop::Present(called), payload, Urgency::Now);
@@ -344,10 +351,26 @@ impl<W: Wires> Router<W> {
         if self.touch.is_lost(now) {
             self.tell_all(now, Hop::OutOfTouch);
         }
+        self.shed_clients(now);
         let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
             self.tell(session, FromRelay::Stranded);
         }
+    }
+
+    /// Reminds each server that is stood down of it and, if this is one, sends its clients away.
+    fn shed_clients(&mut self, now: Time) {
+        for server in self.stood_down.clone() {
+            let hop = Hop::StoodDown { epoch: self.epoch() };
+            self.pass(now, Wire::Dialled(server, Lane::Control), hop, Bytes::new(), Urgency::Now);
+        }
+        if std::mem::take(&mut self.is_stood_down) {
+            self.wires.tell_clients(|_| true, FromRelay::StoodDown);
+        }
+    }
+
+    fn epoch(&self) -> u64 {
+        self.map.as_ref().map_or(0, |(epoch, _)| *epoch)
     }
 
     /// Returns whether it was news.
@@ -355,6 +378,7 @@ impl<W: Wires> Router<W> {
         let is_news = self.map.as_ref().is_none_or(|(epoch, _)| map.epoch > *epoch);
         if is_news {
             self.map = Some((map.epoch, codec::encode(map).into()));
+            self.stood_down.clone_from(&map.stood_down);
             self.touch.set_map(map);
             self.attendance.set_map(map);
         }

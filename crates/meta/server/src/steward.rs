@@ -8,7 +8,7 @@ use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Sp
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Priority, Replicas, Status, Wait};
-use shoal_rpc::Endpoint;
+use shoal_rpc::{Endpoint, Listener};
 use shoal_session::{Edition, Gossip, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
@@ -37,6 +37,7 @@ pub struct Steward<'a, H> {
 impl<'a, H: Home> Steward<'a, H> {
     pub fn new(
         endpoint: &Endpoint,
+        listener: &Listener,
         config: &NodeConfig,
         host: &'a Host,
         replicas: &'a Replicas<Shard>,
@@ -49,7 +50,7 @@ impl<'a, H: Home> Steward<'a, H> {
             host,
             replicas,
             home,
-            reporter: Reporter::new(endpoint, config, formation),
+            reporter: Reporter::new(endpoint, listener, config, formation),
             gossip,
             kept,
             fences: Arc::default(),
@@ -133,9 +134,8 @@ impl<'a, H: Home> Steward<'a, H> {
             self.replicas.hear_of(group_of(shard), membership);
         }
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
-        self.host.peers.set(servers.clone().map(|(&id, node)| (id, node.address.as_str())));
-        let others = servers.filter(|(id, node)| **id != self.host.me && node.up);
-        self.uplink().set_detours(others.map(|(_, node)| &*node.address).collect());
+        self.host.peers.set(servers.map(|(&id, node)| (id, node.address.as_str())));
+        self.reporter.set_map(&map);
         self.shards = self.shards.max(map.shards.len() as u16);
         self.host.relay.set_map(map);
     }
@@ -145,8 +145,11 @@ impl<'a, H: Home> Steward<'a, H> {
         if born == 0 {
             self.shards = members.len() as u16;
         }
+        let is_stood_down =
+            |id: &NodeId| self.kept.as_ref().is_some_and(|kept| kept.map.stood_down.contains(id));
         for (shard, members) in (0..).zip(members) {
-            let placement = Placement { members, is_new: shard >= born };
+            let stood_down = members.iter().copied().filter(is_stood_down).collect();
+            let placement = Placement { members, stood_down, is_new: shard >= born };
             self.replicas.place(group_of(ShardId(shard)), placement);
         }
         self.vouched = vouched;

@@ -101,7 +101,8 @@ pub async fn serve(
     let mut tasks = JoinSet::new();
     let gossip = Gossip::new(&endpoint);
     tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
-    tasks.spawn(report(server.clone(), endpoint.clone(), config.clone(), gossip));
+    let reporter = Reporter::new(&endpoint, &listener, config, server.store.formation().await);
+    tasks.spawn(report(server.clone(), reporter, gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
     let shared = server.clone();
@@ -136,9 +137,8 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
 }
 
 /// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
-async fn report(server: Arc<Server>, endpoint: Endpoint, config: NodeConfig, gossip: Gossip) {
+async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
     let mut formation = server.store.formation().await;
-    let mut reporter = Reporter::new(&endpoint, &config, formation);
     let mut space = Space::default();
     loop {
         // A disk that has just died must not seem to have shrunk.

@@ -17,12 +17,14 @@ use crate::message::{Kind, Raft};
 impl Consensus {
     pub(super) fn handle_raft(&mut self, now: Time, from: NodeId, raft: Raft) {
         let is_free = now >= self.promised_until && self.leadership.is_none();
+        let is_overdue = now >= self.promised_until + timing::LAST_RESORT;
         let is_acceptable = match raft.kind {
             _ if !raft.is_well_formed() => false,
             Kind::Append => return self.handle_append(now, from, raft),
             Kind::AppendReply => {
                 raft.term != self.raft.term || raft.position.index <= self.last().index
             }
+            Kind::PreVote if self.is_stood_down(from) && !is_overdue => false,
             Kind::PreVote | Kind::Vote => is_free && self.reaches_floor(raft.position),
             Kind::HandoverVote => self.reaches_floor(raft.position),
             Kind::PreVoteReply | Kind::VoteReply => true,

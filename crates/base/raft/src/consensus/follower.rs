@@ -18,10 +18,15 @@ impl Consensus {
         self.everyone_has = everyone_has;
         let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
-        self.outbox.send(
-            from,
-            Body::Echo(Echo { term, sent, applied, has_space: !self.disk.is_short_of_space() }),
-        );
+        let echo = Echo {
+            term,
+            sent,
+            applied,
+            has_space: !self.disk.is_short_of_space(),
+            is_stood_down: self.is_stood_down(self.me),
+            is_leader_stood_down: self.is_stood_down(from),
+        };
+        self.outbox.send(from, Body::Echo(echo));
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {

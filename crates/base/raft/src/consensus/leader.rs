@@ -36,6 +36,9 @@ struct Follower {
     heard: Option<Time>,
     applied: Option<u64>,
     is_short_of_space: bool,
+    /// By its own word, or by the leader's placement.
+    is_stood_down: bool,
+    has_leader_stood_down: bool,
     caught_up_since: Option<Time>,
     snapshot: Option<Outgoing>,
     /// Where its last snapshot left it, and until when the log is kept from there.
@@ -178,12 +181,15 @@ impl Consensus {
     }
 
     pub(super) fn handle_echo(&mut self, now: Time, from: NodeId, echo: Echo) {
+        let is_stood_down = echo.is_stood_down || self.is_stood_down(from);
         let Some(follower) = self.follower(from, echo.term) else { return };
         follower.heard = Some(now);
         let sent = Time(echo.sent);
         if sent <= now && Some(sent) >= follower.confirmed {
             (follower.confirmed, follower.applied) = (Some(sent), echo.applied);
             follower.is_short_of_space = !echo.has_space;
+            follower.is_stood_down = is_stood_down;
+            follower.has_leader_stood_down = echo.is_leader_stood_down;
         }
         self.step(now, from, super::message(MessageType::MsgHeartbeatResponse, echo.term));
     }
@@ -255,14 +261,35 @@ impl Consensus {
         }
     }
 
-    /// Takes the next step towards the placement, or away from a disk that is stalled or filling.
+    /// Who should take over, if this leader is stood down by its own placement or by a quorum's.
+    fn relief(&self, now: Time, leadership: &Leadership) -> Option<NodeId> {
+        let voters = &self.applied.membership.voters;
+        let fit = leadership.followers.iter().filter(|(node, it)| {
+            voters.contains(node)
+                && it.is_answering(now)
+                && !it.is_stood_down
+                && !it.is_short_of_space
+        });
+        let is_quorum = |count| count >= quorum(voters.len());
+        let is_wanted_out = self.is_stood_down(self.me)
+            || is_quorum(fit.clone().filter(|(_, it)| it.has_leader_stood_down).count());
+        let (&successor, best) = fit.clone().max_by_key(|(_, it)| it.caught_up_since.is_some())?;
+        // Entries may never reach them. The handover then fails, and a quorum elects its own.
+        let can_go_on = best.caught_up_since.is_some() || is_quorum(fit.count());
+        (is_wanted_out && can_go_on).then_some(successor)
+    }
+
+    /// Takes the next step towards the placement, or away from a server that is stood down or
+    /// whose disk is stalled or filling.
     fn steer(&mut self, now: Time) {
         let Some(leadership) = self.leadership.as_ref().filter(|it| it.leaving_by.is_none()) else {
             return;
         };
         let membership = &self.applied.membership;
         let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space();
-        let step = if is_filling || self.is_stalled(now) {
+        let step = if let Some(successor) = self.relief(now, leadership) {
+            Some(Step::HandOver(successor))
+        } else if is_filling || self.is_stalled(now) {
             let fitter = leadership.followers_where(|follower| {
                 let is_ahead = follower.applied > Some(self.applied.position.index);
                 follower.caught_up_since.is_some()
@@ -283,6 +310,7 @@ impl Consensus {
             let steady = leadership.followers_where(|follower| {
                 !is_sending
                     && !follower.is_short_of_space
+                    && !follower.is_stood_down
                     && follower
                         .caught_up_since
                         .is_some_and(|since| now >= since + timing::PROBATION)

@@ -488,6 +488,10 @@ impl Consensus {
         }
     }
 
+    fn is_stood_down(&self, node: NodeId) -> bool {
+        self.placement.as_ref().is_some_and(|placement| placement.stood_down.contains(&node))
+    }
+
     fn is_stalled(&self, now: Time) -> bool {
         let backlog = now - self.backlogged_since.unwrap_or(now);
         self.raft.store().delay(now).max(backlog) >= timing::STALL

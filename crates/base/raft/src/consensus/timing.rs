@@ -19,6 +19,8 @@ pub const LEASE: Duration = millis(800);
 pub const PROMISE: Duration = millis(900);
 /// The silence after which a follower stands for election.
 pub const ELECTION: Range<Duration> = millis(1000)..millis(1500);
+/// How long the others have to elect one of their own, before a member that is stood down may win.
+pub const LAST_RESORT: Duration = ELECTION.end.saturating_mul(2);
 /// How soon a pre-vote is repeated. It disturbs nobody, so it can be soon.
 pub const CANVASS: Range<Duration> = millis(100)..millis(200);
 /// How long a leader goes on without a majority. Its heartbeats may still be arriving, and keeping

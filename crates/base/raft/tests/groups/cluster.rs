@@ -103,7 +103,7 @@ impl Cluster {
             garbling: 0.0,
             is_in_burst: |_| false,
             in_flight: Vec::new(),
-            placement: Placement { members: ids(members), is_new: true },
+            placement: Placement { members: ids(members), stood_down: [].into(), is_new: true },
             are_managers_away: false,
             last_move: Membership::default(),
             history: BTreeMap::new(),
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     pub fn place(&mut self, members: &[usize]) {
-        self.placement = Placement { members: ids(members), is_new: false };
+        self.placement = Placement { members: ids(members), stood_down: [].into(), is_new: false };
         for replica in self.nodes.iter_mut().filter_map(|node| node.replica.as_mut()) {
             replica.place(self.placement.clone());
         }
@@ -129,7 +129,7 @@ impl Cluster {
     /// Tells one node of another placement than the rest, until it restarts or all are told.
     pub fn misplace(&mut self, node: usize, members: &[usize]) {
         if let Some(replica) = &mut self.nodes[node].replica {
-            replica.place(Placement { members: ids(members), is_new: false });
+            replica.place(Placement { members: ids(members), stood_down: [].into(), is_new: false });
         }
     }
 

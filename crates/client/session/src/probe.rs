@@ -1,0 +1,133 @@
+//! Tries a server's links to its peers with something like work.
+//!
+//! A heartbeat is small and has a thread of its own, so it gets through where nothing else does. A
+//! probe is larger than a packet in both directions, and waits for the threads that serve requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::{NodeId, Time};
+use shoal_rpc::{Endpoint, Env, Lane, Listener, Remote, Target};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::suspicion::Suspicion;
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// More than a jumbo frame holds.
+static LOAD: [u8; 16 << 10] = [0; _];
+/// How many servers of a role are probed, unless any two of them have work together.
+const SAMPLE: usize = 8;
+/// Each probes its own role and those after it. So no manager is probed by hundreds.
+const ROLES: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
+
+/// Probes peers, and answers their probes, until it is dropped.
+pub struct Prober {
+    endpoint: Endpoint,
+    me: NodeId,
+    role: Role,
+    peers: Arc<Mutex<[Peers; ROLES.len()]>>,
+    _tasks: JoinSet<()>,
+}
+
+/// Those of one role.
+#[derive(Default)]
+struct Peers {
+    probes: BTreeMap<NodeId, Probe>,
+    suspicion: Suspicion,
+}
+
+struct Probe {
+    target: Target,
+    timing: Arc<Mutex<Timing>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct Timing {
+    last_took: Duration,
+    /// A probe that fails is sent again, and counts as one that is still on its way.
+    unanswered_since: Option<Time>,
+}
+
+impl Prober {
+    pub(crate) fn start(endpoint: &Endpoint, listener: &Listener, me: NodeId, role: Role) -> Self {
+        let (peers, mut tasks) = (Arc::default(), JoinSet::new());
+        let echo = |_, (), _| std::future::ready(((), Bytes::from_static(&LOAD)));
+        tasks.spawn(listener.open(Lane::Probe).serve(echo));
+        tasks.spawn(judge(endpoint.env().clone(), Arc::clone(&peers)));
+        Self { endpoint: endpoint.clone(), me, role, peers, _tasks: tasks }
+    }
+
+    pub(crate) fn set_map(&self, map: &ClusterMap) {
+        let mut peers = self.peers.lock();
+        for (role, Peers { probes, .. }) in
+            ROLES.into_iter().zip(&mut *peers).skip_while(|(role, _)| *role != self.role)
+        {
+            let wanted = self.choose(map, role);
+            probes.retain(|peer, probe| wanted.get(peer) == Some(&probe.target));
+            for (peer, target) in wanted {
+                probes.entry(peer).or_insert_with(|| Probe::start(&self.endpoint, target));
+            }
+        }
+    }
+
+    /// The peers whose probes have been late or lost for seconds.
+    pub fn suspects(&self) -> BTreeSet<NodeId> {
+        self.peers.lock().iter().flat_map(|peers| peers.suspicion.suspects()).collect()
+    }
+
+    /// Whether it suspects all that it probes of some role.
+    pub fn is_cut_off(&self) -> bool {
+        self.peers.lock().iter().any(|peers| peers.suspicion.suspects_all())
+    }
+
+    /// Successive servers take successive samples, so that together they cover the role.
+    fn choose(&self, map: &ClusterMap, role: Role) -> BTreeMap<NodeId, Target> {
+        let others =
+            map.nodes.iter().filter(|(id, node)| **id != self.me && node.role == role && !node.gone);
+        let count = others.clone().count();
+        let wanted = if [self.role, role] == [Role::Meta; 2] { count } else { count.min(SAMPLE) };
+        let first = (self.me.0 as usize * SAMPLE).checked_rem(count).unwrap_or(0);
+        let chosen = others.cycle().skip(first).take(wanted);
+        chosen.map(|(&id, node)| (id, Target::node(id, &node.address))).collect()
+    }
+}
+
+async fn judge(env: Env, peers: Arc<Mutex<[Peers; ROLES.len()]>>) {
+    loop {
+        sleep(PERIOD).await;
+        for Peers { probes, suspicion } in &mut *peers.lock() {
+            let delays = probes.iter().map(|(&peer, probe)| (peer, probe.delay(env.now())));
+            suspicion.note_round(&delays.collect());
+        }
+    }
+}
+
+impl Probe {
+    fn start(endpoint: &Endpoint, target: Target) -> Self {
+        let remote = Remote::<(), ()>::new(endpoint, target.clone(), Lane::Probe);
+        let (env, timing) = (endpoint.env().clone(), Arc::<Mutex<Timing>>::default());
+        let shared = timing.clone();
+        let task = tokio::spawn(async move {
+            loop {
+                let since = *shared.lock().unanswered_since.get_or_insert(env.now());
+                if remote.call(&(), Bytes::from_static(&LOAD)).await.is_ok() {
+                    *shared.lock() = Timing { last_took: env.now() - since, unanswered_since: None };
+                }
+                sleep(PERIOD).await;
+            }
+        });
+        Self { target, timing, _task: AbortOnDropHandle::new(task) }
+    }
+
+    fn delay(&self, now: Time) -> Duration {
+        let timing = self.timing.lock();
+        timing.last_took.max(now - timing.unanswered_since.unwrap_or(now))
+    }
+}
