@@ -101,6 +101,15 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Links are cut, lose large packets or lose 30% of all, and disks fail: each for 25 s.
+    PartialFaults {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 21)]
+        count: usize,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// One of eight metadata servers dies silently in mid-checkpoint, and some writers with it.
     RecoveryStorm {
         #[command(flatten)]
@@ -287,6 +296,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::RecoveryStorm { stage, clients, ranks, limits } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }, limits.slack))
+        }
+        Check::PartialFaults { stage, count, seed } => {
+            stage.play(|dir| scenario::partial_faults(dir, count, seed))
         }
         Check::Rush { stage, clients, meta, object } => {
             stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))

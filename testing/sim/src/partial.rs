@@ -3,7 +3,10 @@
 //! Each fault leaves a quorum and a path. So no call may fail or take over [`RESUME_LIMIT`], a new
 //! client must be able to mount, and the status must name the servers.
 
-use std::cell::RefCell;
+#[cfg(test)]
+mod stories;
+
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -22,17 +25,17 @@ const LASTS: Millis = 45_000;
 const ROLES: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
 
 /// A fault between a server and some other hosts, or of its disk.
-pub struct PartialFault {
-    pub kind: Fault,
-    pub server: Host,
-    pub others: Vec<Host>,
-    pub direction: Direction,
+struct PartialFault {
+    kind: Fault,
+    server: Host,
+    others: Vec<Host>,
+    direction: Direction,
     /// Of the packets that pass [`Fault::LargePacketLoss`].
-    pub most_bytes: usize,
+    most_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
+enum Direction {
     Out,
     In,
     Both,
@@ -72,7 +75,7 @@ impl PartialFault {
     }
 
     /// Strikes, and undoes the fault only once its time is up.
-    pub fn endure(&self, cluster: &mut Cluster) -> Result<(), Failure> {
+    fn endure(&self, cluster: &mut Cluster) -> Result<(), Failure> {
         cluster.workload.set_lull(false);
         cluster.world.run_for(2000);
         let (fault, began) = (self.describe(cluster), cluster.world.now());
@@ -81,16 +84,20 @@ impl PartialFault {
         let delay = cluster.world.rng.u64(..5000);
         cluster.world.run_for(delay);
         let newcomer = cluster.world.add_host("newcomer".into());
-        cluster.start(newcomer);
+        let mounted = Rc::new(Cell::new(false));
+        let sender = mounted.clone();
+        cluster.start_client(newcomer, async move |_client| {
+            sender.set(true);
+            std::future::pending().await
+        });
         cluster.world.run_for(RESUME_LIMIT);
-        let history = cluster.workload.history.clone();
-        let has_mounted = history.borrow().calls.iter().any(|call| call.host == newcomer);
+        let has_mounted = mounted.get();
         cluster.workload.set_lull(true);
         let problems = ask_for_problems(cluster);
         cluster.world.run_for((began + LASTS).saturating_sub(cluster.world.now()));
         self.set(cluster, false);
 
-        let (history, now) = (history.borrow(), cluster.world.now());
+        let (history, now) = (cluster.workload.history.borrow(), cluster.world.now());
         let hindered = history.calls.iter().find(|call| {
             let has_failed = call.ended.is_some() && call.outcome.is_none();
             has_failed || call.ended.unwrap_or(now) - call.began > RESUME_LIMIT
@@ -105,7 +112,7 @@ impl PartialFault {
         }
     }
 
-    pub fn set(&self, cluster: &Cluster, is_on: bool) {
+    fn set(&self, cluster: &Cluster, is_on: bool) {
         let outward = self.others.iter().map(|&other| (self.server, other));
         let inward = outward.clone().map(|(server, other)| (other, server));
         let links = (outward.filter(|_| self.direction != Direction::In))

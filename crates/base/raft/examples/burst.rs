@@ -89,7 +89,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let platform = Arc::new(Native::open(folder.as_ref(), "burst", NodeId(1))?);
     let replicas = Replicas::start(NodeId(1), platform, Acknowledge(sender));
     for group in GROUPS {
-        replicas.place(group, Placement { members: vec![NodeId(1)], stood_down: [].into(), is_new: true });
+        replicas.place(
+            group,
+            Placement { members: vec![NodeId(1)], stood_down: [].into(), is_new: true },
+        );
     }
     while replicas.statuses().iter().filter(|status| status.is_leading).count() < GROUPS.len() {
         std::thread::sleep(Duration::from_millis(1));

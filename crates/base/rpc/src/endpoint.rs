@@ -68,7 +68,8 @@ impl Lane {
             | Self::Control
             | Self::Forward
             | Self::Bulk
-            | Self::Gossip | Self::Probe => {
+            | Self::Gossip
+            | Self::Probe => {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),

@@ -89,8 +89,10 @@ impl Prober {
 
     /// Successive servers take successive samples, so that together they cover the role.
     fn choose(&self, map: &ClusterMap, role: Role) -> BTreeMap<NodeId, Target> {
-        let others =
-            map.nodes.iter().filter(|(id, node)| **id != self.me && node.role == role && !node.gone);
+        let others = map
+            .nodes
+            .iter()
+            .filter(|(id, node)| **id != self.me && node.role == role && !node.gone);
         let count = others.clone().count();
         let wanted = if [self.role, role] == [Role::Meta; 2] { count } else { count.min(SAMPLE) };
         let first = (self.me.0 as usize * SAMPLE).checked_rem(count).unwrap_or(0);
@@ -118,7 +120,8 @@ impl Probe {
             loop {
                 let since = *shared.lock().unanswered_since.get_or_insert(env.now());
                 if remote.call(&(), Bytes::from_static(&LOAD)).await.is_ok() {
-                    *shared.lock() = Timing { last_took: env.now() - since, unanswered_since: None };
+                    *shared.lock() =
+                        Timing { last_took: env.now() - since, unanswered_since: None };
                 }
                 sleep(PERIOD).await;
             }

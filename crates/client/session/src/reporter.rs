@@ -31,7 +31,12 @@ pub struct Reporter {
 
 impl Reporter {
     /// `formation` is that of the file system which the server's disk is from, if it is known.
-    pub fn new(endpoint: &Endpoint, listener: &Listener, config: &NodeConfig, formation: Option<u64>) -> Self {
+    pub fn new(
+        endpoint: &Endpoint,
+        listener: &Listener,
+        config: &NodeConfig,
+        formation: Option<u64>,
+    ) -> Self {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
             uplink: Uplink::new(endpoint, &config.managers),

@@ -117,7 +117,8 @@ pub fn rightful_relay(session: SessionId, map: &ClusterMap) -> Option<NodeId> {
 /// Any relay but `lost`, by chance, so that its sessions scatter. With no other, `lost` again.
 pub fn other_relay(map: &ClusterMap, lost: Option<NodeId>, chance: u64) -> Option<NodeId> {
     let metas = map.nodes.iter().filter(|(id, node)| node.role == Role::Meta && Some(**id) != lost);
-    let (likely, unlikely): (Vec<_>, Vec<_>) = metas.partition(|&(&id, node)| map.is_fit(id) && node.stays());
+    let (likely, unlikely): (Vec<_>, Vec<_>) =
+        metas.partition(|&(&id, node)| map.is_fit(id) && node.stays());
     let candidates = if likely.is_empty() { unlikely } else { likely };
     let turn = chance.checked_rem(candidates.len() as u64);
     turn.map(|turn| *candidates[turn as usize].0).or(lost)

@@ -11,7 +11,7 @@ use shoal_rpc::PATIENCE;
 
 /// No probe is late for taking less. A packet that is lost costs more: TCP waits 200 ms at least.
 const LEAST_DELAY: Duration = Duration::from_millis(150);
-/// A probe is late if it takes this many times the median, or as long as a connection is given.
+/// A probe is late if it takes this many times the usual, or as long as a connection is given.
 const SLOW_FACTOR: u32 = 4;
 /// How many rounds are remembered. A suspect is cleared once none of them was late.
 const WINDOW: u32 = 10;
@@ -31,8 +31,9 @@ impl Suspicion {
     pub fn note_round(&mut self, delays: &BTreeMap<NodeId, Duration>) {
         let mut sorted: Vec<_> = delays.values().copied().collect();
         sorted.sort_unstable();
-        let median = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let limit = (SLOW_FACTOR * median).clamp(LEAST_DELAY, PATIENCE);
+        // The lower quartile, since loss on this server's own side delays half of all probes.
+        let usual = sorted.get(sorted.len() / 4).copied().unwrap_or_default();
+        let limit = (SLOW_FACTOR * usual).clamp(LEAST_DELAY, PATIENCE);
 
         self.rounds.retain(|peer, _| delays.contains_key(peer));
         for (&peer, &delay) in delays {

@@ -50,7 +50,8 @@ pub async fn serve(
     tracing::info!(address = config.address(), "serving");
 
     let gossip = Gossip::new(&endpoint);
-    let steward = Steward::new(&endpoint, &listener, config, &host, &replicas, home, gossip.clone());
+    let steward =
+        Steward::new(&endpoint, &listener, config, &host, &replicas, home, gossip.clone());
     let deputy = Deputy::new(&endpoint, steward.uplink().clone(), gossip.clone());
     let (calls, maps) =
         (deputy.serve(listener.open(Lane::Deputy)), gossip.serve(listener.open(Lane::Gossip)));

@@ -86,17 +86,26 @@ fn list(directory: &Path, files: &mut Vec<(PathBuf, u64)>) {
     }
 }
 
-/// Holds up each of a process's syncs, reads and writes of files.
+/// Holds up or fails each of a process's syncs, reads and writes of files.
 pub struct Brake(Child);
 
 impl Brake {
     pub fn apply(pid: u32, sync_ms: u32) -> Result<Self, Error> {
+        let delay = |millis| format!("delay_enter={millis}ms");
+        Self::inject(pid, &delay(sync_ms), &delay(sync_ms / 20))
+    }
+
+    pub fn fail(pid: u32) -> Result<Self, Error> {
+        Self::inject(pid, "error=EIO", "error=EIO")
+    }
+
+    fn inject(pid: u32, into_syncs: &str, into_transfers: &str) -> Result<Self, Error> {
         let (syncs, transfers) = ("fsync,fdatasync,syncfs", "pread64,pwrite64,preadv,pwritev");
         let mut strace = Command::new("strace");
         strace.args(["-f", "-qq", "-o", "/dev/null", "-p", &pid.to_string()]);
         strace.arg(format!("--trace={syncs},{transfers}"));
-        strace.arg(format!("--inject={syncs}:delay_enter={sync_ms}ms"));
-        strace.arg(format!("--inject={transfers}:delay_enter={}ms", sync_ms / 20));
+        strace.arg(format!("--inject={syncs}:{into_syncs}"));
+        strace.arg(format!("--inject={transfers}:{into_transfers}"));
         Ok(Self(strace.stdin(Stdio::null()).spawn()?))
     }
 

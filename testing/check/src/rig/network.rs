@@ -20,12 +20,36 @@ pub enum Direction {
     Outward,
 }
 
+/// Which packets are dropped.
+#[derive(Clone, Copy, Debug)]
+pub enum Packets {
+    All,
+    /// In bytes.
+    LargerThan(u32),
+    /// So many in a hundred, by chance.
+    Percent(u8),
+}
+
 /// A partition in force: one table of rules, so that it can be healed by itself.
 pub struct Cut(String);
 
 impl Cut {
     /// Parts `victim` from `others`, or from everyone if there are none.
     pub fn make(victim: IpAddr, others: &[IpAddr], direction: Direction) -> Result<Self, Error> {
+        Self::of(Packets::All, victim, others, direction)
+    }
+
+    pub fn of(
+        packets: Packets,
+        victim: IpAddr,
+        others: &[IpAddr],
+        direction: Direction,
+    ) -> Result<Self, Error> {
+        let only = match packets {
+            Packets::All => String::new(),
+            Packets::LargerThan(bytes) => format!("meta length > {bytes}"),
+            Packets::Percent(percent) => format!("numgen random mod 100 < {percent}"),
+        };
         let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
         let others = match others {
             [] => format!("!= {victim}"),
@@ -36,10 +60,10 @@ impl Cut {
         };
         let mut rules = String::from("type filter hook input priority 0;");
         if direction != Direction::Outward {
-            rules += &format!(" ip daddr {victim} ip saddr {others} drop;");
+            rules += &format!(" ip daddr {victim} ip saddr {others} {only} drop;");
         }
         if direction != Direction::Inward {
-            rules += &format!(" ip saddr {victim} ip daddr {others} drop;");
+            rules += &format!(" ip saddr {victim} ip daddr {others} {only} drop;");
         }
         run(Command::new("nft").arg(format!("table ip {table} {{ chain input {{ {rules} }}; }}")))?;
         Ok(Self(table))

@@ -230,7 +230,9 @@ impl Network {
                 state.digest = xxh3_64_with_seed(&segment, state.digest ^ now);
                 pipe.arrived.push_back(segment);
             }
-            state.arrivals.extend(pipe.in_flight.front().map(|(due, _)| (*due.max(&(now + 1)), id)));
+            state
+                .arrivals
+                .extend(pipe.in_flight.front().map(|(due, _)| (*due.max(&(now + 1)), id)));
             pipe.reader.take().into_iter().for_each(Waker::wake);
             receivers.push(pipe.to);
         }

@@ -129,7 +129,11 @@ impl Cluster {
     /// Tells one node of another placement than the rest, until it restarts or all are told.
     pub fn misplace(&mut self, node: usize, members: &[usize]) {
         if let Some(replica) = &mut self.nodes[node].replica {
-            replica.place(Placement { members: ids(members), stood_down: [].into(), is_new: false });
+            replica.place(Placement {
+                members: ids(members),
+                stood_down: [].into(),
+                is_new: false,
+            });
         }
     }
 

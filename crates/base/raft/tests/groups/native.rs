@@ -113,8 +113,11 @@ impl Rig {
     }
 
     fn lead_from(&self, leader: usize, is_new: bool) {
-        let placement =
-            Placement { members: ids(&[leader, (leader + 1) % 3, (leader + 2) % 3]), stood_down: [].into(), is_new };
+        let placement = Placement {
+            members: ids(&[leader, (leader + 1) % 3, (leader + 2) % 3]),
+            stood_down: [].into(),
+            is_new,
+        };
         (0..3).for_each(|node| self.with(node, |it| it.place(GROUP, placement.clone())));
         let status = || self.with(leader, Replicas::statuses).pop();
         eventually(|| status().filter(|it| it.is_leading && it.caught_up.len() == 3));

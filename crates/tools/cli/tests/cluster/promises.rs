@@ -93,6 +93,11 @@ fn no_call_waits_for_managers_that_died_with_a_map_half_given_out() {
 }
 
 #[test]
+fn work_goes_on_while_a_link_or_a_disk_half_works() {
+    check("partial-faults --count 4");
+}
+
+#[test]
 fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
     check("rush --clients 400 --meta 3 --object 6");
 }
