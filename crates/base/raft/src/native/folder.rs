@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,6 +22,8 @@ const FORMAT: u32 = 4;
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";
 const MOST_RESERVED_BYTES: u64 = 128 << 20;
+/// Written to find out whether a disk that has failed works again.
+const TRIAL: &str = "trial";
 /// Holds the last damaged log and table, for whoever wants to know what happened.
 const DAMAGED: &str = "damaged";
 
@@ -118,13 +121,25 @@ impl Folder {
     /// Starts this program again, in this process. Whoever was reading cannot be told that it
     /// failed, so nothing may go on.
     pub fn restart(&self, reason: impl Display) -> ! {
-        tracing::error!(%reason, folder = %self.dir.path().display(), "cannot read; restarting");
+        tracing::error!(%reason, folder = %self.dir.path().display(), "the disk has failed; restarting");
         // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
         unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
         let mut arguments = std::env::args_os();
         let name = arguments.next().unwrap_or_default();
         let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
         panic!("cannot restart: {error}");
+    }
+
+    /// Not before then, since it could not open its files, and would stop for good.
+    pub fn restart_once_writable(&self, reason: impl Display) -> ! {
+        let try_disk = || {
+            let file = File::create(self.dir.path().join(TRIAL))?;
+            file.write_all_at(&[0], 0).and_then(|()| file.sync_all())
+        };
+        while let Err(error) = try_disk() {
+            self.wait_for_space(error);
+        }
+        self.restart(reason)
     }
 
     /// Waits a moment for a disk that has refused a write, having freed what can be freed.

@@ -154,7 +154,11 @@ impl SharedTable {
         loop {
             let mut batch = WriteBatch::with_capacity_bytes(bytes);
             fill(&mut batch);
-            if self.succeeded(self.db.write_opt(batch, &options)) {
+            let result = self.db.write_opt(batch, &options);
+            if let Some(error) = result.as_ref().err().filter(|error| is_lasting(error)) {
+                self.folder.restart_once_writable(error);
+            }
+            if self.succeeded(result) {
                 return;
             }
             self.folder.wait_for_space("the table is stalled");
@@ -178,6 +182,12 @@ impl SharedTable {
             _ => self.folder.restart(error),
         })
     }
+}
+
+/// RocksDB gets over a full disk by itself. After any other failure to write it refuses all writes
+/// until it is opened again.
+fn is_lasting(error: &rocksdb::Error) -> bool {
+    error.kind() == ErrorKind::IOError && !error.as_ref().contains("No space left")
 }
 
 self_cell::self_cell! {
