@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use shoal_sim::{FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS, Summary};
+use shoal_sim::{
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS, Summary,
+};
 
 // Each is run once, for its own test and for that of the marks.
 static PLAIN: LazyLock<Summary> = LazyLock::new(|| pass(0..120));
@@ -50,6 +52,12 @@ fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() {
 fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
     let total = &*JOB;
     assert!(total.checkpointed > 20_000, "it did too little: {total:?}");
+}
+
+#[test]
+fn work_goes_on_while_a_partial_fault_lasts() {
+    let total = pass(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + 40);
+    assert!(total.changes > 5000 && total.faults.len() == 4, "it did too little: {total:?}");
 }
 
 #[test]
