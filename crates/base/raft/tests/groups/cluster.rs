@@ -141,6 +141,15 @@ impl Cluster {
         Time(self.now.mul_f64(self.nodes[node].clock_rate))
     }
 
+    /// Tells only the `informed`, until they restart or all are placed again.
+    pub fn stand_down(&mut self, node: usize, informed: &[usize]) {
+        let placement =
+            Placement { stood_down: [NodeId(node as u32)].into(), ..self.placement.clone() };
+        for &node in informed {
+            self.nodes[node].replica.iter_mut().for_each(|it| it.place(placement.clone()));
+        }
+    }
+
     pub fn is_up(&self, node: usize) -> bool {
         self.nodes[node].replica.is_some()
     }

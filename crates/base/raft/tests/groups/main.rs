@@ -9,4 +9,5 @@ mod ledger;
 mod moves;
 mod native;
 mod seeded;
+mod standing_down;
 mod stories;

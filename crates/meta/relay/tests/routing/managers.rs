@@ -1,8 +1,10 @@
-//! Sessions, while the managers are slow.
+//! Sessions, while the managers are slow, or have stood a relay down.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_config::RoutePolicy;
+use shoal_proto::NodeId;
 use shoal_proto::manager::Request;
 use tokio::time::{Instant, sleep};
 
@@ -34,4 +36,19 @@ async fn a_session_with_no_relay_waits_its_turn_at_a_crowded_manager() {
     (0..SERVERS).for_each(|server| world.net.cut(ip(CLIENTS), Some(ip(server))));
     sleep(Duration::from_secs(25)).await;
     assert!(world.manager.lock().heard[&session.id()].elapsed() < Duration::from_secs(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_is_stood_down_sends_its_sessions_away_though_the_map_does_not_reach_it() {
+    let world = World::start().await;
+    let _session = world.open(RoutePolicy::Relay).await;
+    assert_eq!(world.clients_of(0), 1);
+    {
+        let manager = &mut *world.manager.lock();
+        let map = Arc::make_mut(&mut manager.map);
+        (manager.deaf_to, map.epoch, map.stood_down) = (Some(0), map.epoch + 1, [NodeId(0)].into());
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(world.clients_of(0), 0);
+    assert_eq!((1..SERVERS).map(|server| world.clients_of(server)).sum::<usize>(), 1);
 }

@@ -155,6 +155,10 @@ impl World {
         delivery
     }
 
+    pub fn clients_of(&self, server: u8) -> usize {
+        self.relays[usize::from(server)].clients()
+    }
+
     pub fn packets_from_servers(&self) -> u64 {
         (0..SERVERS).map(|host| self.net.packets_from(ip(host))).sum()
     }
