@@ -54,7 +54,9 @@ relearn. A limit of a third keeps trouble that is everyone's from moving anythin
   slow, the median with them, and the status named nobody (2 seeds of 200). The lower quartile is prompt under loss, and slow under load.
 - We took a disk that returns errors to be handled already, as a stalled one. It was, while it lasted. But on real processes the server was still
   "catching up" three minutes after its disk was well: after any failed write but for lack of space, RocksDB refuses all writes until it is
-  opened again. The server now restarts itself once the disk takes a synced write. The simulator has no RocksDB, and could not have found it.
+  opened again. The simulator has no RocksDB, and could not have found it.
+- The first cure waited for the disk, and then restarted. But a leader's thread that waits is spoken for by the heartbeat thread, for 10 s, and
+  one run had a stall of 12.7 s. In the next, raft-engine panicked at a failed sync. So now any such failure restarts the server at once, and it waits for its disk before it listens.
 - The simulator's new client at first ran the whole workload. With eight changes stalled at once, the search for a linearization took over a minute
   in some seeds. It now only mounts.
 

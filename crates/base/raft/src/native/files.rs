@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::burst::Burst;
+use super::folder::restart;
 
 /// The file being written and those just before it, which a slow follower may still need.
 const CACHED_FILES: usize = 3;
@@ -99,7 +100,8 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        // The kernel may have dropped the pages, so a second try could succeed and save nothing.
+        self.0.sync_data().or_else(|error| restart(error))
     }
 }
 

@@ -66,6 +66,7 @@ impl Folder {
     pub fn open(path: &Path, cluster: &str, server: NodeId) -> Result<Self, OpenError> {
         let dir = DataDir::claim(path, &Stamp { cluster: cluster.into(), server, format: FORMAT })?;
         let folder = Self { dir, is_short_of_space: false.into() };
+        folder.await_repair();
         folder.check_space();
         if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
             folder.set_aside(Part::Log, "it does not say whose it is")?;
@@ -115,31 +116,22 @@ impl Folder {
     /// Restarts, to come back without the part.
     pub fn condemn(&self, part: Part, reason: impl Display) -> ! {
         let _ = fs::write(self.sentence(part), reason.to_string());
-        self.restart(reason)
+        restart(reason)
     }
 
-    /// Starts this program again, in this process. Whoever was reading cannot be told that it
-    /// failed, so nothing may go on.
-    pub fn restart(&self, reason: impl Display) -> ! {
-        tracing::error!(%reason, folder = %self.dir.path().display(), "the disk has failed; restarting");
-        // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
-        unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
-        let mut arguments = std::env::args_os();
-        let name = arguments.next().unwrap_or_default();
-        let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
-        panic!("cannot restart: {error}");
-    }
-
-    /// Not before then, since it could not open its files, and would stop for good.
-    pub fn restart_once_writable(&self, reason: impl Display) -> ! {
-        let try_disk = || {
+    /// Returns once the disk does not fail a synced write. A server that has restarted for such a
+    /// failure is as good as dead meanwhile, and needs no operator afterwards.
+    fn await_repair(&self) {
+        let try_write = || {
             let file = File::create(self.dir.path().join(TRIAL))?;
             file.write_all_at(&[0], 0).and_then(|()| file.sync_all())
         };
-        while let Err(error) = try_disk() {
-            self.wait_for_space(error);
+        while let Some(error) = try_write().err().filter(|it| it.raw_os_error() == Some(libc::EIO))
+        {
+            tracing::error!(%error, "the disk fails writes; waiting for it");
+            std::thread::sleep(Duration::from_secs(1));
         }
-        self.restart(reason)
+        let _ = fs::remove_file(self.dir.path().join(TRIAL));
     }
 
     /// Waits a moment for a disk that has refused a write, having freed what can be freed.
@@ -179,6 +171,18 @@ impl Folder {
             tracing::warn!(free, is_short, "the disk's free space has crossed the reserve");
         }
     }
+}
+
+/// Starts this program again, in this process. Whoever was using the disk cannot be told that it
+/// failed, so nothing may go on.
+pub fn restart(reason: impl Display) -> ! {
+    tracing::error!(%reason, "the disk has failed; restarting");
+    // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
+    unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+    panic!("cannot restart: {error}");
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {

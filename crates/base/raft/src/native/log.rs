@@ -16,7 +16,7 @@ use shoal_proto::codec;
 
 use super::burst::Burst;
 use super::files::LogFiles;
-use super::folder::{Folder, OpenError, Part};
+use super::folder::{Folder, OpenError, Part, restart};
 
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
@@ -187,7 +187,7 @@ impl Log for GroupLog {
         match engine.fetch_entries_to::<ByIndex>(group, range.start, end, Some(bytes), &mut entries)
         {
             Ok(1..) => entries,
-            Err(Error::Io(error)) if error.raw_os_error().is_some() => folder.restart(error),
+            Err(Error::Io(error)) if error.raw_os_error().is_some() => restart(error),
             outcome => {
                 folder.condemn(Part::Log, format_args!("entries {range:?} of {group}: {outcome:?}"))
             }

@@ -22,7 +22,7 @@ use shoal_proto::codec;
 use shoal_state_machine::{Read, Store, Visitor};
 
 use super::burst::Burst;
-use super::folder::{Folder, OpenError, Part};
+use super::folder::{Folder, OpenError, Part, restart};
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
 use super::tuning::{BlobCollector, options};
@@ -156,7 +156,7 @@ impl SharedTable {
             fill(&mut batch);
             let result = self.db.write_opt(batch, &options);
             if let Some(error) = result.as_ref().err().filter(|error| is_lasting(error)) {
-                self.folder.restart_once_writable(error);
+                restart(error);
             }
             if self.succeeded(result) {
                 return;
@@ -179,7 +179,7 @@ impl SharedTable {
     fn trust<T>(&self, read: Result<T, rocksdb::Error>) -> T {
         read.unwrap_or_else(|error| match error.kind() {
             ErrorKind::Corruption => self.folder.condemn(Part::Table, error),
-            _ => self.folder.restart(error),
+            _ => restart(error),
         })
     }
 }
