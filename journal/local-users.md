@@ -72,6 +72,9 @@ the socket that holds it, pays for the last close. So a message is peeked at fir
 does nothing else. An attacker can stall that thread; the slots then run out, and preloaded programs go through the kernel.
 A thread for each user would have spared them that, but whoever turns a user's surplus connection away must still close it.
 
+Under Linux 6.1 in an emulator, 8 sockets that each linger for 15 s were passed, and root's longest call took 3.1 s. We have no run
+without them to tell how much of that is the emulator's.
+
 ## Listings
 
 A stream held two rounds of decoded names with their attributes, which the mount never looked at, and a window of copies. It now

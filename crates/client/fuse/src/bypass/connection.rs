@@ -139,6 +139,8 @@ mod tests {
         let slot = slots.clone().try_acquire_owned().unwrap();
         let connection = Connection::new(register(ours).unwrap(), slot);
         assert!(connection.receive(&mut [0; 8]).await.is_err());
+        let unread = rustix::io::ioctl_fionread(&connection.socket);
+        assert_eq!(unread, Ok(1), "to take the message is to close its descriptor");
         Closer::start().unwrap().close(connection);
         assert_eq!(net::recv(&theirs, &mut [0; 8], RecvFlags::empty()), Ok((0, 0)));
         assert_eq!(slots.available_permits(), 0, "the close is still under way");

@@ -348,18 +348,18 @@ fn begun_stream(dir: &Path) -> io::Result<fs::ReadDir> {
 fn a_users_directory_streams_are_bounded_and_leave_room_for_others() {
     let cluster = cluster!(mounts: 1);
     let dir = filled_directory(&cluster, 20_000);
-    let _daemon = remount(&cluster, "listing_memory=4");
+    let _daemon = remount(&cluster, "listing_memory=2");
     let hoard = as_user(USER, || {
         // Streams of one state share its names.
-        let mut hoard = Vec::from_iter((0..100).map(|_| begun_stream(&dir).unwrap()));
-        let refusal = (0..1000).find_map(|number| {
+        let mut hoard = Vec::from_iter((0..20).map(|_| begun_stream(&dir).unwrap()));
+        let refusal = (0..200).find_map(|number| {
             File::create(dir.join(format!("a{number}"))).unwrap();
             begun_stream(&dir).map(|stream| hoard.push(stream)).err()
         });
         assert_eq!(refusal.unwrap().raw_os_error(), Some(libc::ENOMEM));
         hoard
     });
-    let names = 20_000 + hoard.len() - 100 + 1;
+    let names = 20_000 + hoard.len() - 20 + 1;
     let count = || fs::read_dir(&dir).unwrap().map(Result::unwrap).count();
     assert_eq!((count(), as_user(STRANGER, count)), (names, names));
 
