@@ -30,6 +30,8 @@ use crate::{Error, Promise, Verdict};
 /// How soon after its writer's eviction an orphan must be gone.
 pub const COLLECTION_LIMIT: Duration = Duration::from_secs(120);
 const HEALING_LIMIT: Duration = Duration::from_secs(180);
+/// What a server logs of a replica that has come to other contents from the same log.
+const DIVERGENCE: &str = "its table differs from ours";
 
 pub struct Rig {
     pub cluster: Cluster,
@@ -279,6 +281,13 @@ impl Rig {
     /// Leaves the logs and the history, and gives back the space of the rest.
     pub fn finish(self) -> Result<Verdict, Error> {
         self.cluster.down()?;
+        // Clients see only the leader's copy. A log outlasts the restarts that reset a metric.
+        for node in self.servers() {
+            let log = self.cluster.log_tail(node, usize::MAX);
+            if let Some(line) = log.lines().find(|line| line.contains(DIVERGENCE)) {
+                self.require(Promise::Durable, false, format!("{}: {line}", node.name));
+            }
+        }
         self.servers().try_for_each(|node| Disk(node.place.path()).empty())?;
         let mut verdict = self.verdict.into_inner();
         verdict.count_faults(&self.disturbances.lock());
