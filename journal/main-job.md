@@ -44,11 +44,18 @@ The relays' limits are not shrunk, and storms, gates and passes are not marked: 
 
 ## Assertions
 
-Nine invariants that comments stated are now asserted. One of the comments was false. "The steps of a prepared transaction can still be taken when
+Ten invariants are now asserted, and one that a comment stated was false. "The steps of a prepared transaction can still be taken when
 the commit comes" held in 320 seeds, and failed in the fuzzer's seed 1844: a transaction expected an inode that had no name left, and it was reaped
 meanwhile, since reaping takes no claim. A step that only expects does no harm by that, so the assertion leaves that one case out. It would catch the
 dangerous neighbour, a step that *writes* such an inode. It and one other cost a read for each step, and are in debug builds only.
 
-## Planted bugs
+## What it found
 
-PLANTED
+No bug in the file system: at 77d4bbb, 600 seeds of the job passed, with 286,615 files closed. So did 400 plain seeds and 150 strained ones, under the stricter judge.
+
+The simulator catches all 14 planted bugs that it is meant to, two of them new. A queued commit that is never let in shows in the job's third seed.
+The other was to be a split that does not wait for the creates in the log, and it ran for nine minutes of CPU uncaught. It was no bug: the
+split's record checks the directory's version, so the wait only saves an attempt. With that check gone too, the fifth seed finds a rank's file missing.
+
+Read the reason for a catch. Two were first "caught" by seeds that failed for an unrelated fault of that commit, an audit of objects that rested too long
+(cured in 9f0b9b5). One of them was that split. The other, answering without a lease, takes until seed 658 to show for what it is.
