@@ -41,7 +41,7 @@ async fn create(client: &Client, number: u32) {
 }
 
 async fn committed_size(client: &Client, file: FileId) -> u64 {
-    let query = Query::Inode { file, intent: Intent::Walk };
+    let query = Query::Inode { file, intent: Intent::Walk, silent: Vec::new() };
     let answer = client.query(file.shard(), &Caller::root(), query).await;
     let Ok(Answer::Node(node)) = answer else { panic!("{answer:?}") };
     node.attr.size

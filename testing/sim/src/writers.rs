@@ -1,5 +1,4 @@
-//! A reader sees a live writer's unflushed bytes, however often it asks, and whichever metadata
-//! server falls silent.
+//! Who sees a writer's unflushed bytes, and what that may cost: whichever server or client falls silent.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -12,7 +11,8 @@ use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
-use shoal_proto::meta::{Query, SetAttr};
+use shoal_proto::meta::{Answer, Intent, Query, SetAttr};
+use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, WRITER_DEADLINE};
 use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +28,13 @@ const DELAYS: [Millis; 6] = [0, 400, 800, 1200, 1600, 2000];
 /// Longer than anybody waits.
 const FOR_GOOD: Millis = 6000;
 const BYTES: &[u8] = b"unflushed";
+
+/// Whether the client that looks at a file has it open for writing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Looker {
+    Reader,
+    Writer,
+}
 
 /// What a `stat` said, and how long after the fault.
 #[derive(Debug)]
@@ -45,6 +52,10 @@ async fn create_with_bytes(client: &Client, path: String) -> File {
     let file = client.paths(&Caller::root()).open(path, flags).await.unwrap();
     file.write(0, BYTES).await.unwrap();
     file
+}
+
+async fn open_to_write(client: &Client, file: FileId) -> File {
+    client.open(&Caller::root(), file, OpenFlags::READ_WRITE).await.unwrap()
 }
 
 /// Leaves unflushed bytes in files on every shard.
@@ -71,13 +82,18 @@ fn users(cluster: &mut Cluster) -> [User; 2] {
 
 /// Has `strike` befall each metadata server in turn, in a new cluster each time. So it befalls the
 /// writer's relay, a file's leader, and one that is both. It says when a pause is to end.
-fn sightings(strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
+fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
     let trial = |seed, victim| {
         let mut cluster = Cluster::boot(seed);
         let victim = *cluster.hosts_of(Some(Role::Meta)).get(victim)?;
         let [writer, reader] = users(&mut cluster);
         let files = writer.run(&mut cluster, write);
         let wanted: Vec<_> = files.iter().map(|(file, delay)| (file.id(), *delay)).collect();
+        let opened =
+            Vec::from_iter(wanted.iter().map(|it| it.0).filter(|_| looker == Looker::Writer));
+        let opened = reader.run(&mut cluster, async |client| {
+            join_all(opened.into_iter().map(|file| open_to_write(client, file))).await
+        });
         let phase = cluster.world.rng.u64(1000..2000);
         cluster.world.run_for(phase);
 
@@ -94,7 +110,9 @@ fn sightings(strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
         cluster.world.set_paused(victim, false);
         cluster.world.run_for(FOR_GOOD);
         writer.run(&mut cluster, async |_| drop(files));
-        Some(seen.try_recv().expect("the reader has stalled"))
+        let seen = seen.try_recv().expect("the reader has stalled");
+        reader.run(&mut cluster, async |_| drop(opened));
+        Some(seen)
     };
     let trials = SEEDS.flat_map(|seed| (0..4).map(move |victim| (seed, victim)));
     let seen = trials.filter_map(|(seed, victim)| panics::catch(|| trial(seed, victim)).unwrap());
@@ -109,36 +127,63 @@ fn assert_all_seen(sightings: &[Sighting], within: Millis) {
     assert!(slowest < Duration::from_millis(within), "{slowest:?}");
 }
 
-#[test]
-fn a_live_writer_is_not_missed_when_a_metadata_server_dies_silently() {
-    let seen = sightings(|cluster, server| {
+fn stop_for(span: Millis) -> impl Fn(&mut Cluster, Host) -> Millis {
+    move |cluster, server| {
         cluster.world.set_paused(server, true);
-        FOR_GOOD
-    });
-    assert_all_seen(&seen, 4000);
+        span
+    }
+}
+
+#[test]
+fn another_writer_misses_nothing_when_a_metadata_server_dies_silently() {
+    assert_all_seen(&sightings(Looker::Writer, stop_for(FOR_GOOD)), 4000);
+}
+
+/// A writer whose relay it was is silent until it has found another, which takes over a deadline.
+#[test]
+fn a_reader_passes_over_a_writer_only_after_the_deadline_when_a_metadata_server_dies_silently() {
+    for Sighting { size, after } in sightings(Looker::Reader, stop_for(FOR_GOOD)) {
+        assert!(size == BYTES.len() as u64 || size == 0 && after >= WRITER_DEADLINE, "{after:?}");
+        assert!(after < Duration::from_secs(4), "{after:?}");
+    }
+}
+
+#[test]
+fn another_writer_misses_nothing_when_a_metadata_server_is_cut_off_for_a_while() {
+    for span in [900, 1800, 5000] {
+        let seen = sightings(Looker::Writer, |cluster, server| {
+            let others = cluster.hosts_of(None).into_iter().chain(cluster.clients.clone());
+            let others = Vec::from_iter(others.filter(|it| *it != server));
+            cluster.part(&[server], &others);
+            cluster.world.run_for(span);
+            cluster.reunite(&[server], &others);
+            0
+        });
+        assert_all_seen(&seen, 5000);
+    }
 }
 
 #[test]
 fn a_live_writer_is_not_missed_when_a_metadata_server_stops_for_just_over_a_lease() {
-    let seen = sightings(|cluster, server| {
-        cluster.world.set_paused(server, true);
-        1200
-    });
-    assert_all_seen(&seen, 4000);
+    for looker in [Looker::Reader, Looker::Writer] {
+        assert_all_seen(&sightings(looker, stop_for(1200)), 4000);
+    }
 }
 
 #[test]
 fn a_live_writer_is_not_missed_when_a_metadata_server_is_killed() {
-    let seen = sightings(|cluster, server| {
-        cluster.kill(server);
-        FOR_GOOD
-    });
-    assert_all_seen(&seen, 3000);
+    for looker in [Looker::Reader, Looker::Writer] {
+        let seen = sightings(looker, |cluster, server| {
+            cluster.kill(server);
+            FOR_GOOD
+        });
+        assert_all_seen(&seen, 3000);
+    }
 }
 
 #[test]
-fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_a_detour() {
-    let seen = sightings(|cluster, server| {
+fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_the_deadline() {
+    let seen = sightings(Looker::Reader, |cluster, server| {
         cluster.servers[&server].drive.starve(true);
         cluster.world.run_for(4000);
         cluster.servers[&server].drive.starve(false);
@@ -147,11 +192,11 @@ fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_a_detou
     assert_all_seen(&seen, 5000);
 }
 
-/// The writer has yet to tell the new leader of its lock, and now cannot.
+/// The new leader has never heard from the writer, and now cannot.
 #[test]
-fn a_live_writer_is_not_missed_when_its_relay_dies_as_another_server_hands_a_shard_over() {
+fn another_writer_misses_nothing_when_a_relay_dies_as_another_server_hands_a_shard_over() {
     for delay in (0..1500).step_by(100) {
-        let seen = sightings(|cluster, server| {
+        let seen = sightings(Looker::Writer, |cluster, server| {
             let other = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| *it != server);
             cluster.operate(other.unwrap(), Verb::Drain);
             cluster.world.run_for(delay);
@@ -305,7 +350,7 @@ fn a_stuck_writer_is_waited_for_once_and_not_by_each_shard() {
     });
 }
 
-/// If there is nothing left for the close to commit, the shard hears of it only with the next request.
+/// If there is nothing left for the close to commit, the shard hears of it only within two seconds.
 #[test]
 fn nobody_waits_for_the_writer_of_a_closed_file() {
     for (is_synced, since_close) in [(false, 0), (true, 5500)] {
@@ -340,22 +385,107 @@ fn a_close_that_meets_another_commit_still_gives_the_lock_back() {
     });
 }
 
+/// Each has written a file, and keeps it open until it is killed.
+fn dead_ranks(cluster: &mut Cluster, numbers: std::ops::Range<u32>) -> Vec<FileId> {
+    let rank = |number| {
+        let host = cluster.world.add_host(format!("rank{number}"));
+        let file = User::start(cluster, host).run(cluster, async move |client| {
+            let file = create_with_bytes(client, format!("/{number}")).await;
+            file.sync().await.unwrap();
+            file.id()
+        });
+        cluster.kill(host);
+        file
+    };
+    numbers.map(rank).collect()
+}
+
 #[test]
-fn the_dead_nodes_of_a_job_are_not_waited_for_one_after_another() {
+fn the_dead_nodes_of_a_job_cost_one_deadline_together_and_nothing_once_they_are_evicted() {
     tell(|cluster, writer, reader| {
-        let mut ids = Vec::new();
-        for number in 0..12 {
-            let host = cluster.world.add_host(format!("rank{number}"));
-            ids.push(User::start(cluster, host).run(cluster, async move |client| {
-                let file = create_with_bytes(client, format!("/{number}")).await;
-                file.sync().await.unwrap();
-                file.id()
-            }));
-            cluster.kill(host);
-        }
-        cluster.world.run_for(5000);
-        let cost = cost_of_stop(cluster, writer, reader, ids);
+        let (first, rest) = (dead_ranks(cluster, 0..12), dead_ranks(cluster, 12..24));
+        let cost = reader.run(cluster, async |client| {
+            let began = Instant::now();
+            join_all(first.into_iter().map(|file| size_of(client, file))).await;
+            began.elapsed()
+        });
         assert!(cost < Duration::from_secs(2), "{cost:?}");
+
+        cluster.world.run_for((EVICTION_TIMEOUT + HEARTBEAT_PERIOD).as_millis() as Millis);
+        let cost = cost_of_stop(cluster, writer, reader, rest);
+        assert!(cost < Duration::from_millis(500), "{cost:?}");
+    });
+}
+
+/// The reader remembers that it was silent, and the other shards have not heard from it since.
+#[test]
+fn a_writer_that_has_woken_is_seen_at_once_on_every_shard() {
+    tell(|cluster, writer, reader| {
+        let files = writer.run(cluster, write);
+        let mut ids = Vec::from_iter(files.iter().map(|(file, _)| file.id()));
+        cost_of_stop(cluster, writer, reader, vec![ids.remove(0)]);
+        cluster.world.run_for(100);
+        reader.run(cluster, async |client| {
+            for file in ids.into_iter().rev() {
+                assert_eq!(size_of(client, file).await, BYTES.len() as u64);
+            }
+        });
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+#[test]
+fn a_stuck_writer_holds_another_up_until_it_wakes_or_is_evicted_whole() {
+    for (stop, expected) in [(20_000, &b"Unflushed!"[..]), (45_000, b"U!")] {
+        tell(|cluster, writer, other| {
+            let (files, ids) = open_files(cluster, writer, 1);
+            let (id, stuck) = (ids[0], Rc::new(files));
+            let mut seen = other.begin(async move |client| {
+                sleep(Duration::from_millis(100)).await;
+                let file = open_to_write(client, id).await;
+                file.write(0, b"U").await.unwrap();
+                file.append(b"!").await.unwrap();
+                file.close().await.unwrap();
+            });
+            pause(cluster, &[writer.host], stop);
+            cluster.world.run_for(FOR_GOOD);
+            assert_eq!(seen.try_recv(), Ok(()));
+            let (synced, bytes) = writer.run(cluster, async move |client| {
+                let synced = stuck[0].sync().await;
+                (synced, open_to_write(client, id).await.read(0, 100).await.unwrap())
+            });
+            assert_eq!((synced.is_ok(), &bytes[..]), (stop < 30_000, expected));
+        });
+    }
+}
+
+#[test]
+fn writers_of_disjoint_records_make_nobody_commit() {
+    tell(|cluster, one, other| {
+        let file = one.run(cluster, async |client| {
+            let flags = OpenFlags::READ_WRITE.create_new(0o644);
+            Rc::new(client.paths(&Caller::root()).open("/shared", flags).await.unwrap())
+        });
+        let id = file.id();
+        let files =
+            [file, other.run(cluster, async move |it| Rc::new(open_to_write(it, id).await))];
+        let _kept = [(one, 0), (other, 1)].map(|(user, rank)| {
+            let file = files[rank].clone();
+            user.begin(async move |_| {
+                for record in (rank as u64..200).step_by(2) {
+                    file.write(record * 47, &[1; 47]).await.unwrap();
+                }
+            })
+        });
+        cluster.world.run_for(15_000);
+        let [file, others] = files;
+        one.run(cluster, async move |client| {
+            let query = Query::Inode { file: id, intent: Intent::Walk, silent: Vec::new() };
+            let committed = client.query(id.shard(), &Caller::root(), query).await;
+            assert!(matches!(committed, Ok(Answer::Node(node)) if node.attr.version == 0));
+            assert_eq!(file.read(0, 10_000).await.unwrap(), [1; 200 * 47][..]);
+        });
+        other.run(cluster, async |_| drop(others));
     });
 }
 
@@ -437,8 +567,7 @@ fn a_writer_in_mid_close_is_seen_though_another_shard_had_found_it_silent() {
     for (is_crowded, since_waking) in [(false, 2000), (true, 200)] {
         tell(|cluster, writer, reader| {
             let make = |cluster: &mut Cluster| writer.run(cluster, write);
-            let mut files =
-                if is_crowded { in_crowd(cluster, writer, make) } else { make(cluster) };
+            let mut files = if is_crowded { in_crowd(cluster, make) } else { make(cluster) };
             let (first, (last, _)) = (files[0].0.id(), files.pop().unwrap());
             let others = files.split_off(1);
             writer
@@ -466,9 +595,8 @@ fn a_writer_in_mid_close_is_seen_though_a_metadata_server_is_killed() {
     }
 }
 
-/// Has `act` make its files while many other sessions make theirs. So their writer keeps no lease
-/// while it commits.
-fn in_crowd<T>(cluster: &mut Cluster, writer: &User, act: impl FnOnce(&mut Cluster) -> T) -> T {
+/// Has `act` make its files while many other sessions make theirs.
+fn in_crowd<T>(cluster: &mut Cluster, act: impl FnOnce(&mut Cluster) -> T) -> T {
     let hosts = Vec::from_iter((0..160).map(|it| cluster.world.add_host(format!("rank{it}"))));
     let ranks = Vec::from_iter(hosts.into_iter().map(|host| User::start(cluster, host)));
     for (number, rank) in ranks.iter().enumerate() {
@@ -481,7 +609,6 @@ fn in_crowd<T>(cluster: &mut Cluster, writer: &User, act: impl FnOnce(&mut Clust
     }
     cluster.world.run_for(1200);
     let made = act(cluster);
-    assert!(writer.run(cluster, async |client| client.session().is_in_crowd()));
     cluster.world.run_for(3000);
     made
 }
@@ -489,7 +616,7 @@ fn in_crowd<T>(cluster: &mut Cluster, writer: &User, act: impl FnOnce(&mut Clust
 #[test]
 fn a_writer_whose_close_drags_on_in_a_checkpoint_is_seen() {
     tell(|cluster, writer, reader| {
-        let file = (in_crowd(cluster, writer, |it| open_files(it, writer, 1).0.remove(0)), true);
+        let file = (in_crowd(cluster, |it| open_files(it, writer, 1).0.remove(0)), true);
         assert_seen_though_slow(cluster, [writer, reader], file, |it| it.world.run_for(8000));
     });
 }
@@ -497,7 +624,7 @@ fn a_writer_whose_close_drags_on_in_a_checkpoint_is_seen() {
 #[test]
 fn a_writer_is_not_taken_for_silent_because_its_create_was_slow() {
     tell(|cluster, writer, reader| {
-        let first = in_crowd(cluster, writer, |it| open_files(it, writer, 1).0.remove(0));
+        let first = in_crowd(cluster, |it| open_files(it, writer, 1).0.remove(0));
         writer.run(cluster, async |_| first.close().await.unwrap());
         set_sync_time(cluster, 4000);
         let file = writer.run(cluster, async |client| {

@@ -1,9 +1,16 @@
-//! The two kinds of lock: those that keep clients' caches coherent, and those that programs take.
+//! The three kinds of lock. *Cache locks* let a client answer from its cache, *write locks* let it
+//! keep writes to itself, and *file locks* are those that programs take.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::data::MAX_FILE_BYTES;
 use crate::{FileId, NameHash, SessionId, Term};
+
+/// Every byte that a file can have.
+pub const WHOLE_FILE: Range<u64> = 0..MAX_FILE_BYTES;
 
 /// What a cache lock covers, on the shard that granted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,9 +24,6 @@ pub enum LockKey {
     Subdirs(FileId),
     /// All of an inode: attributes, extended attributes, and bytes or listing.
     Inode(FileId),
-    /// Says that the holder may have unflushed writes. Many may hold it. It is given back only
-    /// after a commit, so calling it back is how a reader gets to see them.
-    Write(FileId),
 }
 
 /// Orders all of one shard's grants and recalls, across its leaders.
@@ -40,13 +44,11 @@ pub struct Grant {
     pub locks: SmallVec<[LockKey; 4]>,
     /// The shard is running out of room for locks, so the session should give up more than it gets.
     pub is_scarce: bool,
-    /// The session owes the answer to a recall, so this renews nothing and has only `Write` locks.
-    pub is_in_arrears: bool,
     /// Locks that the session had better give up. Nobody waits for that, and this may be lost.
     pub outdated: Vec<LockKey>,
 }
 
-/// Ends a lock that was granted at or before `stamp`. A shard sends it to call the lock back. A
+/// Ends a cache lock that was granted at or before `stamp`. A shard sends it to call the lock back. A
 /// client sends it in answer, or unasked with the stamp of the grant.
 ///
 /// Either way, the client from then on ignores every grant from that shard stamped at or before
@@ -55,6 +57,48 @@ pub struct Grant {
 pub struct Release {
     pub key: LockKey,
     pub stamp: Stamp,
+}
+
+/// The sole right to have unflushed writes in these bytes. It has no lease: it lasts until it is
+/// released, or its session is fenced.
+///
+/// In a recall or a release it stands for whatever of `bytes` was granted at or before `stamp`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteLock {
+    pub file: FileId,
+    pub bytes: Range<u64>,
+    pub stamp: Stamp,
+}
+
+/// Numbers the spells for which a session is registered as a file's writer. The session chooses
+/// them, and never uses one again after it has deregistered. So a late deregistration cannot end a
+/// newer spell, and a late commit cannot pass for one of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    /// What a create registers its session with, if it opens the file for writing.
+    pub const CREATOR: Self = Self(0);
+    pub const LAST: Self = Self(u64::MAX);
+}
+
+/// What a shard wants back. It is repeated until it comes, or its holder can use it no more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recall {
+    CacheLocks(Vec<Release>),
+    WriteLocks(Vec<WriteLock>),
+}
+
+/// What a session gives back, asked or not. It has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Releases {
+    CacheLocks(Vec<Release>),
+    /// Nothing in these bytes is unflushed.
+    WriteLock(WriteLock),
+    /// Deregisters as a writer of these files, up to these generations.
+    Files(Vec<(FileId, Generation)>),
+    /// Nothing yet: it has heard a recall, and is committing.
+    Pending,
 }
 
 /// A `flock` or `fcntl` lock, or with [`LockMode::Unlocked`] the end of one.

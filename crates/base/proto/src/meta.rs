@@ -3,12 +3,15 @@
 //! These messages may be lost, repeated, delayed or reordered, and may travel by any route.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
-use crate::lock::{FileLock, Grant, HeldLock, Release, Stamp};
+use crate::lock::{
+    FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp, WriteLock,
+};
 use crate::{
     Access, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq, Rights,
     SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -21,16 +24,14 @@ pub const PAGE_ITEMS: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToShard {
     Request(Request),
-    /// Answers a [`FromShard::Recall`]. Has no reply.
-    Release(Vec<Release>),
+    Release(Releases),
 }
 
 /// All that a shard may send to a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromShard {
     Reply(Reply),
-    /// Asks for locks back. It is repeated until they come, or the lease ends.
-    Recall(Vec<Release>),
+    Recall(Recall),
 }
 
 /// Every copy of a request is the same to the byte, so a shard may act on whichever comes first.
@@ -87,10 +88,10 @@ impl From<Errno> for Refusal {
 pub enum Intent {
     /// On the way to something else. Attributes are as last committed.
     Walk,
-    /// Other sessions' unflushed writes are committed first.
+    /// Other sessions' unflushed writes are committed first, unless they are silent.
     Stat,
     /// Checks permission, and for a regular file fills in [`Node::opened`]. Without the right to
-    /// write it is also a `Stat`; with it, it takes the `Write` lock.
+    /// write it is also a `Stat`.
     Open(Rights),
 }
 
@@ -98,15 +99,26 @@ pub enum Intent {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     /// To the name's stripe. `with_siblings` asks for [`Found::siblings`]. Answer: `Found`.
-    Lookup { dir: FileId, name: Name, intent: Intent, with_siblings: bool },
+    Lookup { dir: FileId, name: Name, intent: Intent, with_siblings: bool, silent: Vec<SessionId> },
     /// To the inode's shard, or any stripe of a directory. Answer: `Node`, or `ESTALE`.
-    Inode { file: FileId, intent: Intent },
+    ///
+    /// Here and in a lookup, `silent` are writers that another shard has found so. They are not
+    /// waited for.
+    Inode { file: FileId, intent: Intent, silent: Vec<SessionId> },
     /// Many inodes of one shard, as for [`Intent::Walk`]. Answer: `Attrs`, of those that exist.
     Attrs(Vec<FileId>),
     /// Up to `count` segments from index `first` on, as committed. Answer: `Segments`.
     Segments { capability: Capability, first: u64, count: u32 },
-    /// Takes the `Write` lock again after a recall. Answer: `Done`.
-    Write(Capability),
+    /// Takes the write lock on `bytes`, and on as many as are free of the `ahead` that follow. The
+    /// first of a generation is logged, as the session's registration. Answer: `Locked`, or `EAGAIN`
+    /// if that generation is over.
+    Write { capability: Capability, generation: Generation, bytes: Range<u64>, ahead: u64 },
+    /// Waits until other sessions have committed all that a read of `bytes` would show, or have
+    /// been evicted. Answer: `Node`.
+    Flush { capability: Capability, bytes: Range<u64> },
+    /// Whether this writer has left a recall unanswered for the deadline, and still does. Answer:
+    /// `IsSilent`.
+    IsSilent(SessionId),
     /// To the inode's shard. Answer: `Xattrs`.
     Xattrs(FileId),
     /// To the directory's home: takes one snapshot of all stripes. Answer: the home's first `Page`.
@@ -156,9 +168,10 @@ pub enum Change {
     SetAttr { file: FileId, set: SetAttr, capability: Option<Capability> },
     /// `None` removes the attribute. Answer: `Done`.
     SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
-    /// Answer: `Committed`, or `EBUSY` if a segment has to be compacted first. With `parting` its
-    /// success also gives back the file's `Write` lock, so that no reader has to ask for that.
-    Commit { capability: Capability, commit: Commit, parting: Option<Release> },
+    /// Answer: `Committed`, `EBUSY` if a segment has to be compacted first, or `ESTALE` if the session
+    /// is no writer of this `generation`. With `is_last` its success also deregisters the session,
+    /// so that no reader has to ask.
+    Commit { capability: Capability, commit: Commit, generation: Generation, is_last: bool },
     /// Answer: `Done`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
     /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.
@@ -226,7 +239,7 @@ pub enum SetTime {
 pub struct Commit {
     pub mode: CommitMode,
     /// Ranges of offsets to make holes of, before the extents are laid down. In order, and disjoint.
-    pub holes: Vec<std::ops::Range<u64>>,
+    pub holes: Vec<Range<u64>>,
     /// Later ones cover earlier ones. Their objects are synced, and in no other commit.
     pub extents: Vec<Extent>,
     /// The file grows to this size, and to the end of the last extent, if it is smaller.
@@ -236,12 +249,18 @@ pub struct Commit {
     pub abandon_below: u64,
 }
 
+impl Commit {
+    /// Whether it changes what a read shows, and so must have been made under write locks.
+    pub fn writes(&self) -> bool {
+        let is_empty = self.holes.is_empty() && self.extents.is_empty() && self.min_size == 0;
+        self.mode == CommitMode::Write && !is_empty
+    }
+}
+
 /// How a commit's extents relate to the file as it then is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitMode {
     Write,
-    /// Offsets count from the end of the file.
-    Append,
     /// The same bytes in fewer extents: times and size stay. Refused with `EAGAIN` unless the
     /// segment is still at this version.
     Compact {
@@ -264,6 +283,12 @@ pub enum Answer {
         scattered: Vec<Scattered>,
         capability: Capability,
     },
+    /// `attr` has every commit that others made under a lock on these bytes.
+    Locked {
+        attr: Attr,
+        lock: WriteLock,
+    },
+    IsSilent(bool),
     /// The segments that have extents, from the first index asked for up to `next`.
     Segments {
         attr: Attr,
@@ -286,7 +311,7 @@ pub enum Answer {
     Report(Box<Report>),
 }
 
-/// The result of a lookup or create. May come with `Access`, `Name`, `Inode` and `Write` locks.
+/// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     pub dir: DirView,
@@ -313,6 +338,14 @@ pub struct Node {
     /// What a symlink points to.
     pub target: Bytes,
     pub opened: Option<Opened>,
+    /// Silent writers, whose unflushed bytes `attr` may lack.
+    pub passed_over: Vec<SessionId>,
+}
+
+impl Node {
+    pub fn new(attr: Attr, target: Bytes) -> Self {
+        Self { attr, target, opened: None, passed_over: Vec::new() }
+    }
 }
 
 /// What it takes to read or write a regular file.
@@ -328,8 +361,6 @@ pub struct Opened {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
     pub attr: Attr,
-    /// The size before, which is where an append landed.
-    pub old_size: u64,
     /// Segments that this commit touched and that are due for compaction.
     pub scattered: Vec<Scattered>,
 }
@@ -440,7 +471,8 @@ impl Body {
                 Query::Lookup { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) => "getattr",
                 Query::Segments { .. } => "segments",
-                Query::Write(_) => "write",
+                Query::Write { .. } => "write",
+                Query::Flush { .. } | Query::IsSilent(_) => "flush",
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",

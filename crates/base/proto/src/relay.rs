@@ -12,7 +12,7 @@ pub enum ToRelay {
     /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
     /// again to each new leader of the shard, until one answers.
     Request { shard: ShardId, seq: RequestSeq, purpose: Purpose },
-    /// Carries a list of [`Release`](crate::lock::Release)s.
+    /// Carries [`Releases`](crate::lock::Releases).
     Release { shard: ShardId },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
     Heartbeat { epoch: u64 },
@@ -47,7 +47,7 @@ pub enum FromRelay {
     Pass { has_line: bool },
     /// The request was turned away for now: back off, then send it again.
     Overloaded { seq: RequestSeq },
-    /// Carries a list of [`Release`](crate::lock::Release)s that the shard wants.
+    /// Carries a [`Recall`](crate::lock::Recall).
     Recall { shard: ShardId },
     /// Carries the [`ClusterMap`](crate::map::ClusterMap).
     Map,

@@ -10,13 +10,10 @@ use serde::{Deserialize, Serialize};
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How long a server takes a lease to last: [`LEASE`], with room for clocks that drift by 5%.
 pub const LEASE_WITH_DRIFT: Duration = Duration::from_millis(1100);
-/// How much later than its lease's end a writer is heard again, if its relay dies without a sound:
-/// its patience with that silence, and time to commit by another.
-pub const DETOUR: Duration = Duration::from_millis(2200);
-/// How long sessions need to be heard again, once what had stopped runs or has hung up on them.
-pub const RECOVERY: Duration = Duration::from_millis(500);
-/// A client with writes that its shard has yet to get is never silent to it for so long.
-pub const WRITER_SILENCE: Duration = Duration::from_secs(5);
+/// How long a recall goes unanswered before it is sent again.
+pub const RECALL_PERIOD: Duration = Duration::from_millis(250);
+/// How long a client that only reads waits for a writer that says nothing.
+pub const WRITER_DEADLINE: Duration = Duration::from_millis(1500);
 /// How often a client shows that its session lives.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(5);
 /// The silence after which a session is evicted.

@@ -31,8 +31,6 @@ pub enum LinkEvent {
     /// Whatever was sent before now may have been lost, and so may the answers.
     Connected,
     Received(Frames),
-    /// The connection has ended, and not for silence.
-    HungUp,
 }
 
 impl Link {
@@ -88,9 +86,6 @@ async fn maintain(
                 let Err(error) = attend(connection, &mut handle).await;
                 is_up.store(false, Relaxed);
                 tracing::info!(%target, ?lane, %error, "lost a link");
-                if !matches!(error, Closed::Silent) {
-                    let _nothing_to_decode = handle(LinkEvent::HungUp);
-                }
                 (redial, has_complained) = (REDIAL, false);
             }
             Err(error) if error.is_misconfiguration() && !has_complained => {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shoal_proto::meta::{Answer, Change, NewNode, Node, RenameMode, SetAttr, XattrMode};
-use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Name, Rights};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
 use crate::Client;
 use crate::file::Permit;
@@ -93,33 +93,23 @@ impl Client {
         set: SetAttr,
         capability: Option<Capability>,
     ) -> Result<Attr, Errno> {
-        let (open, is_resized) = (self.current().files.get(file), set.size.is_some());
-        let length = match &open {
-            Some(open) if is_resized => Some(open.length.write().await),
-            _ => None,
-        };
-        // Committed later, our earlier writes would undo the new size, times or setuid bit.
-        if let Some(open) = &open {
-            open.commit().await?;
+        // The shard would recall our write lock. A commit that ends it saves that round trip.
+        let tenure = self.current();
+        if let Some(open) = tenure.files.get(file) {
+            open.commit_last(&tenure).await?;
         }
         let change = Change::SetAttr { file, set, capability };
-        let tenure = self.current();
         let (attr, compaction) = match self.change(file.shard(), caller, change).await? {
             Answer::Truncated { attr, scattered, capability } => {
                 (attr, Some((scattered, capability)))
             }
             answer => (unpack!(answer, Node(node) => node.attr)?, None),
         };
-        if is_resized {
-            let tenure = self.current();
-            tenure.files.note(tenure.now(), &attr);
-            if let Some(open) = &open {
-                open.data.follow_truncation(&attr).await;
-            }
+        if attr.kind == Kind::File {
+            self.current().files.note(tenure.now(), &attr);
         }
-        drop(length);
         if let Some((scattered, capability)) = compaction {
-            let permit = Permit { tenure, caller: caller.clone(), capability, parting: None };
+            let permit = Permit::new(tenure, caller.clone(), capability);
             for due in &scattered {
                 // The truncation stands, whether or not its space comes back.
                 let _ = Box::pin(permit.tenure.data.compact(&permit, due)).await;

@@ -17,6 +17,7 @@ mod listing;
 mod lookup;
 mod path;
 mod request;
+mod silent;
 mod tenure;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
 use lookup::Question;
 pub use path::Paths;
+use silent::SilentWriters;
 use tenure::Tenure;
 
 /// How long `statfs` waits for the managers.
@@ -80,6 +82,7 @@ struct Shared {
     questions: Flights<(Caller, Question), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
     probes: Flights<FileId, ()>,
+    silent: SilentWriters,
 }
 
 impl Client {
@@ -107,6 +110,7 @@ impl Client {
             space: Mutex::default(),
             questions: Flights::default(),
             probes: Flights::default(),
+            silent: SilentWriters::default(),
         })))
     }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
-use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, ShardId, Time};
+use shoal_proto::{
+    Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
+};
 
 use crate::Client;
 use crate::request::unpack;
@@ -13,8 +15,6 @@ use crate::request::unpack;
 /// How often a name is looked up again because its inode went in between. Each time, somebody
 /// else has completed a change of that name, so only a dangling name should ever use them up.
 pub(crate) const RACES: usize = 100;
-/// How often a `stat` asks while other threads' writes overtake it. They need never stop.
-const OVERTAKINGS: usize = 4;
 
 /// What callers may share a request for.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -49,12 +49,10 @@ impl Client {
 
     /// The attributes of what `name` stands for, as `lstat` gives them.
     pub async fn stat_at(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Attr, Errno> {
-        for tries in 1..=RACES {
-            let asked = self.current().now();
+        for _ in 0..RACES {
             let node = self.node_at(caller, dir, name, Intent::Stat).await?;
             match self.complete(caller, node.attr).await {
                 Err(Errno::Stale) => {}
-                Ok(attr) if tries < OVERTAKINGS && self.is_overtaken(asked, &attr) => {}
                 result => return result,
             }
         }
@@ -63,21 +61,7 @@ impl Client {
 
     /// An inode's attributes, with every client's writes so far.
     pub async fn stat(&self, caller: &Caller, file: FileId) -> Result<Attr, Errno> {
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            let asked = self.current().now();
-            let node = self.node(caller, file, Intent::Stat).await?;
-            let attr = self.complete(caller, node.attr).await?;
-            if tries == OVERTAKINGS || !self.is_overtaken(asked, &attr) {
-                return Ok(attr);
-            }
-        }
-    }
-
-    /// Whether its size may count a write of another thread that came after a `chmod` which it lacks.
-    fn is_overtaken(&self, asked: Time, attr: &Attr) -> bool {
-        self.current().files.get(attr.file).is_some_and(|open| open.has_relocked_since(asked))
+        self.complete(caller, self.node(caller, file, Intent::Stat).await?.attr).await
     }
 
     /// A directory's stripes, its home first. The `size` of each is its number of names.
@@ -158,11 +142,7 @@ impl Client {
                 attr.merge_stripe(&stripe);
             }
         } else if attr.kind == Kind::File {
-            let tenure = self.current();
-            if let Some(open) = tenure.files.get(attr.file) {
-                Box::pin(open.data.place_writes(&attr)).await;
-            }
-            tenure.files.reconcile(&mut attr);
+            self.current().files.reconcile(&mut attr);
         }
         Ok(attr)
     }
@@ -267,18 +247,32 @@ impl Client {
         cached: impl Fn() -> Option<Result<Answer, Errno>>,
     ) -> Result<Answer, Errno> {
         let key = (caller.clone(), question.clone());
-        let ask = async {
-            match question {
-                Question::Name(dir, name, intent) => {
-                    let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir));
-                    let query = || Query::Lookup { dir, name: name.clone(), intent, with_siblings };
-                    self.at_stripe(dir, &name, |shard| self.try_query(shard, caller, query())).await
-                }
-                Question::Inode(shard, file, intent) => {
-                    self.query(shard, caller, Query::Inode { file, intent }).await
-                }
-            }
-        };
+        let (Question::Name(.., intent) | Question::Inode(.., intent)) = question;
+        let ask = self.ask_past_silent(intent, |silent| self.ask(caller, &question, silent));
         self.0.questions.share(key, cached, ask).await
+    }
+
+    async fn ask(
+        &self,
+        caller: &Caller,
+        question: &Question,
+        silent: Vec<SessionId>,
+    ) -> Result<Answer, Errno> {
+        match *question {
+            Question::Name(dir, ref name, intent) => {
+                let with_siblings = self.peek(|cache, now| cache.wants_subdirs(now, dir));
+                let query = || Query::Lookup {
+                    dir,
+                    name: name.clone(),
+                    intent,
+                    with_siblings,
+                    silent: silent.clone(),
+                };
+                self.at_stripe(dir, name, |shard| self.try_query(shard, caller, query())).await
+            }
+            Question::Inode(shard, file, intent) => {
+                self.query(shard, caller, Query::Inode { file, intent, silent }).await
+            }
+        }
     }
 }

@@ -143,7 +143,7 @@ impl Client {
         let others = Vec::from_iter(others.filter(|shard| *shard != dir.shard()));
         let turn = (self.session().env().random() as usize).checked_rem(others.len());
         let Some(turn) = turn else { return false };
-        let query = Query::Inode { file: dir, intent: Intent::Walk };
+        let query = Query::Inode { file: dir, intent: Intent::Walk, silent: Vec::new() };
         self.query(others[turn], &Caller::root(), query).await.is_ok()
     }
 }

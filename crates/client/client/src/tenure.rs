@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{LockKey, Release};
+use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
@@ -55,7 +55,7 @@ impl Tenure {
         let mut cache = self.cache.lock();
         let result = act(&mut cache, self.now());
         while let Some((shard, releases)) = cache.poll_release() {
-            self.session.release(shard, releases);
+            self.session.release(shard, Releases::CacheLocks(releases));
         }
         result
     }
@@ -127,25 +127,23 @@ impl Tenure {
         result
     }
 
-    /// Drops the lock, and says whether the release has to wait for a commit.
-    fn defers(self: &Arc<Self>, shard: ShardId, recall: Release) -> bool {
-        self.with_cache(|cache, _| cache.handle_recall(shard, recall));
-        let LockKey::Write(file) = recall.key else { return false };
-        // If we still hold it, this is a late copy of a recall that we have answered.
-        let is_ours = self.with_cache(|cache, _| cache.holds_write_lock(file));
-        let Some(open) = self.files.get(file).filter(|_| !is_ours) else { return false };
-        open.commit_and_release(self, recall);
-        true
+    fn answer(self: &Arc<Self>, shard: ShardId, recall: Recall) {
+        match recall {
+            Recall::CacheLocks(locks) => {
+                self.with_cache(|cache, _| {
+                    locks.iter().for_each(|it| cache.handle_recall(shard, *it))
+                });
+                self.session.release(shard, Releases::CacheLocks(locks));
+            }
+            Recall::WriteLocks(locks) => self.files.answer(self, shard, locks),
+        }
     }
 }
 
 async fn answer_recalls(tenure: Weak<Tenure>, mut recalls: Recalls) {
-    while let Some((shard, mut locks)) = recalls.next().await
+    while let Some((shard, recall)) = recalls.next().await
         && let Some(tenure) = tenure.upgrade()
     {
-        locks.retain(|recall| !tenure.defers(shard, *recall));
-        if !locks.is_empty() {
-            tenure.session.release(shard, locks);
-        }
+        tenure.answer(shard, recall);
     }
 }

@@ -41,10 +41,6 @@ impl Batch {
         Self(Arc::new(Shared { data: data.clone(), capability, layout, mode, state }))
     }
 
-    pub fn mode(&self) -> CommitMode {
-        self.0.mode
-    }
-
     pub fn check(&self) -> Result<(), Errno> {
         self.0.state.lock().failed.map_or(Ok(()), Err)
     }
@@ -55,7 +51,7 @@ impl Batch {
 
     /// The size of a file of `committed` bytes, once this is laid over it.
     pub fn size(&self, committed: u64) -> u64 {
-        committed.max(self.base(committed) + self.0.state.lock().dirty.min_size())
+        committed.max(self.0.state.lock().dirty.min_size())
     }
 
     /// The size that these writes need, and their [`Dirty::overlay`], as of one moment. With a write
@@ -73,12 +69,8 @@ impl Batch {
         self.0.state.lock().dirty.grow(size);
     }
 
-    /// Sets aside `len` bytes after all earlier appends, and says where.
-    pub fn claim_tail(&self, len: u64) -> u64 {
-        let dirty = &mut self.0.state.lock().dirty;
-        let offset = dirty.min_size();
-        dirty.grow(offset + len);
-        offset
+    pub fn clean_around(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        self.0.state.lock().dirty.clean_around(bytes)
     }
 
     /// Waits only while the client has as much on its way to the object servers as it may.
@@ -118,10 +110,6 @@ impl Batch {
                 self.0.state.lock().failed = Some(Errno::Io);
             }
         }
-    }
-
-    fn base(&self, committed: u64) -> u64 {
-        if self.0.mode == CommitMode::Append { committed } else { 0 }
     }
 
     /// Logs as much as fits in one object. Says how much, and whether the log must now be sent.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeMap;
-use shoal_proto::data::{Extent, Object, Source};
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, Source};
 use shoal_proto::meta::{Commit, CommitMode};
 
 #[derive(Debug, Default)]
@@ -80,6 +80,15 @@ impl Dirty {
     /// The size that the file will at least have after the commit.
     pub fn min_size(&self) -> u64 {
         self.min_size
+    }
+
+    /// The widest range around `bytes` in which nothing has changed. A new size counts as a change
+    /// of its last byte.
+    pub fn clean_around(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        let last =
+            RangeMap::from_iter(self.min_size.checked_sub(1).map(|last| (last..last + 1, ())));
+        let gaps = [gap(&self.logged, bytes)?, gap(&self.settled, bytes)?, gap(&last, bytes)?];
+        gaps.into_iter().reduce(|one, other| one.start.max(other.start)..one.end.min(other.end))
     }
 
     /// The length of the log, overwritten bytes included.
@@ -196,4 +205,12 @@ impl Dirty {
         let unsettled = self.settled.gaps(&range);
         unsettled.flat_map(|gap| self.logged.gaps(&gap).collect::<Vec<_>>()).collect()
     }
+}
+
+/// The gap in `map` that has all of `bytes`.
+fn gap<V>(map: &RangeMap<u64, V>, bytes: &Range<u64>) -> Option<Range<u64>> {
+    let next = map.overlapping(bytes.start..MAX_FILE_BYTES).next();
+    let end = next.map_or(MAX_FILE_BYTES, |(next, _)| next.start);
+    let start = || map.overlapping(0..bytes.start).next_back().map_or(0, |(last, _)| last.end);
+    (bytes.end <= end).then(|| start()..end)
 }

@@ -3,6 +3,8 @@
 mod commit;
 mod read;
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use shoal_proto::data::{MAX_FILE_BYTES, Segment};
 use shoal_proto::meta::{Commit, CommitMode, Committed};
@@ -56,11 +58,9 @@ struct State {
 enum Unflushed {
     None,
     Open(Batch),
-    /// The commit is on its way, and would make the file of this `version` at least this long.
+    /// The commit is on its way, and will make the file at least this long.
     Sent {
         size: u64,
-        version: u64,
-        mode: CommitMode,
     },
     Lost(Errno),
 }
@@ -84,15 +84,9 @@ impl State {
     fn size(&self) -> u64 {
         let committed = self.committed.attr.size;
         match self.unflushed {
-            Unflushed::Sent { size, .. } => committed.max(size),
+            Unflushed::Sent { size } => committed.max(size),
             _ => self.visible().map_or(committed, |batch| batch.size(committed)),
         }
-    }
-
-    fn is_size_in_doubt(&self) -> bool {
-        let Unflushed::Sent { size, version, mode } = self.unflushed else { return false };
-        version < self.committed.attr.version
-            && (mode == CommitMode::Append || size > self.committed.attr.size)
     }
 }
 
@@ -112,19 +106,9 @@ impl FileData {
         self.state.lock().committed.learn(attr, span, head.into_iter().collect());
     }
 
-    /// Makes [`size`](Self::size) count both our writes and all that `attr` does. If the file has
-    /// changed while ours are on their way, only their commit's answer can tell whether our appends
-    /// are among those, or our writes have been cut off again.
-    pub async fn place_writes(&self, attr: &Attr) {
-        self.refresh(attr, None);
-        if self.state.lock().is_size_in_doubt() {
-            drop(self.turn.read().await);
-        }
-    }
-
-    /// After a truncation of our own, and before the next write. Waits for the reads that may have
-    /// found the old bytes, lest they lay that write over them.
-    pub async fn follow_truncation(&self, attr: &Attr) {
+    /// To be called with each new write lock, before a write under it. Waits for the reads that may
+    /// have found an older version, lest they lay that write over bytes that it never met.
+    pub async fn follow(&self, attr: &Attr) {
         self.refresh(attr, None);
         drop(self.turn.write().await);
     }
@@ -150,10 +134,13 @@ impl FileData {
         !matches!(self.state.lock().unflushed, Unflushed::None)
     }
 
-    /// Whether there are appends that no commit has placed yet. Reads do not see them: another
-    /// client's may land first, and the reader would meet ours twice and those never.
-    pub fn is_appending(&self) -> bool {
-        self.state.lock().visible().is_some_and(|batch| batch.mode() == CommitMode::Append)
+    /// The widest range around `bytes` in which nothing is unflushed. `None` too if only a commit
+    /// can tell.
+    pub fn clean_around(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        match self.state.lock().batch().ok()? {
+            Some(batch) => batch.clean_around(bytes),
+            None => Some(0..MAX_FILE_BYTES),
+        }
     }
 
     /// Forgets unflushed writes, and the error if they were lost.
@@ -166,28 +153,15 @@ impl FileData {
         if bytes.is_empty() {
             return Ok(());
         }
-        let (_turn, batch) = self.batch(link, CommitMode::Write).await?;
+        let (_turn, batch) = self.batch(link).await?;
         batch.write(offset, bytes).await
-    }
-
-    /// Writes at what will be the end of the file when the commit is applied, so appends of
-    /// different clients never overlap. Returns where that is if no other client appends first.
-    pub async fn append(&self, link: &impl Link, bytes: &[u8]) -> Result<u64, Errno> {
-        end_of(self.size(), bytes.len() as u64)?;
-        if bytes.is_empty() {
-            return Ok(self.size());
-        }
-        let (_turn, batch) = self.batch(link, CommitMode::Append).await?;
-        let offset = batch.claim_tail(bytes.len() as u64);
-        batch.write(offset, bytes).await?;
-        Ok(self.state.lock().committed.attr.size + offset)
     }
 
     /// Makes a hole. The size stays.
     pub async fn punch(&self, link: &impl Link, offset: u64, len: u64) -> Result<(), Errno> {
         let end = end_of(offset, len)?;
         if len > 0 {
-            self.batch(link, CommitMode::Write).await?.1.punch(offset..end);
+            self.batch(link).await?.1.punch(offset..end);
         }
         Ok(())
     }
@@ -195,30 +169,26 @@ impl FileData {
     /// Makes the file at least `size` bytes long. No space is set aside: writes go to new objects.
     pub async fn allocate(&self, link: &impl Link, size: u64) -> Result<(), Errno> {
         end_of(0, size)?;
-        self.batch(link, CommitMode::Write).await?.1.grow(size);
+        self.batch(link).await?.1.grow(size);
         Ok(())
     }
 
-    /// The open batch, with a share of the turn. One commit has one mode, so a switch between
-    /// appending and writing commits first.
-    async fn batch(
-        &self,
-        link: &impl Link,
-        mode: CommitMode,
-    ) -> Result<(RwLockReadGuard<'_, ()>, Batch), Errno> {
+    /// The open batch, with a share of the turn.
+    async fn batch(&self, link: &impl Link) -> Result<(RwLockReadGuard<'_, ()>, Batch), Errno> {
         loop {
             let turn = self.turn.read().await;
             let batch = {
                 let mut state = self.state.lock();
                 state.batch()?.unwrap_or_else(|| {
                     let layout = state.committed.attr.layout;
-                    let batch = Batch::new(&self.data, link.capability(), layout, mode);
+                    let batch =
+                        Batch::new(&self.data, link.capability(), layout, CommitMode::Write);
                     state.unflushed = Unflushed::Open(batch.clone());
                     batch
                 })
             };
             batch.check()?;
-            if batch.mode() == mode && batch.ranges() < MOST_RANGES {
+            if batch.ranges() < MOST_RANGES {
                 return Ok((turn, batch));
             }
             drop(turn);

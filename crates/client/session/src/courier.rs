@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
-use shoal_proto::lock::Release;
+use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{Purpose, ToRelay, Weather};
@@ -26,8 +26,6 @@ use crate::transfers::Transfers;
 const SILENCE: Duration = Duration::from_secs(10);
 /// The pause after a first refusal, and how often it doubles.
 const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
-/// How long the closes of a checkpoint may go on after its creates, on servers that are too few.
-const CROWD_LASTS: Duration = Duration::from_secs(20);
 /// Leaves room in a frame for any envelope on the way.
 const MAX_REQUEST_BYTES: usize = MAX_FRAME_BYTES - 64;
 
@@ -56,7 +54,6 @@ pub struct Courier<W> {
     calls: Calls,
     bulk: Bulk,
     transfers: Transfers,
-    crowded_until: Time,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -81,15 +78,13 @@ impl<W: Wires> Courier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let (bulk, skew) = (Bulk::FREE, 0.5 + chance.f64());
-        let (transfers, crowded_until) = Default::default();
         let mut courier = Self {
             wires,
             session,
             map,
             calls,
             bulk,
-            transfers,
-            crowded_until,
+            transfers: Transfers::default(),
             links,
             routes,
             chance,
@@ -106,7 +101,7 @@ impl<W: Wires> Courier<W> {
         }
     }
 
-    pub fn release(&mut self, shard: ShardId, releases: &[Release]) {
+    pub fn release(&mut self, shard: ShardId, releases: &Releases) {
         let payload = codec::encode(releases).into();
         self.wires.send(self.route(shard), ToRelay::Release { shard }, &payload);
     }
@@ -147,12 +142,7 @@ impl<W: Wires> Courier<W> {
         }
         if weather != Weather::Calm {
             self.transfers.note_crowd(now);
-            self.crowded_until = now + CROWD_LASTS;
         }
-    }
-
-    pub fn is_in_crowd(&self, now: Time) -> bool {
-        now < self.crowded_until
     }
 
     /// `None` if the data may be sent now.

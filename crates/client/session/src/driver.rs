@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
-use shoal_proto::lock::Release;
+use shoal_proto::lock::Recall;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
@@ -21,18 +21,16 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Managers;
 use crate::courier::{Courier, Wires};
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
 use crate::transfers::Transfers;
+use crate::{Managers, Recalls};
 
 /// Recalls beyond this are dropped. Shards repeat them.
 const QUEUED_RECALLS: usize = 1024;
 /// Requests beyond this wait and are offered again.
 const OUTBOX_BYTES: usize = 32 << 20;
-
-pub type Recall = (ShardId, Vec<Release>);
 
 /// What a session's callers, connections and keeper share.
 pub struct Shared {
@@ -54,7 +52,7 @@ pub struct Shared {
 
 pub struct Connections {
     shared: Weak<Shared>,
-    recalls: mpsc::Sender<Recall>,
+    recalls: mpsc::Sender<(ShardId, Recall)>,
     lines: SmallVec<[Line; 1]>,
     unreported: u64,
 }
@@ -73,7 +71,7 @@ impl Shared {
         managers: Managers,
         policy: RoutePolicy,
         map: Arc<ClusterMap>,
-    ) -> Option<(Arc<Self>, mpsc::Receiver<Recall>)> {
+    ) -> Option<(Arc<Self>, Recalls)> {
         let (now, seed) = (endpoint.env().now(), endpoint.env().random());
         let shared = Arc::new(Self {
             id,
@@ -99,7 +97,7 @@ impl Shared {
         let mut courier = shared.courier.lock();
         *courier = Some(Courier::new(now, id, map, policy, seed, wires)?);
         drop(courier);
-        Some((shared, recalled))
+        Some((shared, Recalls(recalled)))
     }
 
     /// Does nothing once the session has ended. The time is read before anything is sent.
@@ -182,8 +180,8 @@ impl Shared {
                 self.with(|courier, now| courier.refused(now, seq));
             }
             FromRelay::Recall { shard } => {
-                let locks = codec::decode(&payload)?;
-                self.with(|courier, _| courier.wires.recalls.try_send((shard, locks)));
+                let recall = codec::decode(&payload)?;
+                self.with(|courier, _| courier.wires.recalls.try_send((shard, recall)));
             }
             FromRelay::Map => self.learn_map(codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true } => {

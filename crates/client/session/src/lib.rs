@@ -36,7 +36,7 @@ pub use managers::{ManagerError, Managers};
 pub use probe::Prober;
 pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
-use shoal_proto::lock::{Grant, Release};
+use shoal_proto::lock::{Grant, Recall, Release, Releases};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
@@ -48,7 +48,7 @@ pub use uplink::Uplink;
 
 use crate::calls::{Ask, Errand, GIVE_UP};
 use crate::courier::Courier;
-use crate::driver::{Recall, Shared};
+use crate::driver::Shared;
 use crate::transfers::{TransferId, Transfers};
 
 /// How long a new session waits for its connections. It works without: calls then wait instead.
@@ -109,11 +109,11 @@ pub struct Outcome {
 }
 
 /// The locks that shards want back.
-pub struct Recalls(mpsc::Receiver<Recall>);
+pub struct Recalls(mpsc::Receiver<(ShardId, Recall)>);
 
 impl Recalls {
     /// `None` once the session is over.
-    pub async fn next(&mut self) -> Option<(ShardId, Vec<Release>)> {
+    pub async fn next(&mut self) -> Option<(ShardId, Recall)> {
         self.0.recv().await
     }
 }
@@ -165,7 +165,7 @@ impl Session {
         let (refreshing, deputies) = Default::default();
         let session = Self(Arc::new(Owner { shared, refreshing, deputies, _keeper: keeper }));
         let _ = timeout(CONNECT_LIMIT, session.0.shared.connected()).await;
-        Ok((session, Recalls(recalls)))
+        Ok((session, recalls))
     }
 
     /// The request is sent at once, and seen through, whatever becomes of the future.
@@ -227,19 +227,20 @@ impl Session {
         self.0.shared.with_transfers(Transfers::note_crowd);
     }
 
-    /// Whether it has lately made files along with many other sessions.
-    pub fn is_in_crowd(&self) -> bool {
-        self.0.shared.with(|courier, now| courier.is_in_crowd(now)).unwrap_or(false)
-    }
-
     /// Lets file data go at once, storm or not, because a reader waits for it.
     pub fn hurry(&self) {
         self.0.shared.with(|courier, now| courier.hurry_bulk(now));
     }
 
     /// Gives locks back. If this is lost, the shard calls for them again.
-    pub fn release(&self, shard: ShardId, releases: Vec<Release>) {
+    pub fn release(&self, shard: ShardId, releases: Releases) {
         self.0.shared.with(|courier, _| courier.release(shard, &releases));
+    }
+
+    /// Sends a heartbeat out of turn. A relay that has died without a sound is found out only by
+    /// speaking to it, and until then no recall arrives.
+    pub fn check_relay(&self) {
+        self.0.shared.with(Courier::send_heartbeat);
     }
 
     pub fn id(&self) -> SessionId {

@@ -4,6 +4,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use shoal_proto::data::{Extent, SEGMENT_BYTES};
 use shoal_proto::lock::HeldLock;
 use shoal_proto::map::Fences;
@@ -13,14 +15,14 @@ use shoal_proto::{
 };
 use shoal_state_machine::{Read, Store};
 
-use crate::content::{self, Budget, Editor};
+use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
 use crate::replies::Replies;
 use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Fact, Inode, Outcome, Prepared, Record, RequestId, Step, Ticket,
-    TxnId, Update, View,
+    Applied, Change, Discards, Fact, Inode, Outcome, Prepared, Record, Registration, RequestId,
+    Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -127,6 +129,8 @@ impl Writer<'_> {
             Record::Fence(fences) => self.fence(fences),
             Record::FreeLocks => self.shard.locks.free_departed(self.store),
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
+            Record::Register(writer) => self.register(writer),
+            Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
             Record::Accessed(readings) => {
                 for reading in readings {
                     if let Some(mut inode) = self.view().inode(reading.file) {
@@ -237,8 +241,8 @@ impl Writer<'_> {
     fn take(&mut self, step: Step) -> Option<Outcome> {
         match step {
             Step::Update(file, update) => return Some(self.update(file, update)),
-            Step::Commit { file, session, commit, keeps_privileges } => {
-                let committed = self.commit(file, session, commit, keeps_privileges);
+            Step::Commit { writer, commit, keeps_privileges, is_last } => {
+                let committed = self.commit(writer, commit, keeps_privileges, is_last);
                 return Some(Outcome::Committed(committed));
             }
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
@@ -336,9 +340,10 @@ impl Writer<'_> {
             (attr.access, attr.layout) = (update.access, update.layout);
             attr.accessed = update.accessed.map_or(attr.accessed, time);
             attr.modified = update.modified.map_or(attr.modified, time);
+            // So a client that knows of a later write never shows it with the mode from before.
+            attr.version += u64::from(attr.kind == Kind::File);
             if let Some(size) = update.size {
-                let cut = size..attr.size;
-                (attr.size, attr.version) = (size, attr.version + 1);
+                let cut = size..std::mem::replace(&mut attr.size, size);
                 scattered = writer.edit_content(inode, |editor| editor.punch(cut));
             }
         });
@@ -347,19 +352,18 @@ impl Writer<'_> {
 
     fn commit(
         &mut self,
-        file: FileId,
-        session: SessionId,
+        writer @ Registration { file, session, .. }: Registration,
         commit: Commit,
         keeps_privileges: bool,
+        is_last: bool,
     ) -> Committed {
         let mut inode = self.existing(file);
         let attr = &mut inode.attr;
-        let (old_size, base) = (attr.size, content::base(attr, &commit));
+        let old_size = attr.size;
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
-        let alters =
-            !commit.extents.is_empty() || !commit.holes.is_empty() || base + end > old_size;
+        let alters = !commit.extents.is_empty() || !commit.holes.is_empty() || end > old_size;
         if alters && !matches!(commit.mode, CommitMode::Compact { .. }) {
-            attr.size = old_size.max(base + end);
+            attr.size = old_size.max(end);
             (attr.modified, attr.changed) = (self.now, self.now);
             if !keeps_privileges {
                 attr.access.mode = without_privileges(attr.access.mode);
@@ -370,12 +374,9 @@ impl Writer<'_> {
         inode.has_extras |= commit.abandon_below > 0;
         let scattered = self.edit_content(&mut inode, |editor| {
             for hole in commit.holes {
-                let end = hole.end.saturating_add(base).min(old_size);
-                editor.punch(hole.start.saturating_add(base)..end);
+                editor.punch(hole.start..hole.end.min(old_size));
             }
-            for extent in commit.extents {
-                editor.lay(&Extent { offset: base + extent.offset, ..extent });
-            }
+            commit.extents.iter().for_each(|extent| editor.lay(extent));
         });
 
         let key = (file, session);
@@ -383,8 +384,32 @@ impl Writer<'_> {
         {
             ABANDONED.put(self.store, &key, &commit.abandon_below);
         }
+        if is_last && writers::deregister(self.store, &mut inode, writer) {
+            self.discards.writers.push(WriterChange::Deregistered(file, session));
+        }
         INODES.put(self.store, &file, &inode);
-        Committed { attr: inode.attr, old_size, scattered }
+        Committed { attr: inode.attr, scattered }
+    }
+
+    fn register(&mut self, writer @ Registration { file, session, .. }: Registration) {
+        if let Some(mut inode) = self.view().inode(file)
+            && !self.shard.fences.has_ended(session)
+            && writers::register(self.store, &mut inode, writer)
+        {
+            INODES.put(self.store, &file, &inode);
+            self.discards.writers.push(WriterChange::Registered(file, session));
+        }
+    }
+
+    fn deregister(&mut self, writer @ Registration { file, session, .. }: Registration) {
+        // The leader's table may still have the writers of a file that has been reaped.
+        if let Some(mut inode) = self.view().inode(file) {
+            if !writers::deregister(self.store, &mut inode, writer) {
+                return;
+            }
+            INODES.put(self.store, &file, &inode);
+        }
+        self.discards.writers.push(WriterChange::Deregistered(file, session));
     }
 
     /// Invariant: a file has a row in `BACKLOGS` just while its inode has dropped segments.
@@ -453,23 +478,36 @@ impl Writer<'_> {
         editor.reclaim();
         editor.finish(&mut self.discards.reaped);
 
-        let (mut writers, mut next) = (Vec::new(), None);
-        ABANDONED.scan(self.store, &file, &from, |key, _| {
-            let session = SessionId(number(key));
-            if !self.budget.spend(0) {
-                next = Some(session);
-                return ControlFlow::Break(());
-            }
-            writers.push(session);
-            ControlFlow::Continue(())
-        });
-        writers.into_iter().for_each(|session| ABANDONED.delete(self.store, &(file, session)));
-
+        let next =
+            [self.delete_rows(&ABANDONED, file, from), self.delete_rows(&WRITERS, file, from)];
+        let next = next.into_iter().flatten().min();
         if next.is_none() && inode.attr.stored == 0 {
             BACKLOGS.delete(self.store, &file);
         } else {
             self.defer(file, &Backlog::Reaped(Box::new(inode), next.unwrap_or(from)));
         }
+    }
+
+    /// Deletes what a table has for a file and its sessions, as far as the budget goes. Returns the
+    /// session to go on from.
+    fn delete_rows<V: Serialize + DeserializeOwned>(
+        &mut self,
+        table: &Table<(FileId, SessionId), V>,
+        file: FileId,
+        from: SessionId,
+    ) -> Option<SessionId> {
+        let (mut sessions, mut next) = (Vec::new(), None);
+        table.scan(self.store, &file, &from, |key, _| {
+            let session = SessionId(number(key));
+            if !self.budget.spend(0) {
+                next = Some(session);
+                return ControlFlow::Break(());
+            }
+            sessions.push(session);
+            ControlFlow::Continue(())
+        });
+        sessions.into_iter().for_each(|session| table.delete(self.store, &(file, session)));
+        next
     }
 }
 

@@ -7,17 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
+use shoal_proto::Errno;
 use shoal_proto::data::{
     Extent, INLINE_BYTES, MAX_FILE_BYTES, Object, ObjectId, SEGMENT_BYTES, Source,
 };
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
-use shoal_proto::{Attr, Errno, SessionId};
 use shoal_state_machine::Store;
 
 use crate::segment::{Draft, Root, Totals};
 use crate::step::Obstacle;
 use crate::tables::{GARBAGE, OBJECTS, SEGMENTS};
-use crate::{Inode, View};
+use crate::{Inode, Registration, View};
 
 /// A segment with more extents is due for compaction. Records of 47,008 bytes from many writers
 /// stay below this, at 714.
@@ -69,11 +69,6 @@ fn is_more_scattered(before: Totals, after: Totals) -> bool {
         || after.bytes / SCATTERED_BYTES > before.bytes / SCATTERED_BYTES
 }
 
-/// Where a commit's offsets count from.
-pub fn base(attr: &Attr, commit: &Commit) -> u64 {
-    if commit.mode == CommitMode::Append { attr.size } else { 0 }
-}
-
 /// Whether a commit is fit to be logged: small enough to replicate, and cheap enough to apply.
 pub fn is_well_formed(commit: &Commit) -> bool {
     let is_within_its_object = |extent: &Extent| match extent.source {
@@ -88,18 +83,21 @@ pub fn is_well_formed(commit: &Commit) -> bool {
         && commit.extents.iter().all(is_within_its_object)
 }
 
-/// Whether `session` may make this [well-formed](is_well_formed) commit. It came from a client, so
+/// Whether a writer may make this [well-formed](is_well_formed) commit. It came from a client, so
 /// nothing else in it is trusted.
 pub fn check(
     view: View<'_>,
     inode: &Inode,
-    session: SessionId,
+    Registration { session, generation, .. }: Registration,
     commit: &Commit,
 ) -> Result<(), Obstacle> {
     let attr = &inode.attr;
-    let room = MAX_FILE_BYTES - base(attr, commit);
-    let fits = |extent: &Extent| extent.offset <= room && extent.end() <= room;
-    if commit.min_size > room || !commit.extents.iter().all(fits) {
+    // A commit that its client gave up on may come after the locks that covered it have passed to others.
+    if commit.writes() && view.generation(inode, session) != Some(generation) {
+        return Err(Errno::Stale.into());
+    }
+    let fits = |extent: &Extent| extent.offset <= MAX_FILE_BYTES && extent.end() <= MAX_FILE_BYTES;
+    if commit.min_size > MAX_FILE_BYTES || !commit.extents.iter().all(fits) {
         return Err(Errno::TooLarge.into());
     }
     if let CommitMode::Compact { segment, version } = commit.mode {
@@ -134,7 +132,7 @@ pub fn fits_its_segments(view: View<'_>, inode: &Inode, commit: &Commit) -> bool
     if inode.attr.stored == 0 {
         return true;
     }
-    let index = |offset: u64| offset.saturating_add(base(&inode.attr, commit)) / SEGMENT_BYTES;
+    let index = |offset: u64| offset / SEGMENT_BYTES;
     let laid = (commit.extents.iter()).flat_map(|extent| {
         index(extent.offset)..=index(extent.offset.saturating_add(extent.bytes()))
     });

@@ -16,6 +16,7 @@ mod segment;
 mod step;
 mod tables;
 mod view;
+mod writers;
 
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
@@ -25,3 +26,4 @@ pub use record::{
 };
 pub use step::{Inode, Step, Update};
 pub use view::{Leftovers, View};
+pub use writers::{Registration, WriterChange, Writers};

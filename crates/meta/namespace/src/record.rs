@@ -9,7 +9,7 @@ use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Timestamp};
 
-use crate::Step;
+use crate::{Registration, Step, WriterChange};
 
 /// One entry of the log: all that the leader proposed in one turn.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +43,9 @@ pub enum Record {
     /// Nobody can have these unlinked inodes open any more.
     Reap(Vec<FileId>),
     Accessed(Vec<Reading>),
+    Register(Registration),
+    /// Ends these generations, or earlier ones.
+    Deregister(Vec<Registration>),
 }
 
 /// A file was opened for reading.
@@ -150,9 +153,11 @@ pub enum Applied {
     Noted,
 }
 
-/// What records have left for the leader to clear away, once its readers have had their time.
+/// What records have left for the leader to clear away.
 #[derive(Debug, Default)]
 pub struct Discards {
+    /// In the order in which they were made.
+    pub writers: Vec<WriterChange>,
     pub unlinked: Vec<FileId>,
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.

@@ -10,7 +10,7 @@ use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
-use crate::{Fact, Probe, View, content};
+use crate::{Fact, Probe, Registration, View, Writers, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
@@ -21,7 +21,8 @@ pub struct Inode {
     pub attr: Attr,
     /// What a symlink points to.
     pub target: Bytes,
-    /// It may have rows beyond one segment: objects or extended attributes. Most
+    pub writers: Writers,
+    /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are deleted without searching for any.
     pub(crate) has_extras: bool,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
@@ -57,10 +58,11 @@ pub enum Step {
         mode: XattrMode,
     },
     Commit {
-        file: FileId,
-        session: SessionId,
+        writer: Registration,
         commit: Commit,
         keeps_privileges: bool,
+        /// The writer is deregistered.
+        is_last: bool,
     },
     Lock(FileId, HeldLock),
     /// On a directory's home: drops the names that now belong to other stripes.
@@ -111,7 +113,13 @@ impl From<Errno> for Obstacle {
 
 impl Inode {
     pub(crate) fn new(attr: Attr, target: Bytes) -> Self {
-        Self { attr, target, has_extras: false, dropped: RangeMap::new() }
+        Self {
+            attr,
+            target,
+            writers: Writers::default(),
+            has_extras: false,
+            dropped: RangeMap::new(),
+        }
     }
 
     /// Whether this stored segment is no longer part of the file.
@@ -137,8 +145,8 @@ impl Step {
             Self::Split { dir, version, .. } => {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
             }
-            Self::Commit { file, session, commit, .. } => {
-                content::check(view, &view.inode(*file).ok_or(Errno::Stale)?, *session, commit)
+            Self::Commit { writer, commit, .. } => {
+                content::check(view, &view.inode(writer.file).ok_or(Errno::Stale)?, *writer, commit)
             }
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)

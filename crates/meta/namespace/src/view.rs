@@ -125,6 +125,7 @@ impl View<'_> {
     /// The next page of what earlier leaders had yet to clear away.
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
+            writers: Vec::new(),
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
             overwritten: self.page(&GARBAGE, garbage, |_, object| object),
             reaped: Vec::new(),

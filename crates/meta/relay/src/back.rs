@@ -22,7 +22,7 @@ pub struct Back {
     /// Copies of a request may come by two relays, and the one that came last need not be the one
     /// that the client still listens to.
     unanswered: HashMap<(SessionId, RequestSeq), (Origins, ShardId, Time)>,
-    /// For recalls. A session that has not been heard for [`HOLD`] has no lease.
+    /// For recalls. A session that has not been heard for [`HOLD`] is looked for at every relay.
     latest: HashMap<SessionId, (NodeId, Time)>,
 }
 

@@ -132,8 +132,6 @@ impl Driver {
                 codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
             }
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
-            Sender::Relays(called) => Ok(Inbound::AllPresent(called)),
-            Sender::Witness(session) => Ok(Inbound::Silent(session)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)
     }
@@ -152,7 +150,6 @@ impl Driver {
                     LinkEvent::Connected => {
                         driver.turn(|router, now| router.reconnected(now, server, lane))
                     }
-                    LinkEvent::HungUp => driver.turn(|router, now| router.hung_up(now, server)),
                     LinkEvent::Received(frames) => {
                         driver.take(Port::Server(Wire::Dialled(server, lane)), frames)?
                     }

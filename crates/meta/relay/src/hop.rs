@@ -1,7 +1,5 @@
 //! What one metadata server's relay says to another's.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
@@ -43,11 +41,6 @@ pub enum Hop {
     StoodDown {
         epoch: u64,
     },
-    /// With the time on the sender's clock. Answered with `Present`, which repeats it.
-    RollCall(Duration),
-    Present(Duration),
-    /// One of the sender's shards has asked this writer in vain.
-    Silent(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,6 @@
 //!
 //! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
-mod attendance;
 mod back;
 mod driver;
 mod front;
@@ -24,10 +23,10 @@ mod wiring;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_proto::lock::Release;
+use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Request};
-use shoal_proto::{SessionId, ShardId, Term, Time};
+use shoal_proto::{SessionId, ShardId, Term};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,29 +45,23 @@ pub trait Shards: Send + Sync + 'static {
 #[derive(Debug)]
 pub enum Inbound {
     Request(SessionId, Request, Haste),
-    Release(SessionId, Vec<Release>),
+    Release(SessionId, Releases),
     /// From this other shard.
     Peer(ShardId, Bytes),
-    /// Every relay that may have sessions has answered the [`Outbound::RollCall`] of this time.
-    AllPresent(Time),
-    /// Some shard's [`Outbound::Silent`].
-    Silent(SessionId),
 }
 
 /// What a shard on this server has for its relay.
 #[derive(Debug)]
 pub enum Outbound {
     Client(SessionId, FromShard),
+    /// To a session that may be anywhere, and so by way of every relay.
+    Broadcast(SessionId, Recall),
     /// To the leader of this other shard.
     Peer(ShardId, Bytes),
     /// This server's replica is ready for requests.
     Leading(Term),
     /// It no longer is.
     Following,
-    /// Asks whether all relays are at work.
-    RollCall,
-    /// Tells every shard that this writer was asked in vain.
-    Silent(SessionId),
 }
 
 /// Runs until the last clone is dropped. Its methods may be called from any thread.

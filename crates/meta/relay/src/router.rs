@@ -12,7 +12,6 @@ use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, c
 use shoal_rpc::Lane;
 
 use crate::Outbound;
-use crate::attendance::Attendance;
 use crate::back::{Back, Origin};
 use crate::front::{Answered, Arrival, Front, Held, Key, Place};
 use crate::gate::Gate;
@@ -52,7 +51,7 @@ pub trait Wires {
     fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency);
 
     /// To all other metadata servers, at once.
-    fn tell_servers(&mut self, head: &Hop);
+    fn tell_servers(&mut self, head: &Hop, payload: &Bytes);
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
@@ -66,21 +65,16 @@ pub enum Sender {
     Requester(SessionId, RequestSeq, Haste),
     Releaser(SessionId),
     Shard(ShardId),
-    /// All relays, in answer to the roll call of this time. There is no payload.
-    Relays(Time),
-    /// A shard that has found this session silent. There is no payload.
-    Witness(SessionId),
 }
 
 /// An [`Outbound`], encoded.
 pub enum Emitted {
     Reply(SessionId, RequestSeq, Fate, Bytes),
     Recall(SessionId, Bytes),
+    Broadcast(SessionId, Bytes),
     Peer(ShardId, Bytes),
     Leading(Term),
     Following,
-    RollCall,
-    Silent(SessionId),
 }
 
 impl Emitted {
@@ -101,11 +95,12 @@ impl From<Outbound> for Emitted {
             Outbound::Client(session, FromShard::Recall(locks)) => {
                 Self::Recall(session, codec::encode(&locks).into())
             }
+            Outbound::Broadcast(session, recall) => {
+                Self::Broadcast(session, codec::encode(&recall).into())
+            }
             Outbound::Peer(to, payload) => Self::Peer(to, payload),
             Outbound::Leading(term) => Self::Leading(term),
             Outbound::Following => Self::Following,
-            Outbound::RollCall => Self::RollCall,
-            Outbound::Silent(session) => Self::Silent(session),
         }
     }
 }
@@ -129,7 +124,6 @@ pub struct Router<W> {
     is_stood_down: bool,
     fences: Arc<Fences>,
     touch: Touch,
-    attendance: Attendance,
     announced: Time,
 }
 
@@ -151,7 +145,6 @@ impl<W: Wires> Router<W> {
             is_stood_down: false,
             fences: Arc::default(),
             touch: Touch::default(),
-            attendance: Attendance::default(),
             announced: Time::default(),
         }
     }
@@ -269,22 +262,10 @@ impl<W: Wires> Router<W> {
             }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
-                self.attendance.hear(now, server);
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
             Hop::OutOfTouch => self.touch.hear_complaint(now, server),
             Hop::StoodDown { epoch } => self.is_stood_down |= epoch >= self.epoch(),
-            Hop::RollCall(called) if self.attendance.may_answer(now) => {
-                let wire = Wire::Accepted(server, lane);
-                self.pass(now, wire, Hop::Present(called), payload, Urgency::Now);
-            }
-            Hop::RollCall(_) => {}
-            Hop::Present(called) => {
-                if let Some(called) = self.attendance.note_answer(now, server, Time(called)) {
-                    self.tell_shards(Sender::Relays(called));
-                }
-            }
-            Hop::Silent(session) => self.tell_shards(Sender::Witness(session)),
         }
     }
 
@@ -298,12 +279,13 @@ impl<W: Wires> Router<W> {
                     self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), urgency);
                 }
             }
-            Emitted::Recall(session, payload) => {
-                if let Some(relay) = self.back.relay_of(session) {
-                    let (wire, hop) =
-                        (Wire::Dialled(relay, Lane::Control), Hop::Recall { session, shard });
-                    self.pass(now, wire, hop, payload, Urgency::Now);
-                }
+            Emitted::Recall(session, payload) if let Some(relay) = self.back.relay_of(session) => {
+                let (wire, hop) =
+                    (Wire::Dialled(relay, Lane::Control), Hop::Recall { session, shard });
+                self.pass(now, wire, hop, payload, Urgency::Now);
+            }
+            Emitted::Recall(session, payload) | Emitted::Broadcast(session, payload) => {
+                self.tell_all(now, Hop::Recall { session, shard }, payload);
             }
             Emitted::Peer(to, payload) => {
                 self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, Urgency::Now);
@@ -317,13 +299,7 @@ impl<W: Wires> Router<W> {
                     self.back.abandon(shard);
                 }
             }
-            Emitted::RollCall => self.tell_all(now, Hop::RollCall(now.0)),
-            Emitted::Silent(session) => self.tell_all(now, Hop::Silent(session)),
         }
-    }
-
-    pub fn hung_up(&mut self, now: Time, server: NodeId) {
-        self.attendance.dismiss(now, server);
     }
 
     /// Whatever went to `server` on this lane before, or was to come back, may have been lost.
@@ -338,7 +314,6 @@ impl<W: Wires> Router<W> {
 
     pub fn tick(&mut self, now: Time) {
         self.releases = 0;
-        self.attendance.tick(now);
         self.front.storm.tick();
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
@@ -349,7 +324,7 @@ impl<W: Wires> Router<W> {
             self.announce(now);
         }
         if self.touch.is_lost(now) {
-            self.tell_all(now, Hop::OutOfTouch);
+            self.tell_all(now, Hop::OutOfTouch, Bytes::new());
         }
         self.shed_clients(now);
         let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
@@ -380,7 +355,6 @@ impl<W: Wires> Router<W> {
             self.map = Some((map.epoch, codec::encode(map).into()));
             self.stood_down.clone_from(&map.stood_down);
             self.touch.set_map(map);
-            self.attendance.set_map(map);
         }
         is_news
     }
@@ -403,17 +377,13 @@ impl<W: Wires> Router<W> {
 
     fn announce(&mut self, now: Time) {
         self.announced = now;
-        self.tell_all(now, self.announcement());
+        self.tell_all(now, self.announcement(), Bytes::new());
     }
 
     /// This server included.
-    fn tell_all(&mut self, now: Time, hop: Hop) {
-        self.wires.tell_servers(&hop);
-        self.handle_server(now, self.me, Lane::Control, hop, Bytes::new());
-    }
-
-    fn tell_shards(&mut self, sender: Sender) {
-        self.leading.keys().for_each(|shard| self.wires.deliver(*shard, sender, Bytes::new()));
+    fn tell_all(&mut self, now: Time, hop: Hop, payload: Bytes) {
+        self.wires.tell_servers(&hop, &payload);
+        self.handle_server(now, self.me, Lane::Control, hop, payload);
     }
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {

@@ -109,9 +109,9 @@ impl Wiring {
         ports.insert(port);
     }
 
-    fn queue_all(&mut self, chosen: impl Fn(Port) -> bool, head: &impl Serialize) {
+    fn queue_all(&mut self, chosen: impl Fn(Port) -> bool, head: &impl Serialize, payload: &Bytes) {
         let ports: Vec<_> = self.outboxes.keys().copied().filter(|port| chosen(*port)).collect();
-        ports.into_iter().for_each(|port| self.queue(port, head, &Bytes::new(), Urgency::Now));
+        ports.into_iter().for_each(|port| self.queue(port, head, payload, Urgency::Now));
     }
 }
 
@@ -131,15 +131,23 @@ impl Wires for Wiring {
     }
 
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {
-        self.queue_all(|port| matches!(port, Port::Client(session) if chosen(session)), &head);
+        self.queue_all(
+            |port| matches!(port, Port::Client(session) if chosen(session)),
+            &head,
+            &Bytes::new(),
+        );
     }
 
     fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency) {
         self.queue(Port::Server(wire), head, payload, urgency);
     }
 
-    fn tell_servers(&mut self, head: &Hop) {
-        self.queue_all(|port| matches!(port, Port::Server(Wire::Dialled(_, Lane::Control))), head);
+    fn tell_servers(&mut self, head: &Hop, payload: &Bytes) {
+        self.queue_all(
+            |port| matches!(port, Port::Server(Wire::Dialled(_, Lane::Control))),
+            head,
+            payload,
+        );
     }
 
     fn remind(&mut self) {

@@ -52,8 +52,6 @@ impl Shards for Intake {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
                 (Priority::Urgent, Input::Peer(from, message))
             }
-            Inbound::AllPresent(called) => (Priority::Urgent, Input::AllPresent(called)),
-            Inbound::Silent(session) => (Priority::Urgent, Input::Silent(session)),
         };
         let replicas = self.0.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
         replicas.submit(group_of(shard), priority, input).map_err(|rejected| match rejected {
@@ -125,8 +123,7 @@ impl Owner for Host {
             Output::Client(session, message) => Some(Outbound::Client(session, message)),
             Output::Peer(to, message) => Some(Outbound::Peer(to, codec::encode(&message).into())),
             Output::Leading(term) => Some(Outbound::Leading(term)),
-            Output::RollCall => Some(Outbound::RollCall),
-            Output::Silent(session) => Some(Outbound::Silent(session)),
+            Output::Broadcast(session, recall) => Some(Outbound::Broadcast(session, recall)),
             Output::Fenced(version) => {
                 self.fenced.lock().insert(shard, version);
                 None

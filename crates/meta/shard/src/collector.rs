@@ -39,7 +39,7 @@ impl Collector {
     }
 
     pub fn add(&mut self, now: Time, discards: Discards) {
-        let Discards { unlinked, overwritten, reaped, backlogs } = discards;
+        let Discards { unlinked, overwritten, reaped, backlogs, .. } = discards;
         self.backlogs.extend(backlogs);
         let due = now + READER_GRACE;
         self.unlinked.extend(unlinked.iter().map(|file| (*file, due)));

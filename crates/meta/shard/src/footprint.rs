@@ -1,7 +1,7 @@
 //! What a list of steps touches: whose caches it spoils, and what it must have to itself.
 
-use shoal_locks::Scope;
-use shoal_namespace::{Probe, Step};
+use shoal_locks::{Purpose, Scope};
+use shoal_namespace::{Probe, Registration, Step};
 use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
@@ -16,8 +16,8 @@ pub struct Footprint {
     /// The cache locks that must end first.
     pub spoils: Scopes,
     pub claims: ClaimSet,
-    /// A file whose size or times are being set. Other sessions' earlier writes go first.
-    pub follows_writes: Option<FileId>,
+    /// An inode whose attributes are being set, and how that waits for earlier writes.
+    pub follows_writes: Option<(FileId, Purpose<'static>)>,
 }
 
 impl Footprint {
@@ -55,9 +55,11 @@ impl Footprint {
             Step::Make(ref inode) => self.take_whole(inode.attr.file),
             Step::AddStripe { ref attr, .. } => self.take_whole(attr.file),
             Step::RemoveStripe(dir) => self.take_whole(dir),
-            Step::Update(file, _) => {
+            Step::Update(file, ref update) => {
                 self.take_whole(file);
-                self.follows_writes = Some(file);
+                let purpose =
+                    if update.size.is_some() { Purpose::Truncate } else { Purpose::Inquire(&[]) };
+                self.follows_writes = Some((file, purpose));
             }
             Step::Link(file) | Step::Unlink(file) => {
                 self.claims.push((Subject::Node(file), Exclusive));
@@ -68,7 +70,8 @@ impl Footprint {
                 self.claims.extend(parent.map(|_| (Subject::Parent(file), Exclusive)));
                 self.spoil([Inode(file)]);
             }
-            Step::SetXattr { file, .. } | Step::Commit { file, .. } => {
+            Step::SetXattr { file, .. }
+            | Step::Commit { writer: Registration { file, .. }, .. } => {
                 self.claims.push((Subject::Node(file), Shared));
                 self.spoil([Inode(file)]);
             }

@@ -1,7 +1,6 @@
 //! The locks and claims that an operation gathers on its way.
 
-use shoal_locks::{Round, Scope};
-use shoal_proto::lock::LockKey;
+use shoal_locks::{DemandId, Round};
 use shoal_proto::{FileId, SessionId};
 
 use crate::claims::{Age, ClaimSet};
@@ -14,10 +13,10 @@ use crate::waits::{Event, OpId};
 pub struct Holdings {
     /// Cache locks that are not granted, and the round in which they were recalled.
     withheld: (Scopes, Round),
-    /// The file whose writers were asked to commit.
-    flushing: Option<(FileId, Round)>,
-    /// The last operation that had come when they had all answered, or been given up.
-    flushed_by: Option<OpId>,
+    /// Its place among those who wait for a file's write locks.
+    pub demand: Option<(FileId, DemandId)>,
+    /// The file on which it keeps write locks from being granted.
+    pub barrier: Option<FileId>,
     pub claimed: Option<(Age, ClaimSet)>,
 }
 
@@ -38,7 +37,7 @@ impl Turn<'_, '_> {
         scopes: &Scopes,
         spared: Option<SessionId>,
     ) -> Result<(), Blocked> {
-        let locks = &mut self.leader.locks;
+        let locks = &mut self.leader.cache_locks;
         let (withheld, round) = &mut holdings.withheld;
         if withheld != scopes {
             for scope in scopes {
@@ -55,48 +54,6 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// Waits until other sessions have committed what they had written to `file`, or are
-    /// given up as silent.
-    pub fn await_writers(
-        &mut self,
-        id: OpId,
-        holdings: &mut Holdings,
-        file: FileId,
-        session: SessionId,
-    ) -> Result<(), Blocked> {
-        if !self.leader.locks.knows_writers() {
-            return Err(self.block_on(id, Event::WritersKnown));
-        }
-        let scope = Scope::One(LockKey::Write(file));
-        if holdings.flushing.take_if(|(flushing, _)| *flushing != file).is_some() {
-            holdings.flushed_by = None;
-        }
-        let recall = || (file, self.leader.locks.recall(self.cx.now, scope, Some(session)));
-        let (_, round) = *holdings.flushing.get_or_insert_with(recall);
-        if self.leader.locks.is_clear(scope, round) {
-            return Ok(());
-        }
-        Err(self.block_on(id, Event::Cleared(scope)))
-    }
-
-    /// As [`Self::await_writers`], and then for the commits that are in hand. Their writers may have
-    /// been given up, or have no lock under this leader, but the delay is the shard's own.
-    pub fn await_writes(
-        &mut self,
-        id: OpId,
-        holdings: &mut Holdings,
-        file: FileId,
-        session: SessionId,
-    ) -> Result<(), Blocked> {
-        self.await_writers(id, holdings, file, session)?;
-        let last = *holdings.flushed_by.get_or_insert(self.leader.last_op);
-        let mut commits = self.leader.commits.range((file, OpId(0))..=(file, last));
-        if commits.all(|(_, writer)| *writer == session) {
-            return Ok(());
-        }
-        Err(self.block_on(id, Event::Committed(file)))
-    }
-
     pub fn unclaim(&mut self, holdings: &mut Holdings) {
         let Some((age, claims)) = holdings.claimed.take() else { return };
         self.leader.txns.remove(&age.txn);
@@ -108,6 +65,12 @@ impl Turn<'_, '_> {
 
     pub fn let_go(&mut self, holdings: &mut Holdings) {
         self.unclaim(holdings);
-        holdings.withheld.0.drain(..).for_each(|scope| self.leader.locks.allow(scope));
+        self.withdraw(holdings);
+        holdings
+            .barrier
+            .take()
+            .into_iter()
+            .for_each(|it| self.leader.write_locks.lower_barrier(it));
+        holdings.withheld.0.drain(..).for_each(|scope| self.leader.cache_locks.allow(scope));
     }
 }

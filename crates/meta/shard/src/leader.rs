@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shoal_locks::{LockTable, Scope};
+use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
-use shoal_proto::lock::{LockKey, Stamp};
+use shoal_proto::lock::{LockKey, Recall, Releases, Stamp};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, Report, Request, ToShard};
+use shoal_proto::meta::{
+    Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, ToShard,
+};
 use shoal_proto::time::LEASE_WITH_DRIFT;
 use shoal_proto::{
     Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time, mark,
@@ -64,11 +66,10 @@ pub struct Leader {
     pub txns: HashMap<TxnId, OpId>,
     pub waits: Waits,
     pub log: Log,
-    pub locks: LockTable,
+    pub cache_locks: CacheLocks,
+    pub write_locks: WriteLocks,
     pub claims: Claims,
     pub lines: Lines,
-    /// The commits under way, and whose each is.
-    pub commits: BTreeMap<(FileId, OpId), SessionId>,
     /// What each prepared transaction would change.
     pub doubts: BTreeSet<(LockKey, Ticket)>,
     pub deliveries: Deliveries,
@@ -91,16 +92,11 @@ impl Leader {
         config: &Config,
         namespace: &Namespace,
         term: Term,
-        Succession { vacant_since, is_handover }: Succession,
-        now: Time,
+        Succession { vacant_since, .. }: Succession,
     ) -> Self {
-        let (mut locks, mut changes_from) =
-            (LockTable::new(term, config.thresholds.lock_room), vacant_since);
         // No leader grants anything before the shard is formatted.
-        if namespace.is_formatted() {
-            changes_from = vacant_since + LEASE_WITH_DRIFT;
-            locks.expect_writers(now, (!is_handover).then_some(vacant_since));
-        }
+        let changes_from =
+            if namespace.is_formatted() { vacant_since + LEASE_WITH_DRIFT } else { vacant_since };
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
@@ -112,10 +108,10 @@ impl Leader {
             txns: HashMap::default(),
             waits: Waits::default(),
             log: Log::new(config.thresholds),
-            locks,
+            cache_locks: CacheLocks::new(term, config.thresholds.lock_room),
+            write_locks: WriteLocks::new(term, config.thresholds.lock_room),
             claims: Claims::default(),
             lines: Lines::default(),
-            commits: BTreeMap::new(),
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),
             listings: Listings::default(),
@@ -165,12 +161,13 @@ impl Turn<'_, '_> {
     }
 
     pub fn on_client(&mut self, session: SessionId, message: ToShard) {
+        self.leader.write_locks.hear(session);
         let mut request = match message {
             ToShard::Request(request) => request,
-            ToShard::Release(locks) => return self.leader.locks.hear(self.cx.now, session, locks),
+            ToShard::Release(releases) => return self.on_releases(session, releases),
         };
         self.leader.tally.count(&request);
-        self.leader.locks.hear(self.cx.now, session, request.released.drain(..));
+        self.on_releases(session, Releases::CacheLocks(std::mem::take(&mut request.released)));
         let Request { seq, mut caller, body, .. } = request;
         let asker = Asker { session, seq };
         if !self.leader.unanswered.insert(asker) {
@@ -179,7 +176,10 @@ impl Turn<'_, '_> {
         }
         // An operator must be able to ask what is wrong, and to check what is stored.
         let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
-        if self.leader.ops.len() >= self.config.thresholds.most_ops && !is_inspection {
+        // Commits have as much room again, as all the others may be waiting for them.
+        let is_commit = matches!(body, Body::Change(_, Change::Commit { .. }));
+        let room = self.config.thresholds.most_ops * (1 + usize::from(is_commit));
+        if self.leader.ops.len() >= room && !is_inspection {
             mark!("an overloaded leader turned a request away");
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
@@ -189,11 +189,23 @@ impl Turn<'_, '_> {
         let id = self.new_op();
         let op = match body {
             Body::Query(query) => Op::Query(self.new_query(asker, caller, query)),
-            Body::Change(slot, change) => {
-                Op::Change(self.new_request(id, asker, slot, caller, change))
-            }
+            Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
         };
         self.run(id, Box::new(op));
+    }
+
+    fn on_releases(&mut self, session: SessionId, releases: Releases) {
+        match releases {
+            Releases::CacheLocks(locks) => {
+                locks.into_iter().for_each(|lock| self.leader.cache_locks.release(session, lock));
+            }
+            Releases::WriteLock(lock) => self.leader.write_locks.release(session, lock),
+            Releases::Files(files) => {
+                let files = files.into_iter().take(PAGE_ITEMS);
+                self.deregister(files.map(|(file, generation)| (file, session, generation)));
+            }
+            Releases::Pending => {}
+        }
     }
 
     pub fn on_peer(&mut self, from: ShardId, PeerMessage(message): PeerMessage) {
@@ -218,7 +230,11 @@ impl Turn<'_, '_> {
     }
 
     /// One entry has been applied. As we lead, its records are the oldest that we pushed.
-    pub fn on_applied(&mut self, applied: Vec<Applied>, discards: Discards) {
+    pub fn on_applied(&mut self, applied: Vec<Applied>, mut discards: Discards) {
+        let version = self.namespace.fences().version;
+        let has_new_fences =
+            std::mem::replace(&mut self.leader.fences_reported, version) != version;
+        self.on_writers_changed(std::mem::take(&mut discards.writers), has_new_fences);
         for applied in applied {
             let Some(id) = self.leader.log.pop() else { continue };
             let mut op = self.leader.ops.remove(&id).expect("an operation outlives its record");
@@ -233,8 +249,7 @@ impl Turn<'_, '_> {
         }
         self.leader.collector.add(self.cx.now, discards);
         self.leader.waits.signal(Event::Applied);
-        let version = self.namespace.fences().version;
-        if std::mem::replace(&mut self.leader.fences_reported, version) != version {
+        if has_new_fences {
             self.cx.outputs.push(Output::Fenced(version));
         }
     }
@@ -242,16 +257,19 @@ impl Turn<'_, '_> {
     pub fn flush(&mut self) {
         let now = self.cx.now;
         if self.is_serving() {
-            self.leader.locks.note_serving(now);
             self.leader.waits.signal(Event::Confirmed);
             self.log_errands();
         }
         self.leader.heat.pass_time(now);
         self.leader.listings.pass_time(now);
         self.admit_bulk();
-        self.poll_locks();
         for _ in 0..self.config.thresholds.wakes_per_turn {
-            let Some(id) = self.leader.waits.next_ready(now) else { break };
+            // An operation that lets go of its locks may have cleared the way for the next.
+            let ready = self.leader.waits.next_ready(now).or_else(|| {
+                self.poll_locks();
+                self.leader.waits.next_ready(now)
+            });
+            let Some(id) = ready else { break };
             if let Some(op) = self.leader.ops.remove(&id) {
                 self.run(id, op);
             }
@@ -281,23 +299,24 @@ impl Turn<'_, '_> {
     }
 
     fn poll_locks(&mut self) {
-        let effects = self.leader.locks.poll(self.cx.now);
-        for (session, locks) in effects.recalls {
-            if self.namespace.fences().has_ended(session) {
-                self.leader.locks.note_silent(self.cx.now, session);
-            }
-            self.leader.tally.recalls += 1;
-            self.cx.outputs.push(Output::Client(session, FromShard::Recall(locks)));
+        let cache = self.leader.cache_locks.poll(self.cx.now);
+        let write = self.leader.write_locks.poll(self.cx.now);
+        self.leader.tally.recalls += (cache.recalls.len() + write.recalls.len()) as u64;
+        let outputs = &mut *self.cx.outputs;
+        for (session, locks) in cache.recalls {
+            self.leader.write_locks.expect_word(self.cx.now, session);
+            outputs.push(Output::Client(session, FromShard::Recall(Recall::CacheLocks(locks))));
         }
-        for scope in effects.cleared {
-            self.leader.waits.signal(Event::Cleared(scope));
+        for (session, lock) in write.recalls {
+            outputs
+                .push(Output::Client(session, FromShard::Recall(Recall::WriteLocks(vec![lock]))));
         }
-        self.cx.outputs.extend(effects.silent.into_iter().map(Output::Silent));
-        if effects.calls_roll {
-            self.cx.outputs.push(Output::RollCall);
+        for (session, locks) in write.repeats {
+            outputs.push(Output::Broadcast(session, Recall::WriteLocks(locks)));
         }
-        if self.leader.locks.knows_writers() {
-            self.leader.waits.signal(Event::WritersKnown);
+        let cleared = cache.cleared.into_iter().map(Event::Cleared);
+        for event in cleared.chain(write.cleared.into_iter().map(Event::Unlocked)) {
+            self.leader.waits.signal(event);
         }
     }
 }
@@ -355,7 +374,7 @@ impl Turn<'_, '_> {
         let Asker { session, seq } = asker;
         let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
         let grant =
-            may_lease.then(|| self.leader.locks.grant(self.cx.now, session, locks)).flatten();
+            may_lease.then(|| self.leader.cache_locks.grant(self.cx.now, session, locks)).flatten();
         self.cx
             .outputs
             .push(Output::Client(session, FromShard::Reply(Reply { seq, result, grant })));
@@ -393,8 +412,13 @@ impl Turn<'_, '_> {
     pub fn report(&self) -> Report {
         let leader = &*self.leader;
         let mut blockers = BTreeMap::<SessionId, u64>::new();
-        for (key, session) in leader.locks.owed() {
+        for (key, session) in leader.cache_locks.owed() {
             let waiters = leader.waits.waiting_for(Event::Cleared(Scope::One(key)));
+            *blockers.entry(session).or_default() += waiters as u64;
+        }
+        for (file, session) in leader.write_locks.owed() {
+            let waiters =
+                leader.waits.waiting_for(Event::Unlocked(Obstacle::Holder(file, session)));
             *blockers.entry(session).or_default() += waiters as u64;
         }
         let mut in_doubt = 0;
@@ -411,7 +435,7 @@ impl Turn<'_, '_> {
             // This very request is among them.
             pending: leader.unanswered.len() as u64 - 1,
             in_doubt,
-            cache_locks: leader.locks.count() as u64,
+            cache_locks: (leader.cache_locks.count() + leader.write_locks.count()) as u64,
             blockers: blockers.into_iter().collect(),
             inodes: self.namespace.inodes(),
             fences: self.namespace.fences().version,

@@ -1,7 +1,7 @@
 //! A metadata shard: the [`Machine`] that a metadata server hosts.
 //!
 //! Every replica applies the log to its [`Namespace`]. The leader also has a `Leader`: requests
-//! under way, cache locks and transactions. None of that is logged, and a new leader rebuilds
+//! under way, locks and transactions. None of that is logged, and a new leader rebuilds
 //! what it needs from the store.
 //!
 //! | module | what it does |
@@ -9,6 +9,7 @@
 //! | `leader` | takes inputs, and runs each operation until it must wait |
 //! | `query`, `listing` | answer from the store, with locks |
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
+//! | `writers` | grants write locks, and gets others past unflushed writes |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `readings` | the leader's own errands: space, splits, access times |
@@ -29,14 +30,16 @@ mod readings;
 mod tally;
 mod thresholds;
 mod waits;
+mod writers;
 
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
 use shoal_namespace::{Batch, Namespace};
+use shoal_proto::lock::Recall;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
-use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
+use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, codec};
 use shoal_state_machine::{Context, Empty, Machine, Read, Succession};
 pub use thresholds::Thresholds;
 
@@ -68,25 +71,19 @@ pub enum Input {
     UnheardSessions,
     /// There are now at least this many shards.
     Shards(u16),
-    /// Every relay has answered the [`Output::RollCall`] of this time.
-    AllPresent(Time),
-    /// Some shard's [`Output::Silent`].
-    Silent(SessionId),
 }
 
 /// What a shard wants sent, or known.
 #[derive(Debug)]
 pub enum Output {
     Client(SessionId, FromShard),
+    /// For a session that was not found where it was last heard.
+    Broadcast(SessionId, Recall),
     /// For the leader of another shard. It may be lost.
     Peer(ShardId, PeerMessage),
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
-    /// Are all relays at work? A writer is silent, and it may not be to blame.
-    RollCall,
-    /// For all shards, so that a stuck writer is waited for once and not by each. It may be lost.
-    Silent(SessionId),
 }
 
 /// One replica of a shard.
@@ -128,7 +125,7 @@ impl Machine for Shard {
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, succession: Succession) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession, cx.now));
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession));
         let fences = self.fences.clone();
         self.turn(cx).expect("just now").take_over(fences);
         cx.outputs.push(Output::Leading(term));
@@ -151,12 +148,6 @@ impl Machine for Shard {
                     turn.on_fences(fences.clone());
                 }
                 self.fences = fences;
-            }
-            (Input::AllPresent(called), Some(turn)) => {
-                turn.leader.locks.all_relays_answered(called)
-            }
-            (Input::Silent(session), Some(turn)) => {
-                turn.leader.locks.note_silent(turn.cx.now, session)
             }
             (Input::Client(session, ToShard::Request(request)), None) => {
                 cx.outputs.push(not_leader(session, request.seq));

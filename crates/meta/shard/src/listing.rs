@@ -139,9 +139,11 @@ impl Turn<'_, '_> {
                     reader.locks.push(LockKey::Name(dir, self.config.name_key.hash(&name)));
                 }
                 if entry.file.shard() == self.config.id {
-                    let current =
-                        self.view().attr(entry.file).inspect(|attr| self.offer_lock(reader, attr));
-                    attr = current.or_else(|| pinned.attr(entry.file));
+                    let current = self
+                        .view()
+                        .inode(entry.file)
+                        .inspect(|inode| self.offer_lock(reader, inode));
+                    attr = current.map(|inode| inode.attr).or_else(|| pinned.attr(entry.file));
                 }
             }
             names.push(Listed { name, entry, attr });

@@ -174,7 +174,7 @@ impl Turn<'_, '_> {
                         // Should we be deposed, the next leader waits out a whole lease anyway.
                         Step::Inherit(locks) => {
                             for &(key, holder) in locks {
-                                self.leader.locks.inherit(self.cx.now, key, holder);
+                                self.leader.cache_locks.inherit(self.cx.now, key, holder);
                             }
                         }
                         _ => {}

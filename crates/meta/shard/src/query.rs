@@ -1,14 +1,15 @@
 //! Requests that only read, and the intent locks that come with their answers.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use shoal_locks::Scope;
+use shoal_locks::Purpose;
 use shoal_namespace::{Inode, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
-use shoal_proto::lock::{FileLock, HeldLock, LockKey};
+use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{Answer, CutId, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Turn};
@@ -37,7 +38,9 @@ pub struct Reader {
     arrived: Time,
     /// The last ticket when it arrived.
     pub horizon: Ticket,
-    holdings: Holdings,
+    pub holdings: Holdings,
+    /// The end of the log after the record that registers its session as a writer.
+    pub registered_at: Option<u64>,
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
@@ -85,6 +88,7 @@ impl Turn<'_, '_> {
             arrived: self.cx.now,
             horizon: self.namespace.last_ticket(),
             holdings: Holdings::default(),
+            registered_at: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
         };
@@ -117,10 +121,20 @@ impl Turn<'_, '_> {
             return Err(Unanswered::Refused(Refusal::Evicted));
         }
         Ok(match *query {
-            Query::Lookup { dir, ref name, intent, with_siblings } => {
-                Answer::Found(self.lookup(id, reader, dir, name, intent, with_siblings)?)
+            Query::Lookup { dir, ref name, intent, with_siblings, ref silent } => {
+                let mut found = self.lookup(id, reader, dir, name, with_siblings)?;
+                // Whoever passes through a directory has no use for its attributes.
+                let wanted = found.entry.filter(|entry| {
+                    entry.file.shard() == self.config.id
+                        && (intent != Intent::Walk || entry.kind != Kind::Directory)
+                });
+                found.node =
+                    wanted.map(|it| self.node(id, reader, it.file, intent, silent)).transpose()?;
+                Answer::Found(found)
             }
-            Query::Inode { file, intent } => Answer::Node(self.node(id, reader, file, intent)?),
+            Query::Inode { file, intent, ref silent } => {
+                Answer::Node(self.node(id, reader, file, intent, silent)?)
+            }
             Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
             Query::Segments { ref capability, first, count } => {
                 let inode = self.opened(id, reader, capability, Rights(0))?;
@@ -128,10 +142,23 @@ impl Turn<'_, '_> {
                 let (segments, next) = self.view().segments(&inode, first, end, SEGMENTS_BYTES);
                 Answer::Segments { attr: inode.attr, segments, next }
             }
-            Query::Write(ref capability) => {
-                self.opened(id, reader, capability, Rights::WRITE)?;
-                self.begin_writing(id, reader, capability.file)?;
-                Answer::Done
+            Query::Write { ref capability, generation, ref bytes, ahead } => {
+                let inode = self.opened(id, reader, capability, Rights::WRITE)?;
+                let lock = self.lock_for_writing(
+                    id,
+                    reader,
+                    &inode,
+                    generation,
+                    within_file(bytes)?,
+                    ahead,
+                )?;
+                Answer::Locked { attr: inode.attr, lock }
+            }
+            Query::Flush { ref capability, ref bytes } => {
+                Answer::Node(self.flushed(id, reader, capability, within_file(bytes)?)?)
+            }
+            Query::IsSilent(session) => {
+                Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }
             Query::Xattrs(file) => self.xattrs(id, reader, file)?,
             Query::List { dir, with_attrs } => {
@@ -169,7 +196,6 @@ impl Turn<'_, '_> {
         reader: &mut Reader,
         dir: FileId,
         name: &Name,
-        intent: Intent,
         with_siblings: bool,
     ) -> Answering<Found> {
         let stripe = self.stripe(id, reader, dir, Rights::EXECUTE)?;
@@ -180,16 +206,10 @@ impl Turn<'_, '_> {
         self.await_outcome(id, LockKey::Name(dir, hash), reader.horizon)?;
         reader.locks.extend([LockKey::Access(dir), LockKey::Name(dir, hash)]);
         let entry = self.view().entry(dir, name);
-        // Whoever passes through a directory has no use for its attributes.
-        let wanted = entry.filter(|entry| {
-            entry.file.shard() == self.config.id
-                && (intent != Intent::Walk || entry.kind != Kind::Directory)
-        });
-        let node = wanted.map(|entry| self.node(id, reader, entry.file, intent)).transpose()?;
         let is_subdir = entry.is_some_and(|entry| entry.kind == Kind::Directory);
         let siblings =
             if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
-        Ok(Found { dir: Summary::from(&stripe).into(), entry, node, siblings })
+        Ok(Found { dir: Summary::from(&stripe).into(), entry, node: None, siblings })
     }
 
     /// They are of use only under their lock, which is withheld while any is in doubt.
@@ -227,6 +247,7 @@ impl Turn<'_, '_> {
         reader: &mut Reader,
         file: FileId,
         intent: Intent,
+        silent: &[SessionId],
     ) -> Answering<Node> {
         let session = reader.asker.session;
         let inode = self.settled(id, reader, file)?;
@@ -242,22 +263,22 @@ impl Turn<'_, '_> {
             reader.locks.push(LockKey::Access(file));
         }
         if intent != Intent::Walk || attr.kind != Kind::Directory {
-            self.offer_lock(reader, &attr);
+            self.offer_lock(reader, &inode);
         }
         if attr.kind != Kind::File || intent == Intent::Walk {
-            return Ok(Node { attr, target, opened: None });
+            return Ok(Node::new(attr, target));
         }
 
-        if rights.is_some_and(|rights| self.opens_as_writer(session, file, rights)) {
-            self.begin_writing(id, reader, file)?;
-        } else {
-            self.await_writes(id, &mut reader.holdings, file, session)?;
-        }
+        // A descriptor that may write asks at each read, and only for the bytes that it reads.
+        let passed_over = match rights {
+            Some(rights) if rights.contains(Rights::WRITE) => Vec::new(),
+            _ => self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Inquire(silent))?,
+        };
         let opened = rights.map(|rights| {
             self.leader.collector.keep(self.cx.now, file);
             let head = (rights != Rights::WRITE).then(|| {
                 if self.leader.readings.note(&mut attr, self.cx.wall) {
-                    self.leader.locks.outdate(LockKey::Inode(file), session);
+                    self.leader.cache_locks.outdate(LockKey::Inode(file), session);
                 }
                 self.view().head(&inode, HEAD_BYTES)
             });
@@ -266,37 +287,24 @@ impl Turn<'_, '_> {
                 head: head.flatten(),
             }
         });
-        Ok(Node { attr, target, opened })
+        Ok(Node { attr, target, opened, passed_over })
     }
 
-    /// Many programs open to read and write, and only read. So the readers of a file that nobody
-    /// writes keep their caches until the first write, which asks for the lock itself.
-    fn opens_as_writer(&self, session: SessionId, file: FileId, rights: Rights) -> bool {
-        let is_shared = |key| self.leader.locks.is_shared(self.cx.now, key, session);
-        let is_only_read = || is_shared(LockKey::Inode(file)) && !is_shared(LockKey::Write(file));
-        rights == Rights::WRITE || (rights.contains(Rights::WRITE) && !is_only_read())
-    }
-
-    /// Others must stop answering from their caches, or they would never ask for our writes.
-    fn begin_writing(
+    fn flushed(
         &mut self,
         id: OpId,
         reader: &mut Reader,
-        file: FileId,
-    ) -> Result<(), Blocked> {
-        let (key, session) = (LockKey::Write(file), reader.asker.session);
-        // The last leader's locks cannot be called back. Readers here know of the writer at once.
-        if self.cx.now < self.leader.changes_from {
-            self.leader.locks.grant(self.cx.now, session, [key]);
-            return Err(self.block_until(id, self.leader.changes_from));
+        capability: &Capability,
+        mut bytes: Range<u64>,
+    ) -> Answering<Node> {
+        let inode = self.opened(id, reader, capability, Rights::WRITE)?;
+        // Past the end, any later write decides whether these bytes are a hole or not there at all.
+        if bytes.end > inode.attr.size {
+            bytes.end = WHOLE_FILE.end;
         }
-        // Its release is on the way. Until that has come, the reply could not bring the lock.
-        if self.leader.locks.owed_in(Scope::One(key)).any(|(_, holder)| holder == session) {
-            return Err(self.block_on(id, Event::Cleared(Scope::One(key))));
-        }
-        reader.locks.push(key);
-        let cached = smallvec![Scope::One(LockKey::Inode(file))];
-        self.revoke(id, &mut reader.holdings, &cached, Some(session))
+        self.await_writes(id, reader, &inode, bytes, Purpose::Read)?;
+        self.offer_lock(reader, &inode);
+        Ok(Node::new(inode.attr, inode.target))
     }
 
     fn attrs(&mut self, id: OpId, reader: &mut Reader, files: &[FileId]) -> Answering<Vec<Attr>> {
@@ -306,9 +314,8 @@ impl Turn<'_, '_> {
         files
             .iter()
             .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
-        let attrs: Vec<Attr> = files.iter().filter_map(|file| self.view().attr(*file)).collect();
-        attrs.iter().for_each(|attr| self.offer_lock(reader, attr));
-        Ok(attrs)
+        let inodes = files.iter().filter_map(|file| self.view().inode(*file));
+        Ok(inodes.inspect(|inode| self.offer_lock(reader, inode)).map(|inode| inode.attr).collect())
     }
 
     fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {
@@ -322,12 +329,11 @@ impl Turn<'_, '_> {
         Ok(Answer::Xattrs { attr, xattrs })
     }
 
-    /// Asks for the lock on an inode, unless it would only be recalled by the next create, or by a
-    /// commit that is in hand.
-    pub fn offer_lock(&self, reader: &mut Reader, attr: &Attr) {
-        let commits = (attr.file, OpId(0))..=(attr.file, OpId(u64::MAX));
+    /// Asks for the lock on an inode, unless it would hide unflushed writes, or only be recalled by
+    /// the next create.
+    pub fn offer_lock(&self, reader: &mut Reader, inode @ Inode { attr, .. }: &Inode) {
         if !attr.stripes.is_split()
-            && self.leader.commits.range(commits).next().is_none()
+            && !self.has_other_writers(inode, reader.asker.session)
             && !self.leader.heat.is_contended(attr.file, reader.asker.session)
         {
             reader.locks.push(LockKey::Inode(attr.file));
@@ -385,4 +391,8 @@ impl Turn<'_, '_> {
         let verdicts = objects.iter().map(|id| self.view().judge(self.namespace.fences(), *id));
         Ok(Answer::Verdicts(verdicts.collect()))
     }
+}
+
+fn within_file(bytes: &Range<u64>) -> Result<Range<u64>, Errno> {
+    (!bytes.is_empty() && bytes.end <= WHOLE_FILE.end).then(|| bytes.clone()).ok_or(Errno::Invalid)
 }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shoal_locks::Scope;
+use shoal_locks::{Obstacle, Scope};
 use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, HashMap, Time};
 
@@ -24,12 +24,10 @@ pub enum Event {
     Confirmed,
     /// An entry of the log was applied.
     Applied,
-    /// Recalled locks have ended.
+    /// Recalled cache locks have ended.
     Cleared(Scope),
-    /// The last leader's writers have had time to take their locks again.
-    WritersKnown,
-    /// A commit of this file has ended.
-    Committed(FileId),
+    /// What stood in the way of a demand for some of a file's bytes may have gone.
+    Unlocked(Obstacle),
     /// A claim was given up.
     Unclaimed(Subject),
     /// A prepared transaction that would change this has its outcome.

@@ -20,13 +20,13 @@ pub enum Fact {
 
 /// As much of an inode as replies have told under one lock.
 ///
-/// Invariant: it is never `opened` to write, which takes a request for the `Write` lock.
+/// Invariant: it is never `opened` to write. Those are rare, and always asked for.
 pub struct Inode(Node);
 
 impl Inode {
     /// What the shard would answer to a caller who has the rights that `intent` asks for.
     pub fn answer(&self, intent: Intent) -> Option<Node> {
-        let Node { attr, target, opened } = &self.0;
+        let Node { attr, target, opened, .. } = &self.0;
         let opened = match intent {
             Intent::Stat => None,
             // A listing tells a symlink's attributes and not its target.
@@ -36,7 +36,7 @@ impl Inode {
             }
             _ => None,
         };
-        Some(Node { attr: attr.clone(), target: target.clone(), opened })
+        Some(Node { opened, ..Node::new(attr.clone(), target.clone()) })
     }
 
     fn extra_bytes(&self) -> usize {
@@ -75,7 +75,7 @@ impl Fact {
     }
 
     fn of_attr(attr: &Attr) -> (LockKey, Self) {
-        Self::of_node(&Node { attr: attr.clone(), target: Bytes::new(), opened: None })
+        Self::of_node(&Node::new(attr.clone(), Bytes::new()))
     }
 }
 

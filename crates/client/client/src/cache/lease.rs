@@ -43,10 +43,6 @@ impl Lease {
         (now < self.end && held.stamp >= self.epoch).then_some(&held.fact)
     }
 
-    pub fn end(&self) -> Time {
-        self.end
-    }
-
     pub fn note_descent(&mut self, now: Time) {
         self.kept_until = now + WORTH_KEEPING;
     }
@@ -81,9 +77,7 @@ impl Lease {
         if grant.epoch > self.epoch {
             (self.epoch, self.end) = (grant.epoch, Time::default());
         }
-        if !grant.is_in_arrears {
-            self.end = self.end.max(first_sent + LEASE);
-        }
+        self.end = self.end.max(first_sent + LEASE);
         Some(grant.stamp) > self.released_through
     }
 
@@ -92,8 +86,7 @@ impl Lease {
     }
 
     pub fn release(&mut self, release: Release) {
-        // On the shard a `Write` lock may have outlived its epoch.
-        if self.covers(release.stamp) || matches!(release.key, LockKey::Write(_)) {
+        if self.covers(release.stamp) {
             self.ignore_grants_through(release.stamp);
             self.untold.push(release);
         }

@@ -32,8 +32,6 @@ pub struct Cache {
     pub hints: Hints,
     name_key: NameKey,
     leases: HashMap<ShardId, Lease>,
-    /// Kept apart from the leases' locks, since want of room must never end one.
-    write_locks: HashMap<FileId, Stamp>,
     /// Shards whose releases cannot wait for a request to ride on.
     urgent: Vec<ShardId>,
     /// The sum of [`Fact::weight`] over those.
@@ -49,7 +47,6 @@ impl Cache {
             hints: Hints::default(),
             name_key,
             leases: HashMap::default(),
-            write_locks: HashMap::default(),
             urgent: Vec::new(),
             weight: 0,
             capacity,
@@ -131,17 +128,6 @@ impl Cache {
         self.leases.get_mut(&shard)?.fact(now, key)
     }
 
-    /// Whether the file's shard, as far as we know, would call us before it answers a reader.
-    pub fn holds_write_lock(&self, file: FileId) -> bool {
-        let (lease, stamp) = (self.leases.get(&file.shard()), self.write_locks.get(&file));
-        lease.zip(stamp).is_some_and(|(lease, stamp)| lease.covers(*stamp))
-    }
-
-    /// When the lease with `shard` ends or ended.
-    pub fn lease_end(&self, shard: ShardId) -> Time {
-        self.leases.get(&shard).map_or(Time::default(), Lease::end)
-    }
-
     /// Takes in the reply to a request about `topic`. Of all that it says, only what its grant
     /// locks is kept.
     pub fn handle_reply(
@@ -177,12 +163,6 @@ impl Cache {
                 if grant.locks.binary_search(&key).is_ok() {
                     self.keep(shard, key, &grant, fact);
                 }
-            }
-        }
-        for key in &grant.locks {
-            if let LockKey::Write(file) = key {
-                let stamp = self.write_locks.entry(*file).or_default();
-                *stamp = grant.stamp.max(*stamp);
             }
         }
         while self.weight > self.capacity {
@@ -232,13 +212,6 @@ impl Cache {
         true
     }
 
-    /// Drops a `Write` lock, and leaves it to the caller to tell the shard.
-    pub fn drop_write_lock(&mut self, file: FileId) -> Option<Release> {
-        let stamp = self.write_locks.remove(&file)?;
-        self.leases.entry(file.shard()).or_default().ignore_grants_through(stamp);
-        Some(Release { key: LockKey::Write(file), stamp })
-    }
-
     /// Releases to send along with a request to `shard`.
     pub fn take_releases(&mut self, shard: ShardId) -> Vec<Release> {
         self.leases.get_mut(&shard).map_or_else(Vec::new, Lease::take_releases)
@@ -256,10 +229,7 @@ impl Cache {
     }
 
     fn stamp(&self, shard: ShardId, key: LockKey) -> Option<Stamp> {
-        match key {
-            LockKey::Write(file) => self.write_locks.get(&file).copied(),
-            _ => self.held(shard, key).map(|held| held.stamp),
-        }
+        self.held(shard, key).map(|held| held.stamp)
     }
 
     fn held(&self, shard: ShardId, key: LockKey) -> Option<&Held> {
@@ -267,10 +237,7 @@ impl Cache {
     }
 
     fn remove(&mut self, shard: ShardId, key: LockKey) {
-        if let LockKey::Write(file) = key {
-            self.write_locks.remove(&file);
-        } else if let Some(held) = self.leases.get_mut(&shard).and_then(|it| it.locks.remove(&key))
-        {
+        if let Some(held) = self.leases.get_mut(&shard).and_then(|it| it.locks.remove(&key)) {
             self.weight -= held.fact.weight();
         }
     }

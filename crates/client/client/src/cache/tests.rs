@@ -34,27 +34,19 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
         siblings: Vec::new(),
         dir: DirView { access: ACCESS, stripes },
         entry: Some(Entry { file: FILE, kind: Kind::File }),
-        node: Some(Node { attr, target: bytes::Bytes::new(), opened: None }),
+        node: Some(Node::new(attr, bytes::Bytes::new())),
     }))
 }
 
 fn grant(epoch: u64, serial: u64, locks: &[LockKey]) -> Grant {
     let (epoch, stamp) = (stamp(epoch), stamp(serial));
-    Grant {
-        epoch,
-        stamp,
-        locks: locks.into(),
-        is_scarce: false,
-        is_in_arrears: false,
-        outdated: Vec::new(),
-    }
+    Grant { epoch, stamp, locks: locks.into(), is_scarce: false, outdated: Vec::new() }
 }
 
 impl Cache {
     /// The reply, with every lock, to a lookup in the unsplit `DIR` that was first sent at `sent`.
     fn hear(&mut self, of: &str, sent: u64, epoch: u64, serial: u64) {
-        let locks =
-            [self.key(of), LockKey::Access(DIR), LockKey::Inode(FILE), LockKey::Write(FILE)];
+        let locks = [self.key(of), LockKey::Access(DIR), LockKey::Inode(FILE)];
         let grant = grant(epoch, serial, &locks);
         let topic = Topic::Name(DIR, name(of));
         self.handle_reply(at(sent), HOME, &topic, &found(Stripes::ONE), Some((grant, at(sent))));
@@ -111,7 +103,7 @@ fn a_new_epoch_voids_the_old_locks_and_a_late_grant_of_the_old_one_renews_nothin
     let mut cache = cache();
     cache.hear("a", 0, 1, 1);
     cache.renew(10, 5, 5);
-    assert!(!cache.knows("a", 20) && !cache.holds_write_lock(FILE));
+    assert!(!cache.knows("a", 20));
 
     cache.hear("b", 20, 5, 6);
     cache.hear("c", 900, 1, 2);
@@ -191,7 +183,6 @@ fn a_full_cache_releases_its_least_used_names_in_full_messages() {
     }
     assert_eq!(cache.leases[&HOME].locks.len(), 100);
     assert_eq!(messages, [PAGE_ITEMS; 2]);
-    assert!(cache.holds_write_lock(FILE));
 }
 
 #[test]

@@ -81,7 +81,8 @@ impl File {
         let mut state = self.state.lock();
         if Arc::ptr_eq(&state.binding, &old) {
             let opened = node.opened.ok_or(Errno::Io)?;
-            state.binding = Arc::new(Binding::new(tenure, caller.clone(), &node.attr, opened));
+            state.binding =
+                Arc::new(Binding::new(tenure, caller.clone(), &node.attr, opened, false));
         }
         Ok(state.binding.clone())
     }

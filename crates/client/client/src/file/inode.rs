@@ -1,106 +1,75 @@
-//! What all of a session's handles on one file share: its bytes, and its `Write` lock.
+//! What all of a session's handles on one file share: its bytes, and its write lock.
+//!
+//! Locks are taken in this order: the `gate`, the turn of `data`, the table of open files, `writing`,
+//! and the state of `data`. Nothing that waits for another client is done with any of them held.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_file_data::{Data, FileData, Link, SegmentPage};
-use shoal_proto::lock::Release;
-use shoal_proto::meta::{Answer, Change, Commit, CommitMode, Committed, Query};
-use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Rights, Time, Timestamp};
-use tokio::sync::{RwLock, RwLockReadGuard};
+use shoal_file_data::{Data, FileData};
+use shoal_proto::lock::{Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
+use shoal_proto::meta::Query;
+use shoal_proto::time::RECALL_PERIOD;
+use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use super::held::HeldLocks;
-use super::keeper::TICK;
-use crate::request::{errno, unpack};
+use super::permit::Permit;
+use super::write_lock::HeldBytes;
+use crate::request::unpack;
 use crate::tenure::Tenure;
 
-/// What one open was allowed, and the session in which that holds.
-#[derive(Clone)]
-pub struct Permit {
-    pub tenure: Arc<Tenure>,
-    pub caller: Caller,
-    pub capability: Capability,
-    /// The `Write` lock, in the copy with which a close commits.
-    pub parting: Option<Release>,
-}
-
-impl Permit {
-    pub fn may_write(&self) -> bool {
-        self.capability.rights.contains(Rights::WRITE)
-    }
-
-    pub async fn query(&self, query: Query) -> Result<Answer, Errno> {
-        self.tenure.query(self.capability.file.shard(), &self.caller, query).await.map_err(errno)
-    }
-
-    pub async fn change(&self, change: Change) -> Result<Answer, Errno> {
-        self.tenure.change(self.capability.file.shard(), &self.caller, change).await.map_err(errno)
-    }
-}
-
-impl Link for Permit {
-    fn capability(&self) -> Capability {
-        self.capability
-    }
-
-    async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
-        let query = Query::Segments { capability: self.capability, first, count };
-        unpack!(self.query(query).await?, Segments { attr, segments, next } => {
-            SegmentPage { attr, segments, next }
-        })
-    }
-
-    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
-        // A compaction may come before the writes, to make room for them.
-        let parting = self.parting.filter(|_| !matches!(commit.mode, CommitMode::Compact { .. }));
-        let change = Change::Commit { capability: self.capability, commit, parting };
-        // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
-        let open = self.caller.is_root().then(|| self.tenure.files.get(self.capability.file));
-        let writer = open.flatten().and_then(|open| open.writing.lock().permit.clone());
-        let author = writer.as_ref().unwrap_or(self);
-        let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
-        self.tenure.files.note(self.tenure.now(), &committed.attr);
-        Ok(committed)
-    }
-}
+/// All the shares that a gate has.
+const ALONE: u32 = u32::MAX >> 3;
 
 pub struct OpenInode {
     pub file: FileId,
     pub data: FileData,
     pub locks: HeldLocks,
-    /// A truncation holds this alone, and each write shares it. Or a write could be seen before the
-    /// cut, and be committed after it.
-    pub length: RwLock<()>,
-    /// A write shares this from its look at the `Write` lock until its bytes are in `data`, and a
-    /// recall holds it alone. Or a write could slip in between the commit and the release, and
-    /// stay hidden from the next reader.
-    gate: RwLock<()>,
+    /// A write has a share of this from its look at the write lock until its bytes are in `data`.
+    /// Whoever gives up any of the lock has it alone, or a write could slip in after the commit. So
+    /// has an append, lest the end of the file move under it.
+    gate: Semaphore,
     writing: Mutex<Writing>,
+    /// Told whenever a request for the write lock has ended.
+    answered: Notify,
 }
 
-#[derive(Default)]
 struct Writing {
+    held: HeldBytes,
     /// That of any handle that is open to write, but not root's once another user has written.
     permit: Option<Permit>,
-    /// When a reply last gave us the `Write` lock.
-    locked_at: Time,
     /// When the latest write began, by our wall clock.
     written_at: Timestamp,
-    /// When the keeper first saw the writes that are now unflushed.
+    /// When the first write since the last commit began.
     dirty_since: Option<Time>,
+    /// How many requests for the write lock are under way.
+    requests: usize,
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
     is_recalled: bool,
-    has_parted: bool,
+    has_closed: bool,
 }
 
-impl Writing {
-    fn note_write(&mut self, by: &Permit) {
-        self.written_at = by.tenure.session.env().wall();
-        if !by.caller.is_root() && self.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
-            self.permit = Some(by.clone());
-        }
+/// Which bytes a write needs the lock on.
+#[derive(Clone)]
+pub enum Span {
+    /// The second field is how many more it is likely to want.
+    Bytes(Range<u64>, u64),
+    /// From the end of the file on. Whoever has those knows where the end is.
+    Tail,
+}
+
+/// Counts as one of [`Writing::requests`], even if it is cancelled.
+struct Requesting<'a>(&'a OpenInode);
+
+impl Drop for Requesting<'_> {
+    fn drop(&mut self) {
+        self.0.writing.lock().requests -= 1;
+        self.0.answered.notify_waiters();
     }
 }
 
@@ -116,96 +85,142 @@ impl Drop for Committing<'_> {
 }
 
 impl OpenInode {
-    pub(super) fn new(data: &Data, attr: &Attr) -> Self {
+    pub(super) fn new(data: &Data, attr: &Attr, held: HeldBytes) -> Self {
+        let writing = Writing {
+            held,
+            permit: None,
+            written_at: Timestamp::default(),
+            dirty_since: None,
+            requests: 0,
+            commits: 0,
+            is_recalled: false,
+            has_closed: false,
+        };
         Self {
             file: attr.file,
             data: FileData::new(data, attr, None),
             locks: HeldLocks::default(),
-            length: RwLock::new(()),
-            gate: RwLock::new(()),
-            writing: Mutex::default(),
+            gate: Semaphore::new(ALONE as usize),
+            writing: Mutex::new(writing),
+            answered: Notify::new(),
         }
     }
 
-    pub(super) fn admit_writer(&self, permit: &Permit) {
+    /// That of a handle that is open to write, if there is one.
+    pub fn writer(&self) -> Option<Permit> {
+        self.writing.lock().permit.clone()
+    }
+
+    pub(super) fn generation(&self) -> Generation {
+        self.writing.lock().held.generation()
+    }
+
+    pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool) {
         let mut writing = self.writing.lock();
-        writing.locked_at = permit.tenure.now();
         writing.permit.get_or_insert_with(|| permit.clone());
-    }
-
-    /// What is still unflushed was lost, and each writer has been told so.
-    pub(super) fn dismiss_writers(&self) {
-        self.writing.lock().permit = None;
-        self.data.discard();
-    }
-
-    /// Waits until a write made now would be called for by the next reader.
-    ///
-    /// Readers may take the lock back faster than it can be used. The write then gets no gate, and
-    /// must be committed before it is acknowledged.
-    pub(super) async fn enter(
-        &self,
-        permit: &Permit,
-    ) -> Result<Option<RwLockReadGuard<'_, ()>>, Errno> {
-        self.writing.lock().note_write(permit);
-        let try_gate =
-            async || Some(self.gate.read().await).filter(|_| self.is_locked(&permit.tenure));
-        for _ in 0..2 {
-            if let Some(gate) = try_gate().await {
-                return Ok(Some(gate));
-            }
-            Box::pin(self.take_write_lock()).await?;
+        if is_creator {
+            writing.held.expect_registration();
         }
-        Ok(try_gate().await)
     }
 
-    /// The lease has to last until the keeper can renew it. Only a reply that has just come is
-    /// taken at its word, however slow it was: asking again would add to the load that slowed it.
-    fn is_locked(&self, tenure: &Tenure) -> bool {
-        let locked_at = self.writing.lock().locked_at;
-        tenure.with_cache(|cache, now| {
-            let is_fresh = now + 2 * TICK < cache.lease_end(self.file.shard());
-            cache.holds_write_lock(self.file) && (is_fresh || now < locked_at + TICK)
-        })
+    /// What is still unflushed was lost, and each writer has been told so. Returns the generation
+    /// that the shard is to hear the end of.
+    pub(super) fn dismiss_writers(&self, next: Generation) -> Option<Generation> {
+        let mut writing = self.writing.lock();
+        writing.permit = None;
+        self.data.discard();
+        writing.held.may_be_registered().then(|| writing.held.deregister(next))
     }
 
-    pub(super) async fn take_write_lock(&self) -> Result<(), Errno> {
-        let Some(permit) = self.writing.lock().permit.clone() else { return Ok(()) };
-        permit.query(Query::Write(permit.capability)).await?;
-        self.writing.lock().locked_at = permit.tenure.now();
-        Ok(())
+    /// Waits until the session has the write lock on `span`, and keeps it while the result lives.
+    pub(super) async fn lock(&self, by: &Permit, span: Span) -> Result<SemaphorePermit<'_>, Errno> {
+        self.note_write(by);
+        let shares = if let Span::Tail = span { ALONE } else { 1 };
+        let mut gate = self.enter(shares).await;
+        loop {
+            let (bytes, ahead) = match span.clone() {
+                Span::Bytes(bytes, ahead) => (bytes, ahead),
+                Span::Tail => (self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end, 0),
+            };
+            if self.writing.lock().held.covers(&bytes) {
+                return Ok(gate);
+            }
+            drop(gate);
+            gate = Box::pin(self.request_lock(by, bytes, ahead, shares)).await?;
+        }
+    }
+
+    /// Passes the gate before it counts the grant, so that no recall comes before its use.
+    async fn request_lock(
+        &self,
+        by: &Permit,
+        bytes: Range<u64>,
+        ahead: u64,
+        shares: u32,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
+        let generation = {
+            let mut writing = self.writing.lock();
+            writing.requests += 1;
+            writing.held.expect_registration();
+            writing.held.generation()
+        };
+        let _requesting = Requesting(self);
+        let query = Query::Write { capability: by.capability, generation, bytes, ahead };
+        let answer = by.query(query).await;
+        let gate = self.enter(shares).await;
+        if answer != Err(Errno::WouldBlock) {
+            let (attr, lock) = unpack!(answer?, Locked { attr, lock } => (attr, lock))?;
+            self.data.follow(&attr).await;
+            self.writing.lock().held.accept(generation, lock);
+        }
+        Ok(gate)
+    }
+
+    async fn enter(&self, shares: u32) -> SemaphorePermit<'_> {
+        self.gate.acquire_many(shares).await.expect("a gate is never closed")
+    }
+
+    fn note_write(&self, by: &Permit) {
+        let mut writing = self.writing.lock();
+        writing.written_at = by.tenure.session.env().wall();
+        writing.dirty_since.get_or_insert(by.tenure.now());
+        if !by.caller.is_root() && writing.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
+            writing.permit = Some(by.clone());
+        }
     }
 
     /// Makes the session's writes durable and visible. A failure repeats itself to every writer
     /// until all have closed, so a caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
-        self.commit_with(None).await.map(drop)
+        self.commit_with(false).await.map(drop)
     }
 
-    /// The commit of a `close`, which takes the `Write` lock back with it. But a program that has
-    /// written on after one close has more descriptors, and would ask for the lock again each time.
-    pub(super) async fn commit_and_part(&self, tenure: &Tenure) -> Result<(), Errno> {
-        let is_first =
-            self.data.is_dirty() && !std::mem::replace(&mut self.writing.lock().has_parted, true);
-        let gate = if is_first { Some(self.gate.write().await) } else { None };
-        let drop_lock = |_| tenure.with_cache(|cache, _| cache.drop_write_lock(self.file));
-        let parting = gate.as_ref().and_then(drop_lock);
-        if !self.commit_with(parting).await?
-            && let Some(lock) = parting
-        {
-            tenure.session.release(self.file.shard(), vec![lock]);
+    /// A commit that is likely the last, and so deregisters the session too. But a program that has
+    /// written on after one such has more descriptors, and would have to register again each time.
+    pub async fn commit_last(&self, tenure: &Tenure) -> Result<(), Errno> {
+        let is_last = self.data.is_dirty()
+            && tenure.files.writers(self.file) == 1
+            && !std::mem::replace(&mut self.writing.lock().has_closed, true);
+        if !is_last {
+            return self.commit().await;
+        }
+        let _gate = self.enter(ALONE).await;
+        let is_told = self.commit_with(true).await?;
+        let ended = self.writing.lock().held.deregister(tenure.files.new_generation());
+        if !is_told {
+            tenure.session.release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
         }
         Ok(())
     }
 
     /// Returns whether other commits had left it anything to send.
-    async fn commit_with(&self, parting: Option<Release>) -> Result<bool, Errno> {
+    async fn commit_with(&self, is_closing: bool) -> Result<bool, Errno> {
         let permit = {
             let mut writing = self.writing.lock();
             let permit = writing.permit.as_ref().filter(|_| self.is_unsettled_by(&writing));
             let Some(permit) = permit.cloned() else { return Ok(false) };
             writing.commits += 1;
-            Permit { parting, ..permit }
+            Permit { is_closing, ..permit }
         };
         let _committing = Committing(&self.writing);
         self.data.commit(&permit).await.map(|attr| attr.is_some())
@@ -222,35 +237,71 @@ impl OpenInode {
         writing.commits > 0 || self.data.is_dirty()
     }
 
-    /// Answers a recall of the `Write` lock, in the background.
-    pub fn commit_and_release(self: Arc<Self>, tenure: &Arc<Tenure>, recall: Release) {
-        tenure.session.hurry();
+    /// Answers a recall of the write lock in the background, and each repeat of it at once.
+    pub(super) fn answer(self: Arc<Self>, tenure: &Arc<Tenure>, recall: WriteLock) {
+        let shard = self.file.shard();
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
-            return;
+            return tenure.session.release(shard, Releases::Pending);
         }
-        let session = tenure.session.clone();
-        tenure.runtime.spawn(async move {
-            let _gate = self.gate.write().await;
-            let _told_to_writers = self.commit().await;
-            self.writing.lock().is_recalled = false;
-            session.release(self.file.shard(), vec![recall]);
+        tenure.session.hurry();
+        let tenure = tenure.clone();
+        tenure.runtime.clone().spawn(async move {
+            // A grant whose reply was lost does not come, and its request may be waiting for us.
+            let _ = timeout(RECALL_PERIOD, self.await_grant(recall.stamp)).await;
+            let releases = self.give_way(&tenure, recall).await;
+            tenure.session.release(shard, releases);
         });
     }
 
-    /// Whether our unflushed writes may follow a change that another client made after `time`. Such a
-    /// change would have called the lock back.
-    pub fn has_relocked_since(&self, time: Time) -> bool {
-        let locked_at = self.writing.lock().locked_at;
-        locked_at > time && self.data.is_dirty()
+    /// A recall may overtake the grant that it is to end. Were it answered first, clients that contend
+    /// for some bytes could pass the lock round for ever without using it.
+    async fn await_grant(&self, stamp: Stamp) {
+        loop {
+            let answered = self.answered.notified();
+            let is_coming = |it: &Writing| it.requests > 0 && !it.held.has_seen(stamp);
+            if stamp.serial == 0 || !is_coming(&self.writing.lock()) {
+                return;
+            }
+            answered.await;
+        }
     }
 
-    pub(super) fn is_committing(&self) -> bool {
-        self.writing.lock().commits > 0
+    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.
+    async fn give_way(
+        &self,
+        tenure: &Tenure,
+        WriteLock { file, bytes, stamp }: WriteLock,
+    ) -> Releases {
+        let _gate = self.enter(ALONE).await;
+        let free = match self.data.clean_around(&bytes) {
+            Some(clean) => Some(clean),
+            None => self.commit().await.ok().map(|()| WHOLE_FILE),
+        };
+        let mut writing = self.writing.lock();
+        writing.is_recalled = false;
+        match free {
+            Some(bytes) if writing.held.release(bytes.clone(), stamp) => {
+                Releases::WriteLock(WriteLock { file, bytes, stamp })
+            }
+            // A commit that has failed may yet arrive. Only the log can rule that out.
+            _ => Releases::Files(vec![(
+                file,
+                writing.held.deregister(tenure.files.new_generation()),
+            )]),
+        }
     }
 
-    /// Whether a reader is waiting for our commit.
-    pub(super) fn is_recalled(&self) -> bool {
-        self.writing.lock().is_recalled
+    /// Gives up the pieces of a shared file once they are committed, so that they do not pile up.
+    pub(super) fn release_committed(&self) -> Option<WriteLock> {
+        let _gate = self.gate.try_acquire_many(ALONE).ok().filter(|_| !self.data.is_dirty())?;
+        let stamp = self.writing.lock().held.release_parts()?;
+        Some(WriteLock { file: self.file, bytes: WHOLE_FILE, stamp })
+    }
+
+    /// Whether a recall could come while the session has nothing to say to its shard.
+    pub(super) fn is_held_at_rest(&self) -> bool {
+        let writing = self.writing.lock();
+        !writing.held.is_empty() && writing.commits == 0
     }
 
     /// The time of the latest write, if the shard does not know of it yet.
@@ -258,9 +309,10 @@ impl OpenInode {
         self.data.is_dirty().then(|| self.writing.lock().written_at)
     }
 
-    /// For how long there have been writes that the shard lacks, as the keeper reckons it.
+    /// For how long there have been writes that no commit has taken up.
     pub(super) fn dirty_for(&self, now: Time) -> Option<Duration> {
         let mut writing = self.writing.lock();
-        self.data.is_dirty().then(|| now - *writing.dirty_since.get_or_insert(now))
+        let is_waiting = self.data.is_dirty() && writing.commits == 0;
+        is_waiting.then(|| now - *writing.dirty_since.get_or_insert(now))
     }
 }

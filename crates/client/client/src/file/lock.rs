@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use shoal_proto::Errno;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
-use shoal_proto::meta::{Change, Intent, Query};
+use shoal_proto::meta::{Change, Query};
 
 use super::File;
 use super::held::Turn;
@@ -30,11 +30,7 @@ impl File {
         }
         let binding = self.binding().await?;
         binding.lock(lock).await?;
-        match self.client.node(&binding.permit.caller, self.id(), Intent::Walk).await {
-            Ok(node) => binding.inode.data.refresh(&node.attr, None),
-            Err(Errno::Stale) => {}
-            Err(errno) => return Err(errno),
-        }
+        self.catch_up().await?;
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
     }

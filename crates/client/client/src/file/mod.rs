@@ -7,28 +7,34 @@ mod keeper;
 mod latest;
 mod lock;
 mod open;
+mod permit;
 mod reports;
 mod table;
+mod write_lock;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
 use crate::Client;
 use crate::tenure::Tenure;
-pub(crate) use inode::Permit;
+use inode::Span;
 pub use open::{Create, OpenFlags, Opening};
+pub(crate) use permit::Permit;
 pub use reports::Reports;
 use table::Binding;
 pub use table::OpenFiles;
 
 /// An open regular file.
 ///
-/// Reads see this client's writes, and others' as of the latest open, `stat` or lock of the file
-/// by this client. Dropping it closes it in the background, where errors reach nobody.
+/// If it is open for writing, its reads see every write that has returned on any client. If not, they
+/// see this client's writes, and others' as of the latest open, `stat`, sync or lock of the file by this
+/// client. Dropping it closes it in the background, where errors reach nobody.
 pub struct File {
     client: Client,
     flags: OpenFlags,
@@ -47,6 +53,8 @@ struct State {
     is_lost: bool,
     /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
     write_backs: usize,
+    /// The latest writes through this handle that have followed one another without a gap.
+    run: Range<u64>,
 }
 
 enum Edit<'a> {
@@ -63,14 +71,19 @@ impl Client {
         caller: &Caller,
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
+        is_new: bool,
     ) -> Result<File, Errno> {
         let opened_in = tenure.session.id();
-        let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?);
+        let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?, is_new);
         attr.size = binding.inode.data.size();
-        let state =
-            Mutex::new(State { binding: Arc::new(binding), is_lost: false, write_backs: 0 });
+        let state = Mutex::new(State {
+            binding: Arc::new(binding),
+            is_lost: false,
+            write_backs: 0,
+            run: 0..0,
+        });
         self.begin_reporting(attr.file);
-        Ok(File { client: self.clone(), flags, attr, is_new: false, opened_in, state })
+        Ok(File { client: self.clone(), flags, attr, is_new, opened_in, state })
     }
 }
 
@@ -111,12 +124,17 @@ impl File {
         if self.flags.rights == Rights::WRITE {
             return Err(Errno::BadHandle);
         }
+        let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
         loop {
             let binding = self.binding().await?;
-            if binding.inode.data.is_appending() {
-                let _told_to_writers = Box::pin(binding.inode.commit()).await;
-            }
-            match binding.inode.data.read(&binding.permit, offset, len).await {
+            let (data, link) = (&binding.inode.data, &binding.permit);
+            let read = async {
+                if self.is_writable() && !bytes.is_empty() {
+                    data.refresh(&link.flushed(bytes.clone()).await?.attr, None);
+                }
+                data.read(link, offset, len).await
+            };
+            match read.await {
                 Err(_) if binding.has_ended() => {}
                 result => return result,
             }
@@ -129,8 +147,7 @@ impl File {
         self.edit(edit).await.map(drop)
     }
 
-    /// Writes at the end, never over another client's append. Returns the offset at which the
-    /// bytes land unless somebody else's do first.
+    /// Writes after every write that has returned on any client, and says where that is.
     pub async fn append(&self, bytes: &[u8]) -> Result<u64, Errno> {
         self.edit(Edit::Append(bytes)).await
     }
@@ -147,7 +164,19 @@ impl File {
 
     /// As `fsync`: makes all of this client's writes to the file durable and visible, together.
     pub async fn sync(&self) -> Result<(), Errno> {
-        self.intact()?.inode.commit().await
+        self.intact()?.inode.commit().await?;
+        self.catch_up().await
+    }
+
+    /// Has later reads see what others have written so far. Those of a writer do so anyway.
+    async fn catch_up(&self) -> Result<(), Errno> {
+        if self.is_writable() {
+            return Ok(());
+        }
+        match Box::pin(self.stat()).await {
+            Ok(_) | Err(Errno::Stale) => Ok(()),
+            Err(errno) => Err(errno),
+        }
     }
 
     /// What closing one descriptor does: as [`Self::sync`], unless the file is open only to read.
@@ -160,7 +189,7 @@ impl File {
             tokio::task::yield_now().await;
         }
         let binding = self.intact()?;
-        binding.inode.commit_and_part(&binding.permit.tenure).await
+        binding.inode.commit_last(&binding.permit.tenure).await
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.
@@ -177,11 +206,11 @@ impl File {
         if !self.is_writable() {
             return Err(Errno::BadHandle);
         }
+        let Some(span) = self.span(&edit)? else { return Ok(self.size()) };
         loop {
             let binding = self.binding().await?;
             let (data, link) = (&binding.inode.data, &binding.permit);
-            let _length = binding.inode.length.read().await;
-            let gate = match binding.inode.enter(link).await {
+            let _gate = match binding.inode.lock(link, span.clone()).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
@@ -189,7 +218,10 @@ impl File {
                 Edit::Write { offset, bytes } => {
                     data.write(link, offset, bytes).await.and(Ok(offset))
                 }
-                Edit::Append(bytes) => data.append(link, bytes).await,
+                Edit::Append(bytes) => {
+                    let end = data.size();
+                    data.write(link, end, bytes).await.and(Ok(end))
+                }
                 Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
                 Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
             }?;
@@ -198,11 +230,24 @@ impl File {
                 self.state.lock().is_lost = true;
                 return Err(Errno::Io);
             }
-            if gate.is_none() {
-                Box::pin(binding.inode.commit()).await?;
-            }
             return Ok(start);
         }
+    }
+
+    /// What an edit needs the write lock on, unless it changes nothing. A handle that writes straight
+    /// on asks for as much again as it has written so.
+    fn span(&self, edit: &Edit<'_>) -> Result<Option<Span>, Errno> {
+        let (start, len) = match *edit {
+            Edit::Append(bytes) => return Ok((!bytes.is_empty()).then_some(Span::Tail)),
+            Edit::Write { offset, bytes } => (offset, bytes.len() as u64),
+            Edit::Punch { offset, len } => (offset, len),
+            Edit::Allocate { size } => (size.saturating_sub(1), size.min(1)),
+        };
+        let end =
+            start.checked_add(len).filter(|end| *end <= MAX_FILE_BYTES).ok_or(Errno::TooLarge)?;
+        let run = &mut self.state.lock().run;
+        *run = if run.end == start { run.start } else { start }..end;
+        Ok((len > 0).then(|| Span::Bytes(start..end, start - run.start)))
     }
 }
 

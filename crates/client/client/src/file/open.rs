@@ -110,8 +110,7 @@ impl Client {
                 let new = NewNode::new(Kind::File, create.mode);
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) => {
-                        let mut file = self.bind(tenure, caller, node, flags)?;
-                        file.is_new = true;
+                        let file = self.bind(tenure, caller, node, flags, true)?;
                         return Ok(Opening::File(file));
                     }
                     Err(Errno::Exists) if !create.exclusive => {}
@@ -138,7 +137,7 @@ impl Client {
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
         let mut file = match node.attr.kind {
-            Kind::File => self.bind(tenure, caller, node, flags)?,
+            Kind::File => self.bind(tenure, caller, node, flags, false)?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.

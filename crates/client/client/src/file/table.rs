@@ -1,28 +1,54 @@
 //! Which files a session has open, and through how many handles.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use shoal_proto::lock::LockKey;
+use shoal_proto::lock::{Generation, Releases, WriteLock};
 use shoal_proto::meta::Opened;
-use shoal_proto::{Attr, Caller, FileId, HashMap, Time};
+use shoal_proto::{Attr, Caller, FileId, HashMap, ShardId, Time};
 
 use super::held::HandleId;
-use super::inode::{OpenInode, Permit};
+use super::inode::OpenInode;
 use super::keeper;
 use super::latest::Latest;
+use super::permit::Permit;
+use super::write_lock::HeldBytes;
 use crate::tenure::Tenure;
 
 #[derive(Default)]
-pub struct OpenFiles(Mutex<Table>);
+pub struct OpenFiles {
+    table: Mutex<Table>,
+    last_generation: AtomicU64,
+}
 
 #[derive(Default)]
 struct Table {
     rows: HashMap<FileId, Row>,
-    /// Invariant: true while there are rows.
+    /// Invariant: true while there are rows, or closed files.
     has_keeper: bool,
     last_handle: HandleId,
     latest: Latest,
+    /// Files that were closed with nothing to commit, in this tick of the keeper and in the last. Their
+    /// shards still take us for a writer. A close sends nothing, as a checkpoint may be waiting behind it.
+    closed: [HashMap<FileId, Generation>; 2],
+    /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
+    /// Up to that one, we may have given away a create's write lock before its reply came.
+    met: HashMap<ShardId, FileId>,
+}
+
+impl Table {
+    fn meet(&mut self, file: FileId) {
+        let newest = self.met.entry(file.shard()).or_insert(file);
+        *newest = file.max(*newest);
+    }
+}
+
+/// What the keeper has to look after at one tick.
+pub struct Duties {
+    pub open: Vec<Arc<OpenInode>>,
+    pub closed: HashMap<FileId, Generation>,
 }
 
 struct Row {
@@ -40,17 +66,17 @@ pub struct Binding {
 
 impl OpenFiles {
     pub fn get(&self, file: FileId) -> Option<Arc<OpenInode>> {
-        self.0.lock().rows.get(&file).map(|row| row.inode.clone())
+        self.table.lock().rows.get(&file).map(|row| row.inode.clone())
     }
 
     /// Whether the session may hold a `flock` or `fcntl` lock.
     pub fn has_locks(&self) -> bool {
-        self.0.lock().rows.values().any(|row| !row.inode.locks.is_empty())
+        self.table.lock().rows.values().any(|row| !row.inode.locks.is_empty())
     }
 
     /// Takes in the outcome of our own change to a file's bytes or size.
     pub fn note(&self, now: Time, attr: &Attr) {
-        self.0.lock().latest.note(now, attr.clone());
+        self.table.lock().latest.note(now, attr.clone());
     }
 
     /// Adds our own writes to size and times, and if the file is open tells it what its shard said.
@@ -58,7 +84,7 @@ impl OpenFiles {
         // In this order, as a commit is noted before its writes stop being unflushed.
         let inode = self.get(attr.file);
         let written = inode.as_ref().and_then(|inode| inode.unflushed_write());
-        self.0.lock().latest.catch_up(attr);
+        self.table.lock().latest.catch_up(attr);
         if let Some(inode) = inode {
             inode.data.reconcile(attr);
             if let Some(written) = written {
@@ -68,31 +94,69 @@ impl OpenFiles {
         }
     }
 
-    /// Gives up a `Write` lock that may have come after the file's last writer had closed it.
-    pub(super) fn unlock_if_closed(&self, tenure: &Tenure, file: FileId) {
-        let table = self.0.lock();
-        if table.rows.get(&file).is_none_or(|row| row.writers == 0) {
-            tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file)));
+    /// How many handles have the file open for writing.
+    pub(super) fn writers(&self, file: FileId) -> usize {
+        self.table.lock().rows.get(&file).map_or(0, |row| row.writers)
+    }
+
+    /// Later than every generation that any file has had.
+    pub(super) fn new_generation(&self) -> Generation {
+        Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
+    }
+
+    /// Answers a shard's recall of write locks.
+    pub fn answer(&self, tenure: &Arc<Tenure>, shard: ShardId, recalls: Vec<WriteLock>) {
+        let (mut table, mut closed) = (self.table.lock(), Vec::new());
+        for recall @ WriteLock { file, .. } in recalls {
+            table.meet(file);
+            match table.rows.get(&file) {
+                Some(row) => row.inode.clone().answer(tenure, recall),
+                None => {
+                    table.closed.iter_mut().for_each(|closed| _ = closed.remove(&file));
+                    closed.push((file, self.new_generation()));
+                }
+            }
+        }
+        if !closed.is_empty() {
+            tenure.session.release(shard, Releases::Files(closed));
         }
     }
 
-    /// Every open file. `None` dismisses the keeper, so that an idle client has no timer running.
-    pub(super) fn roll_call(&self) -> Option<Vec<Arc<OpenInode>>> {
-        let mut table = self.0.lock();
-        table.has_keeper = !table.rows.is_empty();
-        table.has_keeper.then(|| table.rows.values().map(|row| row.inode.clone()).collect())
+    /// `None` dismisses the keeper, so that an idle client has no timer running.
+    pub(super) fn duties(&self) -> Option<Duties> {
+        let mut table = self.table.lock();
+        table.has_keeper = !table.rows.is_empty() || table.closed.iter().any(|it| !it.is_empty());
+        table.closed.swap(0, 1);
+        let closed = std::mem::take(&mut table.closed[0]);
+        let open = table.rows.values().map(|row| row.inode.clone()).collect();
+        table.has_keeper.then_some(Duties { open, closed })
     }
 }
 
 impl Binding {
-    pub fn new(tenure: Arc<Tenure>, caller: Caller, attr: &Attr, opened: Opened) -> Self {
-        let permit = Permit { tenure, caller, capability: opened.capability, parting: None };
+    pub fn new(
+        tenure: Arc<Tenure>,
+        caller: Caller,
+        attr: &Attr,
+        opened: Opened,
+        is_new: bool,
+    ) -> Self {
+        let permit = Permit::new(tenure, caller, opened.capability);
         let tenure = &permit.tenure;
-        let mut table = tenure.files.0.lock();
+        let mut table = tenure.files.table.lock();
         let mut latest = attr.clone();
         table.latest.catch_up(&mut latest);
+        let is_locked =
+            is_new && permit.may_write() && table.met.get(&attr.file.shard()) < Some(&attr.file);
+        if !is_locked {
+            table.meet(attr.file);
+        }
+        let held = || match is_locked {
+            true => HeldBytes::of_creator(),
+            false => HeldBytes::none(tenure.files.new_generation()),
+        };
         let row = table.rows.entry(attr.file).or_insert_with(|| Row {
-            inode: Arc::new(OpenInode::new(&tenure.data, attr)),
+            inode: Arc::new(OpenInode::new(&tenure.data, attr, held())),
             handles: 0,
             writers: 0,
         });
@@ -101,7 +165,7 @@ impl Binding {
         row.handles += 1;
         if permit.may_write() {
             row.writers += 1;
-            row.inode.admit_writer(&permit);
+            row.inode.admit_writer(&permit, is_new);
         }
         let inode = row.inode.clone();
         if !std::mem::replace(&mut table.has_keeper, true) {
@@ -115,7 +179,7 @@ impl Binding {
 
     /// Whether several of the session's handles have the file open to write.
     pub fn has_fellow_writers(&self) -> bool {
-        self.permit.tenure.files.0.lock().rows[&self.inode.file].writers > 1
+        self.permit.tenure.files.writers(self.inode.file) > 1
     }
 
     pub fn has_ended(&self) -> bool {
@@ -126,17 +190,18 @@ impl Binding {
 impl Drop for Binding {
     fn drop(&mut self) {
         let (tenure, file) = (&self.permit.tenure, self.inode.file);
-        let mut table = tenure.files.0.lock();
+        let mut table = tenure.files.table.lock();
         let row = table.rows.get_mut(&file).expect("a row outlasts its handles");
         row.handles -= 1;
-        if self.permit.may_write() {
-            row.writers -= 1;
-            if row.writers == 0 {
-                self.inode.dismiss_writers();
-                tenure.with_cache(|cache, _| cache.give_up(file.shard(), LockKey::Write(file)));
-            }
+        row.writers -= usize::from(self.permit.may_write());
+        let Row { handles, writers, .. } = *row;
+        if self.permit.may_write()
+            && writers == 0
+            && let Some(ended) = self.inode.dismiss_writers(tenure.files.new_generation())
+        {
+            table.closed[0].insert(file, ended);
         }
-        if row.handles == 0 {
+        if handles == 0 {
             table.rows.remove(&file);
         }
     }

@@ -18,8 +18,7 @@ impl FileData {
         let batch = {
             let mut state = self.state.lock();
             let Some(batch) = state.batch()? else { return Ok(None) };
-            let (size, version) = (state.size(), state.committed.attr.version);
-            state.unflushed = Unflushed::Sent { size, version, mode: batch.mode() };
+            state.unflushed = Unflushed::Sent { size: state.size() };
             batch
         };
         let result = self.send(link, &batch).await;
@@ -106,10 +105,8 @@ impl FileData {
 
     /// Compacts the segments that `commit` alters. Returns the file's version before that.
     async fn make_room(&self, link: &impl Link, commit: &Commit) -> Result<u64, Errno> {
-        let Attr { size, version, .. } = link.segments(0, 0).await?.attr;
-        let base = if commit.mode == CommitMode::Append { size } else { 0 };
-        let laid =
-            commit.extents.iter().map(|extent| base + extent.offset..base + extent.end() + 1);
+        let version = link.segments(0, 0).await?.attr.version;
+        let laid = commit.extents.iter().map(|extent| extent.offset..extent.end() + 1);
         let punched = commit.holes.iter().map(|hole| hole.start..hole.start + 1);
         let altered = laid.chain(punched).flat_map(|range| segments::indexes(&range));
         for segment in BTreeSet::from_iter(altered) {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
-use shoal_proto::meta::CommitMode;
 use tokio::time::sleep;
 
 use super::{FileData, Link};
@@ -77,8 +76,7 @@ impl FileData {
     async fn view(&self, link: &impl Link, wanted: Range<u64>) -> Result<View, Errno> {
         let _turn = self.turn.read().await;
         let (mut size, mut extents) = self.committed(link, &wanted).await?;
-        if let Some(batch) = self.state.lock().visible().filter(|it| it.mode() == CommitMode::Write)
-        {
+        if let Some(batch) = self.state.lock().visible() {
             let (written, overlaid) = batch.overlay(&wanted, extents);
             (size, extents) = (size.max(written), overlaid);
         }

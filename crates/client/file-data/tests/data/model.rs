@@ -9,20 +9,11 @@ use crate::*;
 struct Model {
     own: Vec<u8>,
     committed: Vec<u8>,
-    is_appending: Option<bool>,
 }
 
 impl Model {
     fn commit(&mut self) {
         self.committed.clone_from(&self.own);
-        self.is_appending = None;
-    }
-
-    fn begin(&mut self, is_append: bool) {
-        if self.is_appending == Some(!is_append) {
-            self.commit();
-        }
-        self.is_appending = Some(is_append);
     }
 
     fn grow(&mut self, size: usize) {
@@ -59,23 +50,19 @@ async fn run(seed: u64) {
         match random.u32(..100) {
             0..40 => {
                 writer.write(offset, &bytes).await.unwrap();
-                model.begin(false);
                 model.grow(offset + len);
                 model.own[offset..offset + len].copy_from_slice(&bytes);
             }
             40..45 => {
-                assert_eq!(file.append(&shard, &bytes).await, Ok(model.own.len() as u64));
-                model.begin(true);
+                file.write(&shard, file.size(), &bytes).await.unwrap();
                 model.own.extend(&bytes);
             }
             45..50 => {
                 file.punch(&shard, offset as u64, len as u64).await.unwrap();
-                model.begin(false);
                 model.own.iter_mut().skip(offset).take(len).for_each(|byte| *byte = 0);
             }
             50 => {
                 file.allocate(&shard, offset as u64).await.unwrap();
-                model.begin(false);
                 model.grow(offset);
             }
             51..53 => {
@@ -91,14 +78,12 @@ async fn run(seed: u64) {
             }
             58 => {
                 file.discard();
-                (model.own, model.is_appending) = (model.committed.clone(), None);
+                model.own = model.committed.clone();
             }
             59 if count > 1 && step > 200 => servers.kill(0),
             59..85 => {
                 let read = writer.read(offset, len).await.unwrap();
-                let seen = if file.is_appending() { &model.committed } else { &model.own };
-                assert_eq!(file.is_appending(), model.is_appending == Some(true));
-                assert!(read == within(seen, offset, len), "seed {seed}, step {step}");
+                assert!(read == within(&model.own, offset, len), "seed {seed}, step {step}");
             }
             _ => {
                 reader.file.refresh(&shard.attr(), None);
@@ -107,10 +92,6 @@ async fn run(seed: u64) {
             }
         }
         assert_eq!(file.size(), model.own.len() as u64, "seed {seed}, step {step}");
-    }
-    if writer.file.is_appending() {
-        writer.commit().await.unwrap();
-        model.commit();
     }
     writer.assert_holds(&model.own).await;
     reader.assert_holds(&model.committed).await;

@@ -37,7 +37,7 @@ async fn a_read_lays_no_write_over_bytes_that_were_cut_off_before_it() {
     let rewrite = async {
         sleep(Duration::from_millis(500)).await;
         shard.truncate(0);
-        handle.file.follow_truncation(&shard.attr()).await;
+        handle.file.follow(&shard.attr()).await;
         handle.write(0, b"b").await.unwrap();
     };
     let (read, ()) = tokio::join!(handle.file.read(&detour, 0, 100), rewrite);

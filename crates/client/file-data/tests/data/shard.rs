@@ -93,34 +93,29 @@ impl File {
     fn apply(&mut self, commit: &Commit) -> Result<Committed, Errno> {
         self.refusal.take().map_or(Ok(()), Err)?;
         let old_size = self.size;
-        let base = match commit.mode {
-            CommitMode::Compact { version, .. } if version != self.altered => {
-                return Err(Errno::WouldBlock);
-            }
-            CommitMode::Append => old_size,
-            _ => 0,
-        };
-        let all = 0..old_size.max(base + commit.min_size).div_ceil(SEGMENT_BYTES);
+        if matches!(commit.mode, CommitMode::Compact { version, .. } if version != self.altered) {
+            return Err(Errno::WouldBlock);
+        }
+        let all = 0..old_size.max(commit.min_size).div_ceil(SEGMENT_BYTES);
         let before: Vec<_> = all.clone().map(|index| self.scatter(index)).collect();
         let end = self.extents.values().next_back().map_or(0, Extent::end);
-        if !commit.holes.is_empty() || commit.extents.iter().any(|it| base + it.offset < end) {
+        if !commit.holes.is_empty() || commit.extents.iter().any(|it| it.offset < end) {
             self.altered = self.version + 1;
         }
         commit.holes.iter().for_each(|hole| self.cut(hole.start, hole.end));
         for extent in &commit.extents {
-            let extent = Extent { offset: base + extent.offset, ..extent.clone() };
             self.cut(extent.offset, extent.end());
             let pieces = (extent.offset / SEGMENT_BYTES..)
                 .map_while(|index| extent.clip(index * SEGMENT_BYTES, (index + 1) * SEGMENT_BYTES));
             self.extents.extend(pieces.map(|piece| (piece.offset, piece)));
         }
-        (self.size, self.version) = (old_size.max(base + commit.min_size), self.version + 1);
+        (self.size, self.version) = (old_size.max(commit.min_size), self.version + 1);
         let scattered = all.filter(|&index| {
             let (before, after) = (before[index as usize], self.scatter(index));
             after.0 > before.0 || after.1 > before.1
         });
         let scattered = scattered.map(|segment| Scattered { segment, thin: Vec::new() }).collect();
-        Ok(Committed { attr: self.attr(), old_size, scattered })
+        Ok(Committed { attr: self.attr(), scattered })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use futures_util::future::join_all;
 use shoal_proto::data::{Layout, Object};
+use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::meta::CommitMode;
 
 use crate::*;
@@ -105,10 +106,11 @@ async fn interleaved_writers_of_one_file_each_make_full_objects_and_one_commit()
 #[tokio::test(start_paused = true)]
 async fn racing_appenders_lose_no_record_and_leave_few_extents() {
     let (servers, shard) = (Servers::start(6), Shard::new(1));
+    let end = std::cell::Cell::new(0);
     let append = async |client: u8| {
         let handle = Handle::open(&servers, &shard);
         for _ in 0..1500 {
-            handle.file.append(&shard, &[client; 300]).await.unwrap();
+            handle.write(end.replace(end.get() + 300), &[client; 300]).await.unwrap();
             handle.commit().await.unwrap();
             assert!(shard.file().extents.len() < 1100);
         }
@@ -217,7 +219,7 @@ async fn inline_bytes_for_which_a_shard_has_no_room_become_an_object() {
     let handle = Handle::open(&servers, &shard);
     handle.save(0, &bytes[..KIB]).await;
     shard.file().refusal = Some(Errno::Busy);
-    handle.file.append(&shard, &bytes[KIB..]).await.unwrap();
+    handle.write(KIB, &bytes[KIB..]).await.unwrap();
     handle.commit().await.unwrap();
 
     assert_eq!(shard.objects().len(), 1);
@@ -230,10 +232,25 @@ async fn the_size_beside_a_commit_is_not_that_from_before_a_truncation() {
     let handle = Handle::open(&servers, &shard);
     handle.save(0, &noise(1, 4 * KIB)).await;
     shard.truncate(0);
+    handle.file.follow(&shard.attr()).await;
     handle.write(0, b"!").await.unwrap();
-    let stat = async {
-        handle.file.place_writes(&shard.attr()).await;
-        handle.file.size()
-    };
+    let stat = async { handle.file.size() };
     assert_eq!(tokio::join!(biased; handle.commit(), stat), (Ok(()), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clean_bytes_around_a_range_end_at_the_nearest_write_hole_or_new_size() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    handle.write(100, &[1; 10]).await.unwrap();
+    handle.file.punch(&shard, 200, 10).await.unwrap();
+    handle.file.allocate(&shard, 300).await.unwrap();
+
+    let clean = [0..1, 110..200, 250..251, 300..301].map(|bytes| handle.file.clean_around(&bytes));
+    assert_eq!(clean, [0..100, 110..200, 210..299, 300..WHOLE_FILE.end].map(Some));
+    for bytes in [99..101, 109..110, 199..201, 299..300, 50..400] {
+        assert_eq!(handle.file.clean_around(&bytes), None, "{bytes:?}");
+    }
+    handle.commit().await.unwrap();
+    assert_eq!(handle.file.clean_around(&(100..110)), Some(WHOLE_FILE));
 }

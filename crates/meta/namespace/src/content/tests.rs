@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use shoal_proto::data::{GroupId, Placement};
-use shoal_proto::{Access, Entry, FileId, Kind, Timestamp};
+use shoal_proto::{Access, Attr, Entry, FileId, Kind, SessionId, Timestamp};
 use shoal_state_machine::{MemoryStore, Read};
 
 use super::*;

@@ -8,7 +8,7 @@ use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, Session
 
 use super::{Planned, Planner, require};
 use crate::step::{XATTR_BYTES, without_privileges};
-use crate::{Outcome, Step, Summary, Update, content};
+use crate::{Outcome, Registration, Step, Summary, Update, content};
 
 impl Planner<'_> {
     pub(super) fn set_attr(
@@ -111,11 +111,12 @@ impl Planner<'_> {
 
     pub(super) fn commit(
         &mut self,
-        session: SessionId,
+        writer: Registration,
         shown: &Capability,
         commit: &Commit,
+        is_last: bool,
     ) -> Planned {
-        self.setting.capability_key.check(session, shown, Rights::WRITE)?;
+        self.setting.capability_key.check(writer.session, shown, Rights::WRITE)?;
         require(content::is_well_formed(commit), Errno::Invalid)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
@@ -128,12 +129,7 @@ impl Planner<'_> {
             require(content::fits_its_segments(view, &inode, commit), Errno::Busy)?;
         }
         let keeps_privileges = self.caller.is_root();
-        self.here(Step::Commit {
-            file: shown.file,
-            session,
-            commit: commit.clone(),
-            keeps_privileges,
-        })
+        self.here(Step::Commit { writer, commit: commit.clone(), keeps_privileges, is_last })
     }
 
     pub(super) fn lock(&mut self, session: SessionId, file: FileId, lock: FileLock) -> Planned {

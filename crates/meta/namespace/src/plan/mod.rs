@@ -17,7 +17,7 @@ use shoal_proto::{
 };
 pub use stripes::MAX_NAMES_TO_SPLIT;
 
-use crate::{Fact, Outcome, Probe, Step, Summary, View};
+use crate::{Fact, Outcome, Probe, Registration, Step, Summary, View};
 
 /// What other shards have said.
 pub type Heard = HashMap<(ShardId, Probe), Fact>;
@@ -60,7 +60,10 @@ impl Setting<'_> {
         change: &Change,
     ) -> Result<Plan, Halt> {
         self.plan(caller, |planner| match change {
-            Change::Create { dir, name, node, .. } => planner.create(*dir, name, node),
+            Change::Create { dir, name, node, open } => {
+                let is_written = open.is_some_and(|rights| rights.contains(Rights::WRITE));
+                planner.create(*dir, name, node, is_written.then_some(session))
+            }
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
             Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
             Change::RemoveDir { dir, name, only } => planner.remove(*dir, name, true, *only),
@@ -76,8 +79,10 @@ impl Setting<'_> {
             Change::SetXattr { file, name, value, mode } => {
                 planner.set_xattr(*file, name, value.as_ref(), *mode)
             }
-            Change::Commit { capability, commit, .. } => {
-                planner.commit(session, capability, commit)
+            Change::Commit { capability, commit, generation, is_last } => {
+                let writer =
+                    Registration { file: capability.file, session, generation: *generation };
+                planner.commit(writer, capability, commit, *is_last)
             }
             Change::Lock { file, lock } => planner.lock(session, *file, *lock),
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),

@@ -2,7 +2,7 @@
 
 use shoal_proto::meta::{NewNode, RenameMode};
 use shoal_proto::{
-    Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, ShardId,
+    Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
 
 use super::{Place, Planned, Planner, ask, require};
@@ -14,7 +14,13 @@ const MAX_TARGET_BYTES: usize = 4095;
 const MAX_ANCESTORS: usize = 4096;
 
 impl Planner<'_> {
-    pub(super) fn create(&mut self, dir: FileId, name: &Name, node: &NewNode) -> Planned {
+    pub(super) fn create(
+        &mut self,
+        dir: FileId,
+        name: &Name,
+        node: &NewNode,
+        writer: Option<SessionId>,
+    ) -> Planned {
         let place = self.vacant_place(dir, name)?;
         match node.kind {
             Kind::CharDevice | Kind::BlockDevice => {
@@ -36,7 +42,9 @@ impl Planner<'_> {
         attr.layout = place.summary.layout;
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
 
-        self.steps.push((home, Step::Make(Inode::new(attr.clone(), node.target.clone()))));
+        let mut inode = Inode::new(attr.clone(), node.target.clone());
+        inode.writers.creator = writer.filter(|_| node.kind == Kind::File);
+        self.steps.push((home, Step::Make(inode)));
         self.bind(&place, Some(entry));
         Ok(Outcome::Created { dir: place.summary.into(), attr })
     }

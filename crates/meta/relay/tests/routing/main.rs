@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
-use shoal_proto::lock::{FileLock, LockFamily, LockKey, LockMode, Release, Stamp};
+use shoal_proto::lock::{
+    FileLock, Generation, LockFamily, LockKey, LockMode, Recall, Release, Releases, Stamp,
+};
 use shoal_proto::meta::{
     Answer, Body, Change, Commit, CommitMode, FromShard, NewNode, Query, Refusal, XattrMode,
 };
@@ -287,7 +289,8 @@ async fn a_change_waits_for_a_slot_and_holds_up_no_other_shard() {
     let commit = |_| {
         let (mode, (holes, extents)) = (CommitMode::Write, Default::default());
         let commit = Commit { mode, holes, extents, min_size: 0, abandon_below: 0 };
-        let change = Change::Commit { capability, commit, parting: None };
+        let change =
+            Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false };
         session.change(SHARD, Caller::root(), Vec::new(), change)
     };
     let is_commit =
@@ -319,9 +322,14 @@ async fn recalls_releases_and_peers_find_their_way() {
     let _call = change(&session, SHARD);
     world.answer_next().await;
     let locks = vec![Release { key: LockKey::Inode(FileId::ROOT), stamp: Stamp::default() }];
+    let recall = Recall::CacheLocks(locks.clone());
 
-    world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(locks.clone())));
-    assert_eq!(recalls.next().await, Some((SHARD, locks.clone())));
+    world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(recall.clone())));
+    assert_eq!(recalls.next().await, Some((SHARD, recall.clone())));
+    // Also from a server that has never heard of the session.
+    world.emit(3, ShardId(3), Outbound::Broadcast(session.id(), recall.clone()));
+    assert_eq!(recalls.next().await, Some((ShardId(3), recall)));
+    let locks = Releases::CacheLocks(locks);
     session.release(SHARD, locks.clone());
     let Delivery { server: 1, input: Inbound::Release(_, released), .. } = world.next().await
     else {

@@ -1,7 +1,7 @@
 //! The way of a change on the shard that took it.
 //!
 //! 1. **Plan** it, fetching facts from other shards if need be.
-//! 2. **Revoke** the cache locks that its steps here would spoil.
+//! 2. **Revoke** the cache locks that its steps here would spoil, and write locks if it sets attributes.
 //! 3. If the steps are all here and nobody has claimed what they touch, as with any ordinary
 //!    create, go to 5. Otherwise **claim** it.
 //! 4. Have the other shards **prepare** their steps (`coordinator`).
@@ -66,8 +66,6 @@ pub struct ChangeOp {
     attempts: u32,
     /// What it stands in line for.
     line: Option<Subject>,
-    /// Its place among the leader's commits, if it is one.
-    commit: Option<(FileId, OpId)>,
     /// It has been counted towards its directory's split.
     is_counted: bool,
     inquiry: Option<Box<Inquiry>>,
@@ -109,7 +107,6 @@ impl Task {
 impl Turn<'_, '_> {
     pub fn new_request(
         &mut self,
-        id: OpId,
         asker: Asker,
         slot: Slot,
         caller: Caller,
@@ -119,11 +116,7 @@ impl Turn<'_, '_> {
             self.leader.collector.sweep(objects);
         }
         self.note_arrival(asker.session, &change);
-        let mut op = self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now);
-        if let Task::Request { change: Change::Commit { capability, .. }, .. } = &op.task {
-            self.leader.commits.insert(*op.commit.insert((capability.file, id)), asker.session);
-        }
-        op
+        self.new_change(Task::Request { asker, slot, caller, change }, self.cx.now)
     }
 
     /// Starts a change of the shard's own.
@@ -145,7 +138,6 @@ impl Turn<'_, '_> {
             began: self.cx.now,
             attempts: 0,
             line: None,
-            commit: None,
             is_counted: false,
             inquiry: None,
             claimed_at: 0,
@@ -218,8 +210,8 @@ impl Turn<'_, '_> {
         }
 
         let footprint = Footprint::of(&here, self.config.name_key);
-        if let (Some(file), Some(request)) = (footprint.follows_writes, request) {
-            self.await_writers(id, &mut op.holdings, file, request.session)
+        if let Some((file, purpose)) = footprint.follows_writes {
+            self.follow_writes(id, &mut op.holdings, file, purpose)
                 .inspect_err(|_| self.unclaim(&mut op.holdings))?;
         }
         let split = here.iter().find_map(|step| match step {
@@ -411,10 +403,6 @@ impl Turn<'_, '_> {
     fn retire(&mut self, op: &mut ChangeOp) {
         self.let_go(&mut op.holdings);
         self.leave_line(op);
-        if let Some(commit @ (file, _)) = op.commit {
-            self.leader.commits.remove(&commit);
-            self.leader.waits.signal(Event::Committed(file));
-        }
     }
 
     /// Also for one whose question goes unanswered: those behind it may not need the silent shard.

@@ -33,11 +33,6 @@ impl Turn<'_, '_> {
             Task::Request { change: Change::Create { ref node, .. }, .. } => {
                 self.leader.tally.creates += u64::from(is_done && node.kind != Kind::Directory);
             }
-            Task::Request { asker, change: Change::Commit { parting: Some(lock), .. }, .. }
-                if is_done =>
-            {
-                self.leader.locks.release(self.cx.now, asker.session, lock);
-            }
             Task::Request { .. } => {}
         }
         let (answer, locks) = self.answer(&op.task, outcome);
@@ -46,7 +41,6 @@ impl Turn<'_, '_> {
 
     /// What to tell the client, and the locks that would let it keep that.
     pub(super) fn answer(&self, task: &Task, outcome: Outcome) -> (Result<Answer, Refusal>, Locks) {
-        let node = |attr| Node { attr, target: Bytes::new(), opened: None };
         match (outcome, task) {
             (Outcome::Refused(errno), _) => (Err(errno.into()), smallvec![]),
             (
@@ -62,15 +56,11 @@ impl Turn<'_, '_> {
                 ];
                 locks.extend((attr.kind != Kind::Directory).then_some(LockKey::Inode(file)));
                 let open = open.filter(|_| attr.kind == Kind::File);
-                locks.extend(
-                    open.filter(|rights| rights.contains(Rights::WRITE))
-                        .map(|_| LockKey::Write(file)),
-                );
                 let opened = open.map(|rights| Opened {
                     capability: self.config.capability_key.issue(asker.session, file, rights),
                     head: Some(Default::default()),
                 });
-                let node = Some(Node { attr, target: new.target.clone(), opened });
+                let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
                 (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)
             }
             // Only a caller who may write the file can have truncated it.
@@ -81,12 +71,18 @@ impl Turn<'_, '_> {
                     self.config.capability_key.issue(asker.session, attr.file, Rights::WRITE);
                 (Ok(Answer::Truncated { attr, scattered, capability }), smallvec![])
             }
-            (Outcome::Updated(attr, _), _) => (Ok(Answer::Node(node(attr))), smallvec![]),
-            (Outcome::Committed(committed), _) => {
-                let lock = LockKey::Inode(committed.attr.file);
-                (Ok(Answer::Committed(committed)), smallvec![lock])
+            (Outcome::Updated(attr, _), _) => {
+                (Ok(Answer::Node(Node::new(attr, Bytes::new()))), smallvec![])
             }
-            (Outcome::Done | Outcome::Created { .. }, _) => (Ok(Answer::Done), smallvec![]),
+            (Outcome::Committed(committed), Task::Request { asker, .. }) => {
+                let inode = self.view().inode(committed.attr.file);
+                let unshared = inode.filter(|inode| !self.has_other_writers(inode, asker.session));
+                let locks = unshared.iter().map(|inode| LockKey::Inode(inode.attr.file)).collect();
+                (Ok(Answer::Committed(committed)), locks)
+            }
+            (Outcome::Done | Outcome::Created { .. } | Outcome::Committed(_), _) => {
+                (Ok(Answer::Done), smallvec![])
+            }
         }
     }
 

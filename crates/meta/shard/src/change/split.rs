@@ -82,7 +82,7 @@ impl Turn<'_, '_> {
     pub(super) fn note_arrival(&mut self, session: SessionId, change: &Change) {
         if let Some((dir, name)) = change.name() {
             let key = LockKey::Name(dir, self.config.name_key.hash(name));
-            self.leader.locks.disinherit(key, session);
+            self.leader.cache_locks.disinherit(key, session);
         }
     }
 
@@ -97,7 +97,7 @@ impl Turn<'_, '_> {
     ) -> Result<(), Blocked> {
         // Every create conflicts with this one. It is likely back long before its lease is over.
         let attributes = Scope::One(LockKey::Inode(dir));
-        if self.leader.locks.owed_in(attributes).next().is_some() {
+        if self.leader.cache_locks.owed_in(attributes).next().is_some() {
             return Err(self.block_on(id, Event::Cleared(attributes)));
         }
         if self.cx.now < op.began + RECALL_TIME {
@@ -105,7 +105,7 @@ impl Turn<'_, '_> {
         }
         let scopes = [Scope::NamesIn(dir), Scope::One(LockKey::Subdirs(dir))];
         let owed: BTreeSet<_> =
-            scopes.into_iter().flat_map(|it| self.leader.locks.owed_in(it)).collect();
+            scopes.into_iter().flat_map(|it| self.leader.cache_locks.owed_in(it)).collect();
         mark!("a split went ahead of a slow holder of locks");
         for steps in stripes.values_mut() {
             steps.push(Step::Inherit(owed.iter().copied().collect()));

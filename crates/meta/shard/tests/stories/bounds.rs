@@ -77,7 +77,11 @@ fn a_small_file_is_written_read_and_reaped_without_a_scan() {
     let (mut world, file) = world_with_file();
     let costs = world.measure(|world| {
         write_block(world, file, 0).unwrap();
-        let open = Query::Inode { file: file.file, intent: Intent::Open(Rights::READ) };
+        let open = Query::Inode {
+            file: file.file,
+            intent: Intent::Open(Rights::READ),
+            silent: Vec::new(),
+        };
         world.query(SHARD, open).unwrap();
         world.change(Change::Unlink { dir: ROOT, name: name("file") }).unwrap();
         world.pass(READER_GRACE + A_WHILE);

@@ -36,7 +36,7 @@ fn write(capability: Capability, object: Object, offset: u64, len: u32) -> Chang
     let abandon_below = object.id.serial + 1;
     let commit =
         Commit { mode: CommitMode::Write, holes: vec![], extents, min_size: 0, abandon_below };
-    Change::Commit { capability, commit, parting: None }
+    creators(capability, commit)
 }
 
 fn judge(world: &mut World, object: Object) -> Verdict {

@@ -15,7 +15,7 @@ const RANGES: u64 = 90_000;
 
 pub fn commit(capability: Capability, holes: Vec<Range<u64>>, extents: Vec<Extent>) -> Change {
     let commit = Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below: 0 };
-    Change::Commit { capability, commit, parting: None }
+    creators(capability, commit)
 }
 
 pub fn extent(object: Object, offset: u64, len: u32) -> Extent {
@@ -141,8 +141,7 @@ fn a_compaction_outlives_appends_but_no_write_among_what_it_read() {
         let (mode, extents) =
             (CommitMode::Compact { segment: 0, version }, vec![extent(object(file, 0), 0, 8)]);
         let commit = Commit { mode, holes: Vec::new(), extents, min_size: 0, abandon_below: 0 };
-        let refusal =
-            world.change(Change::Commit { capability: file, commit, parting: None }).err();
+        let refusal = world.change(creators(file, commit)).err();
         assert_eq!(refusal, (!succeeds).then_some(Errno::WouldBlock.into()));
     }
 }

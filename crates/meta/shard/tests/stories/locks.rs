@@ -56,67 +56,6 @@ fn a_new_leader_waits_out_the_leases_that_it_knows_nothing_of() {
 }
 
 #[test]
-fn another_sessions_stat_waits_for_a_writer_to_commit() {
-    let mut world = World::new(1, 1);
-    let file = world.make(ROOT, "log", Kind::File).attr.file;
-    world.session = HOLDER;
-    let stat = world.begin_lookup(ROOT, "log");
-    world.tick();
-    assert!(world.poll(&stat).is_none());
-    assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Write(file));
-    world.answer_recalls();
-    assert!(world.poll(&stat).is_some());
-}
-
-#[test]
-fn a_new_leader_gives_writers_time_to_come_back_before_it_tells_of_a_file() {
-    let mut world = World::new(1, 1);
-    let Node { attr, opened, .. } = world.make(ROOT, "log", Kind::File);
-    world.fail_over(ShardId(0));
-    let writer = std::mem::replace(&mut world.session, HOLDER);
-    let stat = world.begin_lookup(ROOT, "log");
-    let walk = Query::Inode { file: attr.file, intent: Intent::Walk };
-    let walk = world.send(ShardId(0), Body::Query(walk));
-    world.pass(LEASE / 2);
-    assert_eq!(world.poll(&walk).unwrap().grant.unwrap().locks[..], []);
-
-    world.session = writer;
-    world.query(ShardId(0), Query::Write(opened.unwrap().capability)).unwrap();
-    world.pass(LEASE * 3 / 4);
-    assert!(world.poll(&stat).is_none());
-    assert_eq!(world.recalls[0].2[0].key, lock::LockKey::Write(attr.file));
-    world.answer_recalls();
-    assert!(world.poll(&stat).is_some());
-}
-
-#[test]
-fn a_new_leader_lets_no_write_begin_while_the_last_ones_locks_may_be_trusted() {
-    let mut world = World::new(1, 1);
-    let capability = world.make(ROOT, "log", Kind::File).opened.unwrap().capability;
-    world.fail_over(ShardId(0));
-    let write = world.send(ShardId(0), Body::Query(Query::Write(capability)));
-    world.pass(LEASE);
-    assert!(world.poll(&write).is_none());
-    assert_eq!(world.finish(&write).1.unwrap().locks[..], [lock::LockKey::Write(capability.file)]);
-}
-
-#[test]
-fn a_writer_that_overtakes_its_own_release_gets_its_lock_again() {
-    let mut world = World::new(1, 1);
-    let capability = world.make(ROOT, "log", Kind::File).opened.unwrap().capability;
-    let writer = std::mem::replace(&mut world.session, HOLDER);
-    world.begin_lookup(ROOT, "log");
-    world.tick();
-    world.session = writer;
-    let write = world.send(ShardId(0), Body::Query(Query::Write(capability)));
-    world.tick();
-    world.answer_recalls();
-    world.tick();
-    world.answer_recalls();
-    assert_eq!(world.finish(&write).1.unwrap().locks[..], [lock::LockKey::Write(capability.file)]);
-}
-
-#[test]
 fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it() {
     let mut world = World::new(1, 1);
     let dirs = ["a", "b"].map(|text| (name(text), world.mkdir(ROOT, text)));

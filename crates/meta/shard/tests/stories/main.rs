@@ -6,3 +6,4 @@ mod limits;
 mod locks;
 mod names;
 mod world;
+mod writers;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_namespace::View;
-use shoal_proto::lock::{Grant, Release};
+use shoal_proto::lock::{Generation, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::*;
 use shoal_proto::*;
 use shoal_shard::{Config, Input, Output, Shard};
@@ -94,6 +94,7 @@ pub struct World {
     pub session: SessionId,
     pub caller: Caller,
     pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
+    pub write_recalls: Vec<(SessionId, WriteLock)>,
     pub peer_messages: usize,
     /// That of each turn of a shard, while they are measured.
     costs: Option<Vec<Cost>>,
@@ -110,6 +111,11 @@ pub fn name(text: &str) -> Name {
 pub fn create(dir: FileId, text: &str, kind: Kind) -> Change {
     let open = Some(Rights::READ | Rights::WRITE);
     Change::Create { dir, name: name(text), node: NewNode::new(kind, 0o755), open }
+}
+
+/// A commit by the session that created the file.
+pub fn creators(capability: Capability, commit: Commit) -> Change {
+    Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false }
 }
 
 pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
@@ -145,6 +151,7 @@ impl World {
             session: SessionId(1),
             caller: Caller::root(),
             recalls: Vec::new(),
+            write_recalls: Vec::new(),
             peer_messages: 0,
             costs: None,
             servers: (0..shards).map(server).collect(),
@@ -241,11 +248,14 @@ impl World {
                 Output::Client(_, FromShard::Reply(reply)) => {
                     drop(self.replies.insert(reply.seq, reply))
                 }
-                Output::Client(session, FromShard::Recall(locks)) => {
-                    self.recalls.push((id, session, locks))
-                }
-                Output::RollCall => self.in_flight.push_back((id, Input::AllPresent(self.now))),
-                Output::Leading(_) | Output::Fenced(_) | Output::Silent(_) => {}
+                Output::Client(session, FromShard::Recall(recall))
+                | Output::Broadcast(session, recall) => match recall {
+                    Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
+                    Recall::WriteLocks(locks) => {
+                        self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
+                    }
+                },
+                Output::Leading(_) | Output::Fenced(_) => {}
             }
         }
     }
@@ -325,8 +335,19 @@ impl World {
 
     pub fn answer_recalls(&mut self) {
         for (shard, session, locks) in std::mem::take(&mut self.recalls) {
-            self.input(shard, Input::Client(session, ToShard::Release(locks)));
+            self.release(shard, session, Releases::CacheLocks(locks));
         }
+        for (session, lock) in std::mem::take(&mut self.write_recalls) {
+            self.release(
+                lock.file.shard(),
+                session,
+                Releases::WriteLock(WriteLock { bytes: WHOLE_FILE, ..lock }),
+            );
+        }
+    }
+
+    pub fn release(&mut self, shard: ShardId, session: SessionId, releases: Releases) {
+        self.input(shard, Input::Client(session, ToShard::Release(releases)));
     }
 
     pub fn change(&mut self, change: Change) -> Result<Answer, Refusal> {
@@ -357,8 +378,13 @@ impl World {
     }
 
     pub fn begin_lookup(&mut self, dir: FileId, text: &str) -> Call {
-        let query =
-            Query::Lookup { dir, name: name(text), intent: Intent::Stat, with_siblings: true };
+        let query = Query::Lookup {
+            dir,
+            name: name(text),
+            intent: Intent::Stat,
+            with_siblings: true,
+            silent: Vec::new(),
+        };
         self.send(self.locate(dir, &name(text)), Body::Query(query))
     }
 

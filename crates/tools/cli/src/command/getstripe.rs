@@ -122,7 +122,7 @@ impl Spread {
 
 async fn extents(client: &Client, caller: &Caller, file: FileId) -> anyhow::Result<Vec<Extent>> {
     let ask = |query| client.query(file.shard(), caller, query);
-    let open = Query::Inode { file, intent: Intent::Open(Rights::READ) };
+    let open = Query::Inode { file, intent: Intent::Open(Rights::READ), silent: Vec::new() };
     let Answer::Node(Node { attr, opened: Some(opened), .. }) = ask(open).await? else {
         bail!("it is not a regular file");
     };

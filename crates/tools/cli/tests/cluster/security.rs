@@ -159,6 +159,7 @@ async fn a_user_without_permission_is_refused_by_the_server_itself() {
         dir: private,
         name: name.clone(),
         intent: Intent::Stat,
+        silent: Vec::new(),
     };
     for query in [lookup, Query::List { dir: private, with_attrs: false }] {
         let outcome = session.query(shard, user.clone(), Vec::new(), query).await;

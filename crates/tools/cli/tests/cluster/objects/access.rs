@@ -11,7 +11,7 @@ use shoal_testkit::cluster;
 use super::*;
 
 pub async fn open(session: &Session, file: FileId, rights: Rights) -> Option<Capability> {
-    let query = Query::Inode { file, intent: Intent::Open(rights) };
+    let query = Query::Inode { file, intent: Intent::Open(rights), silent: Vec::new() };
     match session.query(file.shard(), Caller::root(), Vec::new(), query).await.result {
         Ok(Answer::Node(node)) => Some(node.opened.unwrap().capability),
         other => panic!("{other:?}"),

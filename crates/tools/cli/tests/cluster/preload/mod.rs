@@ -128,7 +128,13 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
     let lookups = (0..20).map(|number: u8| {
         let name = Name::new(number.to_string()).unwrap();
         let hash = deaf.map().name_key.hash(&name);
-        let lookup = Query::Lookup { dir, name, intent: Intent::Walk, with_siblings: false };
+        let lookup = Query::Lookup {
+            dir,
+            name,
+            intent: Intent::Walk,
+            with_siblings: false,
+            silent: Vec::new(),
+        };
         let outcome = deaf.query(stripes.locate(dir, hash), Caller::root(), Vec::new(), lookup);
         async move { outcome.await.grant.unwrap().locks.contains(&LockKey::Name(dir, hash)) }
     });

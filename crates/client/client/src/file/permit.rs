@@ -1,0 +1,82 @@
+//! The way from an open file to its shard.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shoal_file_data::{Link, SegmentPage};
+use shoal_proto::meta::{Answer, Change, Commit, Committed, Intent, Node, Query};
+use shoal_proto::{Caller, Capability, Errno, Rights};
+
+use crate::request::{errno, unpack};
+use crate::tenure::Tenure;
+
+/// What one open was allowed, and the session in which that holds.
+#[derive(Clone)]
+pub struct Permit {
+    pub tenure: Arc<Tenure>,
+    pub caller: Caller,
+    pub capability: Capability,
+    /// Set in the copy with which a close commits, which then deregisters the session as well.
+    pub is_closing: bool,
+}
+
+impl Permit {
+    pub fn new(tenure: Arc<Tenure>, caller: Caller, capability: Capability) -> Self {
+        Self { tenure, caller, capability, is_closing: false }
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.capability.rights.contains(Rights::WRITE)
+    }
+
+    pub async fn query(&self, query: Query) -> Result<Answer, Errno> {
+        self.tenure.query(self.capability.file.shard(), &self.caller, query).await.map_err(errno)
+    }
+
+    pub async fn change(&self, change: Change) -> Result<Answer, Errno> {
+        self.tenure.change(self.capability.file.shard(), &self.caller, change).await.map_err(errno)
+    }
+
+    /// The file, with all that other sessions have written and a read of `bytes` would show. A shard
+    /// lets us cache an inode only while nobody else has a write lock on it.
+    pub async fn flushed(&self, bytes: Range<u64>) -> Result<Node, Errno> {
+        let capability @ Capability { file, .. } = self.capability;
+        let cached = self
+            .tenure
+            .with_cache(|cache, now| cache.inode(now, file.shard(), file)?.answer(Intent::Stat));
+        match cached {
+            Some(node) => Ok(node),
+            None => {
+                let answer = Box::pin(self.query(Query::Flush { capability, bytes })).await?;
+                unpack!(answer, Node(node) => node)
+            }
+        }
+    }
+}
+
+impl Link for Permit {
+    fn capability(&self) -> Capability {
+        self.capability
+    }
+
+    async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
+        let query = Query::Segments { capability: self.capability, first, count };
+        unpack!(self.query(query).await?, Segments { attr, segments, next } => {
+            SegmentPage { attr, segments, next }
+        })
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+        let open = self.tenure.files.get(self.capability.file);
+        let generation = open.as_ref().map(|open| open.generation()).unwrap_or_default();
+        // A compaction may come before the writes, to make room for them.
+        let is_last = self.is_closing && commit.writes();
+        let change = Change::Commit { capability: self.capability, commit, generation, is_last };
+        // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
+        let writer = open.filter(|_| self.caller.is_root()).and_then(|open| open.writer());
+        let author = writer.as_ref().unwrap_or(self);
+        let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
+        self.tenure.files.note(self.tenure.now(), &committed.attr);
+        Ok(committed)
+    }
+}

@@ -1,0 +1,89 @@
+//! Spares a reader a second deadline for the same stuck writer.
+//!
+//! Each shard waits for a silent writer by itself, and `ls -l` goes through them one after another. So
+//! a client tells the shards which writers it has met silent. That is only a hint: an answer that rests
+//! on it counts if the shard that found the writer silent says, afterwards, that it still is.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use shoal_proto::lock::WHOLE_FILE;
+use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
+use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::{Caller, Errno, SessionId, ShardId, Time};
+
+use crate::Client;
+
+/// The most writers that a request names.
+const MOST_SILENT: usize = 64;
+
+/// For each writer, the shard that found it silent and when.
+#[derive(Default)]
+pub struct SilentWriters(Mutex<BTreeMap<SessionId, (ShardId, Time)>>);
+
+impl SilentWriters {
+    fn current(&self, now: Time) -> BTreeMap<SessionId, (ShardId, Time)> {
+        let mut writers = self.0.lock();
+        writers.retain(|_, (_, found)| now - *found < EVICTION_TIMEOUT);
+        writers.clone()
+    }
+
+    fn note(&self, now: Time, writer: SessionId, shard: ShardId) {
+        let mut writers = self.0.lock();
+        if writers.len() < MOST_SILENT {
+            writers.insert(writer, (shard, now));
+        }
+    }
+}
+
+impl Client {
+    /// Gets the answer to a question about an inode from `ask`, which is given the silent writers.
+    pub(crate) async fn ask_past_silent<F: Future<Output = Result<Answer, Errno>>>(
+        &self,
+        intent: Intent,
+        ask: impl Fn(Vec<SessionId>) -> F,
+    ) -> Result<Answer, Errno> {
+        loop {
+            let presumed = self.0.silent.current(self.current().now());
+            let mut answer = ask(presumed.keys().copied().collect()).await?;
+            let (Answer::Node(node) | Answer::Found(Found { node: Some(node), .. })) = &mut answer
+            else {
+                return Ok(answer);
+            };
+            if node.passed_over.is_empty() || Box::pin(self.confirm(node, intent, presumed)).await?
+            {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Whether the writers that `node` has passed over may be. A `stat` on a client that has the file
+    /// open for writing passes over nobody, and `node` is then replaced.
+    async fn confirm(
+        &self,
+        node: &mut Node,
+        intent: Intent,
+        presumed: BTreeMap<SessionId, (ShardId, Time)>,
+    ) -> Result<bool, Errno> {
+        let (tenure, file) = (self.current(), node.attr.file);
+        let writer = tenure.files.get(file).and_then(|open| open.writer());
+        if let Some(writer) = writer.filter(|_| intent == Intent::Stat) {
+            return match writer.flushed(WHOLE_FILE).await {
+                Err(_) if tenure.session.is_ended() => Ok(false),
+                flushed => flushed.map(|flushed| *node = flushed).and(Ok(true)),
+            };
+        }
+        for &writer in &node.passed_over {
+            let Some(&(shard, _)) = presumed.get(&writer) else {
+                self.0.silent.note(tenure.now(), writer, file.shard());
+                continue;
+            };
+            let answer = self.query(shard, &Caller::root(), Query::IsSilent(writer)).await?;
+            if answer != Answer::IsSilent(true) {
+                self.0.silent.0.lock().remove(&writer);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

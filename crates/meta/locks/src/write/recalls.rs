@@ -1,0 +1,91 @@
+//! The recalls of write locks that are unanswered, and whose holders count as silent.
+//!
+//! Silence is counted in repeats, not in time. A leader that was itself paused sends one repeat when
+//! it wakes, and so blames nobody for the pause.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::time::{RECALL_PERIOD, WRITER_DEADLINE};
+use shoal_proto::{FileId, SessionId, Time};
+
+/// A holder is silent once it has said nothing in so many periods.
+const SILENT_AFTER: u32 = (WRITER_DEADLINE.as_millis() / RECALL_PERIOD.as_millis()) as u32;
+
+#[derive(Default)]
+pub struct Recalls {
+    debtors: BTreeMap<SessionId, Debtor>,
+    /// In order of time. An entry is out of date unless its debtor is due just then.
+    schedule: VecDeque<(Time, SessionId)>,
+}
+
+struct Debtor {
+    files: BTreeSet<FileId>,
+    due: Time,
+    /// How many whole periods it has been quiet for. `None` if it has spoken in this one.
+    quiet: Option<u32>,
+}
+
+impl Recalls {
+    /// Silence counts from a recall of any lock, with or without a `file`. Or a call that has waited
+    /// out a holder's lease would go on to wait a whole deadline.
+    pub fn add(&mut self, now: Time, session: SessionId, file: Option<FileId>) {
+        let debtor = self.debtors.entry(session).or_insert_with(|| {
+            let due = now + RECALL_PERIOD;
+            self.schedule.push_back((due, session));
+            Debtor { files: BTreeSet::new(), due, quiet: Some(0) }
+        });
+        debtor.files.extend(file);
+    }
+
+    /// Returns whether it was owed.
+    pub fn remove(&mut self, session: SessionId, file: FileId) -> bool {
+        let Some(debtor) = self.debtors.get_mut(&session) else { return false };
+        let was_owed = debtor.files.remove(&file);
+        if was_owed && debtor.files.is_empty() {
+            self.debtors.remove(&session);
+        }
+        was_owed
+    }
+
+    pub fn hear(&mut self, session: SessionId) {
+        if let Some(debtor) = self.debtors.get_mut(&session) {
+            debtor.quiet = None;
+        }
+    }
+
+    pub fn is_silent(&self, session: SessionId) -> bool {
+        self.debtors.get(&session).is_some_and(|debtor| debtor.quiet >= Some(SILENT_AFTER))
+    }
+
+    /// A session to ask again, and for which files.
+    pub fn next_due(&mut self, now: Time) -> Option<(SessionId, Vec<FileId>)> {
+        loop {
+            let (due, session) = self.schedule.pop_front_if(|(due, _)| *due <= now)?;
+            let Some(debtor) = self.debtors.get_mut(&session).filter(|it| it.due == due) else {
+                continue;
+            };
+            let quiet = *debtor.quiet.insert(debtor.quiet.map_or(0, |quiet| quiet + 1));
+            // A cache lock is recalled only while its lease lasts, so nobody is silent by that alone.
+            if debtor.files.is_empty() && !(1..SILENT_AFTER).contains(&quiet) {
+                self.debtors.remove(&session);
+                continue;
+            }
+            debtor.due = now + RECALL_PERIOD;
+            self.schedule.push_back((debtor.due, session));
+            if !debtor.files.is_empty() {
+                return Some((session, self.files(session).take(PAGE_ITEMS).collect()));
+            }
+        }
+    }
+
+    pub fn files(&self, session: SessionId) -> impl Iterator<Item = FileId> {
+        self.debtors[&session].files.iter().copied()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (FileId, SessionId)> {
+        self.debtors
+            .keys()
+            .flat_map(|&session| self.files(session).map(move |file| (file, session)))
+    }
+}

@@ -1,0 +1,155 @@
+//! How operations get past other sessions' unflushed writes, and how a session comes to have some.
+
+use std::ops::Range;
+
+use shoal_locks::{Demand, DemandId, Purpose, Scope};
+use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
+use shoal_proto::lock::{Generation, LockKey, WHOLE_FILE, WriteLock};
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::{Errno, FileId, SessionId};
+use smallvec::smallvec;
+
+use crate::holdings::Holdings;
+use crate::leader::{Blocked, Turn};
+use crate::query::{Answering, Reader};
+use crate::waits::{Event, OpId};
+
+impl Turn<'_, '_> {
+    /// Whether a session other than this one may have unflushed writes. Whoever cached the inode
+    /// then would not come and ask, and so not see them.
+    pub fn has_other_writers(&self, inode: &Inode, session: SessionId) -> bool {
+        let Writers { creator, others } = inode.writers;
+        let is_other = |it| it != session && !self.namespace.fences().has_ended(it);
+        // The table follows the log, so it knows no writer that the inode does not.
+        (others > 0 || creator.is_some_and(is_other))
+            && self.leader.write_locks.is_held_by_another(inode.attr.file, session) != Some(false)
+    }
+
+    /// Waits until the store has what others have written to `bytes`. Returns the writers that
+    /// `purpose` let it pass over.
+    pub fn await_writes(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        inode: &Inode,
+        bytes: Range<u64>,
+        purpose: Purpose<'_>,
+    ) -> Result<Vec<SessionId>, Blocked> {
+        let session = reader.asker.session;
+        if !self.has_other_writers(inode, session) {
+            return Ok(Vec::new());
+        }
+        self.clear(id, &mut reader.holdings, inode, bytes, Some(session), purpose)
+    }
+
+    /// Puts a change of attributes after all earlier writes and before all later ones, its own
+    /// session's too. Or a late commit would undo a truncation, or a time that was set.
+    pub fn follow_writes(
+        &mut self,
+        id: OpId,
+        holdings: &mut Holdings,
+        file: FileId,
+        purpose: Purpose<'_>,
+    ) -> Result<(), Blocked> {
+        if holdings.barrier.is_none()
+            && let Some(inode) = self.view().inode(file)
+        {
+            self.clear(id, holdings, &inode, WHOLE_FILE, None, purpose)?;
+            self.leader.write_locks.raise_barrier(*holdings.barrier.insert(file));
+            self.withdraw(holdings);
+        }
+        Ok(())
+    }
+
+    /// Registers a writer if it is new, and gives it the write lock on at least `bytes`.
+    pub fn lock_for_writing(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        inode: &Inode,
+        generation: Generation,
+        bytes: Range<u64>,
+        ahead: u64,
+    ) -> Answering<WriteLock> {
+        let (file, session) = (inode.attr.file, reader.asker.session);
+        // The last leader's cache locks cannot be recalled.
+        if self.cx.now < self.leader.changes_from {
+            return Err(self.block_until(id, self.leader.changes_from).into());
+        }
+        let registered = self.view().generation(inode, session);
+        if registered < Some(generation) && reader.registered_at.is_none() {
+            self.leader.log.note(Record::Register(Registration { file, session, generation }));
+            reader.registered_at = Some(self.leader.log.end());
+        }
+        let is_registering =
+            reader.registered_at.is_some_and(|at| !self.leader.log.has_applied(at));
+        if registered != Some(generation) && !is_registering {
+            return Err(Errno::WouldBlock.into());
+        }
+        let holdings = &mut reader.holdings;
+        self.clear(id, holdings, inode, bytes.clone(), Some(session), Purpose::Write)?;
+        self.revoke(id, holdings, &smallvec![Scope::One(LockKey::Inode(file))], Some(session))?;
+        if is_registering {
+            return Err(self.block_on(id, Event::Applied).into());
+        }
+        Ok(self.leader.write_locks.grant(self.cx.now, file, session, bytes, ahead))
+    }
+
+    fn clear(
+        &mut self,
+        id: OpId,
+        holdings: &mut Holdings,
+        inode: &Inode,
+        bytes: Range<u64>,
+        spared: Option<SessionId>,
+        purpose: Purpose<'_>,
+    ) -> Result<Vec<SessionId>, Blocked> {
+        let file = inode.attr.file;
+        // A name may have come to stand for another file while its lookup waited.
+        if holdings.demand.is_some_and(|(demanded, _)| demanded != file) {
+            self.withdraw(holdings);
+        }
+        if !self.leader.write_locks.knows(file) {
+            let has_ended = |session: &SessionId| self.namespace.fences().has_ended(*session);
+            let (ended, live): (Vec<_>, Vec<_>) =
+                self.view().writers(inode).into_iter().partition(has_ended);
+            self.leader.write_locks.load(file, &live);
+            self.deregister(ended.into_iter().map(|session| (file, session, Generation::LAST)));
+        }
+        let demand = Demand { id: DemandId(id.0), file, bytes, spared, purpose };
+        holdings.demand = Some((file, demand.id));
+        let cleared = self.leader.write_locks.clear(self.cx.now, &demand);
+        cleared.map_err(|obstacle| self.block_on(id, Event::Unlocked(obstacle)))
+    }
+
+    pub fn withdraw(&mut self, holdings: &mut Holdings) {
+        if let Some((file, demand)) = holdings.demand.take() {
+            self.leader.write_locks.withdraw(file, demand);
+        }
+    }
+
+    /// The locks end only once this has applied: from then on the log refuses that generation's
+    /// commits, one of which may still be on its way.
+    pub fn deregister(&mut self, writers: impl Iterator<Item = (FileId, SessionId, Generation)>) {
+        let writers =
+            writers.map(|(file, session, generation)| Registration { file, session, generation });
+        for some in Vec::from_iter(writers).chunks(PAGE_ITEMS) {
+            self.leader.log.note(Record::Deregister(some.to_vec()));
+        }
+    }
+
+    /// Has the table follow an entry of the log.
+    pub fn on_writers_changed(&mut self, changes: Vec<WriterChange>, has_new_fences: bool) {
+        let locks = &mut self.leader.write_locks;
+        for change in changes {
+            match change {
+                WriterChange::Registered(file, session) => locks.add_writer(file, session),
+                WriterChange::Deregistered(file, session) => locks.remove_writer(file, session),
+            }
+        }
+        if has_new_fences {
+            let ended = locks.fence(|session| self.namespace.fences().has_ended(session));
+            self.deregister(ended.into_iter().map(|(file, it)| (file, it, Generation::LAST)));
+        }
+    }
+}

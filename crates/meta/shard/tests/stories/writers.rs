@@ -1,0 +1,192 @@
+//! Write locks, and the log of who may hold them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use shoal_proto::data::{Extent, Source};
+use shoal_proto::lock::{Generation, LockKey, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::meta::*;
+use shoal_proto::time::{EVICTION_TIMEOUT, LEASE, WRITER_DEADLINE};
+use shoal_proto::*;
+
+use crate::world::*;
+
+const SHARD: ShardId = ShardId(0);
+const CREATOR: SessionId = SessionId(1);
+const OTHER: SessionId = SessionId(2);
+const READER: SessionId = SessionId(3);
+const FIRST: Generation = Generation(1);
+
+/// `CREATOR` has made a file and keeps it open. `OTHER` has opened it for writing too.
+fn shared_file() -> (World, Capability, Capability) {
+    let mut world = World::new(1, 1);
+    let created = world.make(ROOT, "log", Kind::File).opened.unwrap().capability;
+    world.pass(2 * LEASE);
+    world.session = OTHER;
+    let Ok(Answer::Node(node)) = world.query(SHARD, inode(created, Intent::Open(Rights::WRITE)))
+    else {
+        panic!()
+    };
+    (world, created, node.opened.unwrap().capability)
+}
+
+fn inode(Capability { file, .. }: Capability, intent: Intent) -> Query {
+    Query::Inode { file, intent, silent: Vec::new() }
+}
+
+fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Query {
+    Query::Write { capability, generation, bytes, ahead: 0 }
+}
+
+fn commit(capability: Capability, generation: Generation, is_last: bool) -> Change {
+    let extents = vec![Extent { offset: 0, source: Source::Inline(Bytes::from("bytes")) }];
+    let commit =
+        Commit { mode: CommitMode::Write, holes: vec![], extents, min_size: 0, abandon_below: 0 };
+    Change::Commit { capability, commit, generation, is_last }
+}
+
+impl World {
+    fn ask_as(&mut self, session: SessionId, query: Query) -> Call {
+        self.session = session;
+        self.send(SHARD, Body::Query(query))
+    }
+
+    fn fence(&mut self, session: SessionId) {
+        let ended = std::iter::once(session.0..session.0 + 1).collect();
+        let fences = map::Fences { version: 1, ended, ..Default::default() };
+        self.input(SHARD, shoal_shard::Input::Fences(fences.into()));
+    }
+
+    fn recalled(&self) -> Vec<SessionId> {
+        let sessions = self.write_recalls.iter().map(|(session, _)| *session);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(sessions))
+    }
+}
+
+#[test]
+fn another_sessions_stat_waits_for_a_writer_to_commit_also_under_a_new_leader() {
+    for is_new_leader in [false, true] {
+        let (mut world, file, _) = shared_file();
+        if is_new_leader {
+            world.fail_over(SHARD);
+        }
+        let walk = world.ask_as(READER, inode(file, Intent::Walk));
+        assert_eq!(world.poll(&walk).unwrap().grant.unwrap().locks[..], []);
+        let stat = world.ask_as(READER, inode(file, Intent::Stat));
+        world.pass(LEASE * 5 / 4);
+        assert!(world.poll(&stat).is_none());
+        assert_eq!(world.recalled(), [CREATOR]);
+
+        world.answer_recalls();
+        assert_eq!(
+            world.poll(&stat).unwrap().grant.unwrap().locks[..],
+            [LockKey::Inode(file.file)]
+        );
+    }
+}
+
+#[test]
+fn nobody_is_asked_about_a_file_whose_last_commit_has_closed_it() {
+    let (mut world, file, _) = shared_file();
+    world.session = CREATOR;
+    world.change(commit(file, Generation::CREATOR, true)).unwrap();
+    world.fail_over(SHARD);
+    let stat = world.ask_as(READER, inode(file, Intent::Stat));
+    assert!(world.poll(&stat).is_some() && world.recalled().is_empty());
+}
+
+#[test]
+fn a_silent_writer_is_passed_over_by_a_stat_and_holds_up_everything_else_until_it_is_fenced() {
+    let (mut world, file, other) = shared_file();
+    let set = SetAttr { size: Some(1), ..SetAttr::default() };
+    let strict = [
+        world.ask_as(OTHER, Query::Flush { capability: other, bytes: 0..1 }),
+        world.ask_as(OTHER, write(other, FIRST, 0..1)),
+        world.begin(Change::SetAttr { file: file.file, set, capability: None }),
+    ];
+    let stat = world.ask_as(READER, inode(file, Intent::Stat));
+    world.pass(WRITER_DEADLINE - LEASE / 100);
+    assert!(world.poll(&stat).is_none());
+    world.pass(LEASE / 50);
+    let Reply { result: Ok(Answer::Node(node)), grant, .. } = world.poll(&stat).unwrap() else {
+        panic!()
+    };
+    assert_eq!((node.passed_over, &grant.unwrap().locks[..]), (vec![CREATOR], &[][..]));
+
+    world.pass(2 * EVICTION_TIMEOUT);
+    assert!(strict.iter().all(|call| world.poll(call).is_none()));
+    world.fence(CREATOR);
+    assert!(strict.iter().all(|call| world.finish(call).0.is_ok()));
+}
+
+#[test]
+fn a_new_leader_lets_no_write_begin_while_the_last_ones_cache_locks_may_be_trusted() {
+    let (mut world, file, _) = shared_file();
+    world.fail_over(SHARD);
+    let call = world.ask_as(CREATOR, write(file, Generation::CREATOR, 0..1));
+    world.pass(LEASE);
+    assert!(world.poll(&call).is_none());
+    assert!(matches!(world.finish(&call).0, Ok(Answer::Locked { .. })));
+}
+
+#[test]
+fn a_write_begins_only_when_no_reader_trusts_its_cache() {
+    let (mut world, file, other) = shared_file();
+    let stat = world.ask_as(READER, inode(file, Intent::Stat));
+    world.finish(&stat).0.unwrap();
+    let call = world.ask_as(OTHER, write(other, FIRST, 0..1));
+    world.pass(LEASE / 2);
+    assert!(world.poll(&call).is_none());
+    world.answer_recalls();
+    assert!(world.poll(&call).is_some());
+}
+
+#[test]
+fn a_new_leader_asks_every_registered_writer_whatever_an_old_release_says() {
+    let (mut world, file, other) = shared_file();
+    let Ok(Answer::Locked { lock, .. }) = world.query(SHARD, write(other, FIRST, 0..1)) else {
+        panic!()
+    };
+    world.fail_over(SHARD);
+    let stat = world.ask_as(READER, inode(file, Intent::Stat));
+    world.release(SHARD, CREATOR, Releases::Files(vec![(file.file, Generation::CREATOR)]));
+    world.release(SHARD, OTHER, Releases::WriteLock(WriteLock { bytes: WHOLE_FILE, ..lock }));
+    world.pass(LEASE);
+    assert!(world.poll(&stat).is_none());
+    assert_eq!(world.recalled(), [CREATOR, OTHER]);
+}
+
+#[test]
+fn a_late_deregistration_ends_no_later_generation() {
+    let (mut world, file, other) = shared_file();
+    world.query(SHARD, write(other, Generation(2), 0..1)).unwrap();
+    world.release(SHARD, OTHER, Releases::Files(vec![(file.file, FIRST)]));
+    world.tick();
+    let stat = world.ask_as(READER, inode(file, Intent::Stat));
+    assert!(world.poll(&stat).is_none());
+    assert_eq!(world.recalled(), [OTHER]);
+}
+
+#[test]
+fn a_commit_that_comes_after_its_generation_has_ended_is_refused() {
+    let (mut world, file, other) = shared_file();
+    world.query(SHARD, write(other, FIRST, 0..5)).unwrap();
+    world.release(SHARD, OTHER, Releases::Files(vec![(file.file, FIRST)]));
+    assert_eq!(world.change(commit(other, FIRST, false)), Err(Errno::Stale.into()));
+    world.query(SHARD, write(other, Generation(2), 0..5)).unwrap();
+    assert_eq!(world.change(commit(other, FIRST, false)), Err(Errno::Stale.into()));
+    world.change(commit(other, Generation(2), false)).unwrap();
+}
+
+#[test]
+fn no_write_lock_is_granted_between_a_truncations_recall_and_its_record() {
+    let (mut world, file, other) = shared_file();
+    world.query(SHARD, write(other, FIRST, 0..5)).unwrap();
+    let set = SetAttr { size: Some(7), ..SetAttr::default() };
+    world.begin(Change::SetAttr { file: file.file, set, capability: None });
+    world.answer_recalls();
+    let Ok(Answer::Locked { attr, .. }) = world.query(SHARD, write(other, FIRST, 0..5)) else {
+        panic!()
+    };
+    assert_eq!(attr.size, 7);
+}
