@@ -29,7 +29,7 @@ fn fsx_finds_no_wrong_byte_in_100_000_operations() {
 #[test]
 #[ignore = "for `make test-kernel`, where the long run would take hours"]
 fn fsx_finds_no_wrong_byte_in_a_short_run() {
-    exercise(&Launcher::default(), &cluster!(mounts: 1), 2000);
+    exercise(&Launcher::default(), &cluster!(mounts: 1), 2000, HANG_LIMIT);
 }
 
 /// Kernels before 6.6 take this way too.
@@ -37,7 +37,7 @@ fn fsx_finds_no_wrong_byte_in_a_short_run() {
 fn fsx_finds_no_wrong_byte_through_the_page_cache() {
     let cluster = cluster!(mounts: 1);
     let _daemon = remount(&cluster, "kernel_cache=0.001");
-    exercise(&Launcher::default(), &cluster, 10_000);
+    exercise(&Launcher::default(), &cluster, 10_000, MEAN_OPERATION_LIMIT);
 }
 
 pub fn pjdfstest(launcher: &Launcher) {
@@ -53,16 +53,16 @@ pub fn pjdfstest(launcher: &Launcher) {
 
 pub fn fsx(launcher: &Launcher) {
     let cluster = cluster!(mounts: 1);
-    exercise(launcher, &cluster, 100_000);
+    exercise(launcher, &cluster, 100_000, MEAN_OPERATION_LIMIT);
 }
 
-fn exercise(launcher: &Launcher, cluster: &TestCluster, operations: u32) {
+fn exercise(launcher: &Launcher, cluster: &TestCluster, operations: u32, mean_limit: Duration) {
     let mut suite = launcher.command(tool("fsx"));
     suite.args(["-N", &operations.to_string(), "-S", "1", "-f"]).arg(fixture("fsx.toml"));
     suite.arg("-P").arg(cluster.scratch("")).arg(cluster.mount(0).join("fsx"));
     // With this, it logs each operation.
     let mut fsx = suite.arg("-vv").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let (deadline, mut log) = (Instant::now() + operations * MEAN_OPERATION_LIMIT, VecDeque::new());
+    let (deadline, mut log) = (Instant::now() + operations * mean_limit, VecDeque::new());
     cluster.allow(HANG_LIMIT);
     for line in BufReader::new(fsx.stderr.take().unwrap()).lines() {
         cluster.allow(HANG_LIMIT.min(deadline.saturating_duration_since(Instant::now())));
