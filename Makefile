@@ -58,8 +58,8 @@ quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 
 # The tests that depend on the kernel, under one of Debian's in an emulator. Debian 12's own is 6.1.
 KERNEL ?= linux-image-amd64
-KERNEL_TESTS ?= posix::page_cache ranks_on_two_mounts mapping appends_from_two_mounts \
-	a_reader_follows_a_file fallocate_extends in_a_short_run posix::suites::pjdfstest that_share_a_file
+KERNEL_TESTS ?= posix::page_cache posix::programs::ranks_on mapping appends_from_two_mounts \
+	a_reader_follows_a_file fallocate_extends in_a_short_run however_slowly that_share_a_file
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \

@@ -22,6 +22,14 @@ fn pjdfstest_passes() {
 }
 
 #[test]
+#[ignore = "for `make test-kernel`, where it may outlast a cluster's usual life"]
+fn pjdfstest_passes_however_slowly() {
+    let cluster = cluster!(meta: 4, mounts: 1);
+    cluster.allow(Duration::from_secs(3600));
+    conform(&Launcher::default(), &cluster);
+}
+
+#[test]
 fn fsx_finds_no_wrong_byte_in_100_000_operations() {
     fsx(&Launcher::default());
 }
@@ -41,7 +49,10 @@ fn fsx_finds_no_wrong_byte_through_the_page_cache() {
 }
 
 pub fn pjdfstest(launcher: &Launcher) {
-    let cluster = cluster!(meta: 4, mounts: 1);
+    conform(launcher, &cluster!(meta: 4, mounts: 1));
+}
+
+fn conform(launcher: &Launcher, cluster: &TestCluster) {
     let mut suite = launcher.command(tool("pjdfstest"));
     suite.arg("-c").arg(fixture("pjdfstest.toml")).arg("-p").arg(cluster.mount(0));
     let report = run(suite.env("NO_COLOR", "1"));
