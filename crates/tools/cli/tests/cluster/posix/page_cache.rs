@@ -71,11 +71,11 @@ fn a_read_finds_another_mounts_bytes_and_end_while_a_neighbour_writes() {
     let write = || neighbour.write_all_at(b"!", 0).unwrap();
     beside(write, || {
         for round in 1..=200_u64 {
-            let offsets = [8, 5000 * round];
+            // A new size has the kernel drop its pages, so in every other round the size stays.
+            let offsets = [8, 5000 * round.div_ceil(2)];
             for offset in offsets {
                 writer.write_all_at(&round.to_le_bytes(), offset).unwrap();
             }
-            reader.metadata().unwrap();
             assert_eq!(offsets.map(|offset| number_at(&reader, offset)), [round; 2]);
         }
     });

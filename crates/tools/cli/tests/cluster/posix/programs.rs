@@ -18,6 +18,21 @@ fn ranks_on_two_mounts_share_one_file_through_hdf5_and_mpi_io() {
 }
 
 #[test]
+fn ranks_on_two_mounts_overwrite_the_fill_value_of_an_hdf5_dataset() {
+    across_barriers("fill");
+}
+
+#[test]
+fn ranks_on_two_mounts_interleave_the_records_of_two_pnetcdf_variables() {
+    across_barriers("records");
+}
+
+#[test]
+fn ranks_on_two_mounts_read_each_others_bytes_after_sync_barrier_sync() {
+    across_barriers("sync");
+}
+
+#[test]
 fn git_tar_and_rsync_carry_a_source_tree_between_mounts() {
     source_tree(&Launcher::default());
 }
@@ -41,6 +56,19 @@ pub fn shared_file(launcher: &Launcher) {
     for (way, mpi_io) in [("hdf5", "ompio"), ("hdf5", "^ompio"), ("strided", "^ompio")] {
         let paths = on_both(&cluster, &format!("{way}-{mpi_io}"));
         run(mpirun(launcher, 4).args(["--mca", "io", mpi_io]).arg(&program).arg(way).args(paths));
+    }
+}
+
+fn across_barriers(way: &str) {
+    let cluster = cluster!(mounts: 2);
+    let program = compile(&cluster, &fixture("barriers.c"), "hdf5-openmpi pnetcdf");
+    for mpi_io in ["ompio", "^ompio"] {
+        let mut job = mpirun(&Launcher::default(), 4);
+        run(job
+            .args(["--mca", "io", mpi_io])
+            .arg(&program)
+            .arg(way)
+            .args(on_both(&cluster, mpi_io)));
     }
 }
 
@@ -72,9 +100,9 @@ pub fn source_tree(launcher: &Launcher) {
     run(launcher.command("bash").args(["-euxc", script]).envs(places));
 }
 
-fn compile(cluster: &TestCluster, source: &Path, library: &str) -> PathBuf {
+fn compile(cluster: &TestCluster, source: &Path, libraries: &str) -> PathBuf {
     let program = cluster.scratch("program");
-    let flags = run(Command::new("pkg-config").args(["--cflags", "--libs", library]));
+    let flags = run(Command::new("pkg-config").args(["--cflags", "--libs", libraries]));
     run(Command::new("mpicc").arg(source).arg("-o").arg(&program).args(flags.split_whitespace()));
     program
 }
