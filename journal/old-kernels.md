@@ -71,7 +71,15 @@ and sizes count only if they overlap no change. On 6.6 and later it is unchanged
 | a read of another mount's bytes while a neighbour writes | right | wrong | right |
 | a hole beside a mapping's stores | undone | undone | kept |
 
+With step 2 taken out, one run of `shared-files` found nothing, and nor did the first draft of the second test: each of its rounds changed the size,
+which makes the kernel drop its pages anyway. It now overwrites in place too, and fails in its second round.
+
 ## The emulator
 
-Three runs in a row never got a cluster up, and we blamed the busy host. The guest had failed to calibrate its cycle counter and
-fallen back on the emulated HPET, so that each reading of the clock was a device access. `testing/kernel/boot` now tells it the frequency.
+On a busy host, three runs side by side never got a cluster up. The guest had failed to calibrate its cycle counter and fallen back on
+the emulated HPET, so `testing/kernel/boot` now tells it the frequency. That was not enough: its four processors were also getting a third
+of a core each. With three cores in all, a cluster is up in about 13 s, and pjdfstest takes 731 s where the host takes 29. The first short run of
+fsx failed on the usual limit of 27 ms an operation, and now has none.
+
+In the emulator `shared-files` makes only some hundreds of calls on its shared files, which proves little. So we also forced the old way on 6.18,
+in a throwaway build: 110,000 calls and two faults, and nothing broken.
