@@ -97,6 +97,12 @@ impl Cursor {
         let object = ObjectId { file: FileId(0), session: SessionId(0), serial: 0 };
         Self { group, object, index: 0 }
     }
+
+    /// Orders after every other cursor of the group.
+    pub fn last_of(group: GroupId) -> Self {
+        let (file, session) = (FileId(u64::MAX), SessionId(u64::MAX));
+        Self { group, object: ObjectId { file, session, serial: u64::MAX }, index: u8::MAX }
+    }
 }
 
 impl From<Part> for Cursor {

@@ -17,6 +17,7 @@ use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
 use crate::server::Server;
+use crate::store::keys_of;
 
 const JUDGE_PAUSE: Duration = Duration::from_secs(3);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
@@ -55,6 +56,7 @@ struct Collector<'a> {
 impl Collector<'_> {
     async fn judge(&self) {
         let duties = &self.server.duties;
+        self.list_doubted_groups().await;
         let doubts = duties.lock().take_doubts();
         let (mut dead, mut undecided) = (Vec::new(), Vec::new());
         for (fragment, verdict) in self.verdicts(doubts).await {
@@ -65,7 +67,9 @@ impl Collector<'_> {
             }
         }
         duties.lock().doubt(undecided);
-        self.server.store.delete(dead).await;
+        if self.server.store.delete(dead.clone(), || Ok(())).await.is_err() {
+            duties.lock().doubt(dead);
+        }
 
         // An object that cannot be rebuilt is no loss unless a file refers to it. Most are what a
         // writer had got halfway with.
@@ -73,6 +77,20 @@ impl Collector<'_> {
         for (fragment, verdict) in self.verdicts(stuck.into_iter().map(Cursor::from)).await {
             if matches!(verdict, Some(Verdict::Dead | Verdict::Pending)) {
                 duties.lock().forget(fragment);
+            }
+        }
+    }
+
+    async fn list_doubted_groups(&self) {
+        let duties = &self.server.duties;
+        let take = || duties.lock().take_doubted_group();
+        while let Some((group, after)) = take() {
+            let Ok(page) = self.server.store.list(keys_of(group, after), PAGE_ITEMS).await else {
+                return duties.lock().doubt_rest(group, after);
+            };
+            duties.lock().doubt(page.parts.into_iter().map(Cursor::from));
+            if page.next.is_some() {
+                duties.lock().doubt_rest(group, page.next);
             }
         }
     }

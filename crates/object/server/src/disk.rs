@@ -16,6 +16,9 @@ pub use memory::{DiskFault, MemoryDisk};
 use shoal_proto::manager::Space;
 use tokio::sync::oneshot;
 
+/// The unit in which files are written and punched.
+pub const PAGE_BYTES: u64 = 4096;
+
 /// A flat folder of files. Calls may block, so all but `space` are made inside [`Disk::execute`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` where it may block.
@@ -28,19 +31,26 @@ pub trait Disk: Send + Sync + 'static {
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
+    /// Those who have the file open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Replaces `to`, in one step.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Makes all removing and renaming so far survive a loss of power.
+    fn sync(&self) -> io::Result<()>;
 
     fn space(&self) -> io::Result<Space>;
 }
 
 /// An open file of a [`Disk`].
-pub trait File: Send {
+pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
 
     /// Fails if the file ends before the range does.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
 
-    /// Writes the pieces one after another. Until [`File::sync`], any of their pages may be lost.
+    /// Writes the pieces one after another, as whole pages. Until [`File::sync`], any may be lost.
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;

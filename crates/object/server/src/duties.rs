@@ -10,6 +10,9 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Audit, Cursor, ObjectReport, Part, Refusal};
 use shoal_proto::{NodeId, ShardId};
 
+/// Beyond this many fragments, as when the shards are away, their whole groups are doubted instead.
+const MOST_DOUBTS: usize = 1 << 20;
+
 /// How an attempt to see to a fragment ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -36,6 +39,8 @@ pub struct Duties {
     /// which `fresh` then becomes, so that most are committed by the time they are asked about.
     fresh: BTreeSet<Cursor>,
     ripe: BTreeSet<Cursor>,
+    /// Groups of which every fragment after a cursor is in doubt, and too many to list here.
+    doubted_groups: BTreeMap<GroupId, Option<Cursor>>,
     audits: BTreeMap<ShardId, Audit>,
 }
 
@@ -51,6 +56,7 @@ impl Duties {
             stuck: BTreeMap::new(),
             fresh: BTreeSet::new(),
             ripe: BTreeSet::new(),
+            doubted_groups: BTreeMap::new(),
             audits: BTreeMap::new(),
         }
     }
@@ -127,6 +133,8 @@ impl Duties {
     pub fn note_survey(&mut self, group: GroupId, epoch: u64, lacking: Vec<Part>) {
         lacking.into_iter().for_each(|part| self.want(part));
         self.surveyed.insert(group, epoch);
+        // Objects may have been deleted while this server was away, or before its disk was rolled back.
+        self.doubted_groups.insert(group, None);
     }
 
     /// The shards that this server sweeps and audits. The servers that are up share them out, and
@@ -162,6 +170,11 @@ impl Duties {
         }
     }
 
+    /// How many fragments repair has yet to try.
+    pub fn backlog(&self) -> usize {
+        self.wanted.len()
+    }
+
     pub fn wants(&self) -> usize {
         self.wanted.len() + self.stuck.len()
     }
@@ -189,7 +202,28 @@ impl Duties {
     }
 
     pub fn doubt(&mut self, fragments: impl IntoIterator<Item = Cursor>) {
-        self.fresh.extend(fragments);
+        for fragment in fragments {
+            if self.fresh.len() + self.ripe.len() < MOST_DOUBTS {
+                self.fresh.insert(fragment);
+            } else {
+                self.doubted_groups.insert(fragment.group, None);
+            }
+        }
+    }
+
+    /// Whether old fragments may be doubted now. Most of the room is kept for new ones.
+    pub fn has_room_for_doubts(&self) -> bool {
+        self.fresh.len() + self.ripe.len() < MOST_DOUBTS / 8
+    }
+
+    /// A group whose fragments after the cursor are to be doubted now, as far as there is room.
+    pub fn take_doubted_group(&mut self) -> Option<(GroupId, Option<Cursor>)> {
+        self.has_room_for_doubts().then(|| self.doubted_groups.pop_first())?
+    }
+
+    /// Puts back the rest of a group, unless all of it has been doubted afresh meanwhile.
+    pub fn doubt_rest(&mut self, group: GroupId, after: Option<Cursor>) {
+        self.doubted_groups.entry(group).or_insert(after);
     }
 
     /// The fragments to ask about now. One that is put again meanwhile is doubted afresh, so an

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use shoal_erasure::Failure;
 use shoal_proto::data::GroupId;
-use shoal_proto::object::{Cursor, Part, Refusal, Request};
+use shoal_proto::object::{Cursor, Refusal, Request};
 use tokio::time::sleep;
 
 use crate::pace::Chore;
 use crate::server::Server;
+use crate::store::{Page, keys_of};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const BATCH_PARTS: usize = 1024;
@@ -35,12 +36,12 @@ async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Fai
     let Some(owner) = group.owner(position).filter(is_other) else { return Ok(()) };
     let owner = server.peers.at(&map, owner);
 
-    let is_stray = |part: &Part| part.position() == position;
-    let parts: Vec<_> = server.store.index().parts_of(id, None).filter(is_stray).collect();
-    for parts in parts.chunks(BATCH_PARTS) {
-        let lacking = Request::Lacking { epoch: group.epoch, parts: parts.to_vec() };
+    let mut after = None;
+    loop {
+        let Page { mut parts, next } = server.store.list(keys_of(id, after), BATCH_PARTS).await?;
+        parts.retain(|part| part.position() == position);
         let mut safe: BTreeSet<_> = parts.iter().copied().map(Cursor::from).collect();
-        for part in owner.list(&lacking).await?.0 {
+        for part in owner.list(&Request::Lacking { epoch: group.epoch, parts }).await?.0 {
             if let Ok(fragment) = server.read_for(Chore::Repair, part).await {
                 owner.put(None, part, fragment).await?;
             } else {
@@ -49,15 +50,15 @@ async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Fai
                 server.duties.lock().doubt([part.into()]);
             }
         }
-        let deleted = {
-            let duties = server.duties.lock();
-            // The position may have come back here, and the other be about to drop its copies.
-            if duties.group_epoch(id) != Some(group.epoch) {
-                return Err(Refusal::Unsure.into());
-            }
-            server.store.delete(safe)
+        // The position may have come back here, and the other be about to drop its copies.
+        let is_still_stray = || {
+            let is_same = server.duties.lock().group_epoch(id) == Some(group.epoch);
+            is_same.then_some(()).ok_or(Refusal::Unsure)
         };
-        deleted.await;
+        server.store.delete(safe.into_iter().collect(), is_still_stray).await?;
+        if next.is_none() {
+            return Ok(());
+        }
+        after = next;
     }
-    Ok(())
 }

@@ -38,10 +38,11 @@ use store::Store;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+const NETWORK_THREADS: usize = 2;
 /// About how long a server waits before it opens a session, so that thousands do not at once.
 const SESSION_PAUSE: Duration = Duration::from_secs(2);
 
-/// Why an object server could not start.
+/// Why an object server could not start, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -52,6 +53,8 @@ pub enum Error {
     Claim(#[from] ClaimError),
     #[error("cannot read {path}: {cause}")]
     Disk { path: PathBuf, cause: io::Error },
+    #[error("the index was damaged, and has been thrown away; start the server again")]
+    IndexLost,
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
 }
@@ -60,15 +63,23 @@ pub enum Error {
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
     let stamp =
         Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
-    let disk = Folder(DataDir::claim(&config.data_dir, &stamp)?);
-    // Few threads, since a machine may run one server for each of its many disks.
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(2)
-        .max_blocking_threads(8)
-        .enable_all()
-        .build()
-        .map_err(Error::Threads)?;
-    runtime.block_on(async { serve(Endpoint::for_node(config)?, config, Arc::new(disk)).await })
+    let disk = Arc::new(Folder(DataDir::claim(&config.data_dir, &stamp)?));
+    loop {
+        // Few threads, since a machine may run one server for each of its many disks.
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(NETWORK_THREADS)
+            .max_blocking_threads(store::DISK_THREADS)
+            .enable_all()
+            .build()
+            .map_err(Error::Threads)?;
+        // Dropping the runtime waits for its work on the disk, so the next starts as after a kill.
+        match runtime
+            .block_on(async { serve(Endpoint::for_node(config)?, config, disk.clone()).await })
+        {
+            Err(Error::IndexLost) => tracing::warn!("starting again, to read the segments"),
+            ended => return ended,
+        }
+    }
 }
 
 /// Runs a server in any world. Dropping the future, which is not `Send`, is a crash.
@@ -104,23 +115,30 @@ pub async fn serve(
     let reporter = Reporter::new(&endpoint, &listener, config, server.store.formation().await);
     tasks.spawn(report(server.clone(), reporter, gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
+    // The one task that may end.
     tasks.spawn(async move { writer.run(&shared.store, || env.random()).await });
     let shared = server.clone();
     tasks.spawn(listener.open(Lane::Object).serve(move |from, request, payload| {
         let server = shared.clone();
         async move { server.handle(from, request, payload).await }
     }));
-    tokio::join!(
+    let chores = async {
+        tokio::join!(
+            biased;
+            survey::run(&server),
+            repair::run(&server),
+            handover::run(&server),
+            consult_shards(&server, &endpoint, config.into()),
+            server.store.watch_disk(),
+            scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
+        );
+    };
+    tokio::select! {
         biased;
-        tasks.join_all(),
-        survey::run(&server),
-        repair::run(&server),
-        handover::run(&server),
-        consult_shards(&server, &endpoint, config.into()),
-        server.store.watch_disk(),
-        scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
-    );
-    Ok(())
+        ended = tasks.join_next() => ended.transpose().expect("no task panics"),
+        () = chores => unreachable!("chores go on for ever"),
+    };
+    Err(Error::IndexLost)
 }
 
 /// Does the work that takes a session, and opens another whenever that has ended.

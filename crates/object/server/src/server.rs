@@ -18,20 +18,20 @@ use tokio::time::Instant;
 
 use crate::duties::Duties;
 use crate::pace::{Chore, Pace};
-use crate::store::Store;
+use crate::store::{Page, Store, keys_of};
 
 /// The most parts in an answer.
 const PAGE_PARTS: usize = 4096;
 /// The most bytes that are read for one page of an inventory.
 const PAGE_BYTES: u64 = 64 << 20;
-/// With this many fragments to see to, no more are taken from sessions.
-const MOST_WANTS: usize = 1 << 22;
+/// With this many fragments to see to, no more are taken from others.
+const MOST_WANTS: usize = 1 << 20;
 
 pub struct Server {
     pub me: NodeId,
     pub key: CapabilityKey,
     pub store: Store,
-    /// Lock order: this, then the store's index.
+    /// Lock order: the store's index, then this.
     pub duties: Mutex<Duties>,
     pub pace: Pace,
     pub peers: Servers,
@@ -63,7 +63,7 @@ impl Server {
 
     /// The positions whose fragments should be handed over, and how many each has.
     pub fn strays(&self) -> Vec<((GroupId, u8), u64)> {
-        let (duties, index) = (self.duties.lock(), self.store.index());
+        let (index, duties) = (self.store.index(), self.duties.lock());
         let held = index.positions().iter().map(|(&position, &count)| (position, count));
         held.filter(|&((group, position), _)| duties.is_stray(group, position)).collect()
     }
@@ -85,7 +85,7 @@ impl Server {
     }
 
     pub async fn read_for(&self, chore: Chore, part: Part) -> Result<Fragment, Refusal> {
-        if self.store.index().get(&part).is_none() {
+        if !self.store.holds(part).await? {
             return Err(Refusal::Missing);
         }
         self.pace.turn(chore, part.object.fragment_bytes().into()).await;
@@ -120,12 +120,12 @@ impl Server {
             }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
             (_, Request::Ping) => Ok(Answer::Done),
-            (_, Request::Survey { group, epoch, after }) => self.survey(group, epoch, after),
+            (_, Request::Survey { group, epoch, after }) => self.survey(group, epoch, after).await,
             (_, Request::Delete { epoch, objects }) => self.delete(epoch, objects).await,
-            (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts),
-            (_, Request::Inventory { after, depth }) => Ok(self.inventory(after, depth).await),
+            (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts).await,
+            (_, Request::Inventory { after, depth }) => self.inventory(after, depth).await,
             (_, Request::Inspect { parts, depth }) => {
-                Ok(Answer::Parts { parts: self.inspect(parts, depth).await, next: None })
+                self.inspect(Page { parts, next: None }, depth).await
             }
         };
         (reply, payload)
@@ -206,60 +206,61 @@ impl Server {
         Ok(Answer::Done)
     }
 
-    fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Reply {
+    async fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Reply {
         if !self.duties.lock().is_fenced(group, epoch) {
             return Err(Refusal::Unsure);
         }
-        let parts: Vec<_> = self.store.index().parts_of(group, after).take(PAGE_PARTS).collect();
-        let next = parts.get(PAGE_PARTS - 1).map(|&part| part.into());
+        let Page { parts, next } = self.store.list(keys_of(group, after), PAGE_PARTS).await?;
         Ok(Answer::Parts { parts, next })
     }
 
     async fn delete(&self, epoch: u64, objects: Vec<Object>) -> Reply {
         let fragments = || objects.iter().flat_map(|&object| Part::all(object)).map(Cursor::from);
-        let deleted = {
+        let admit = || {
             let mut duties = self.duties.lock();
             objects.iter().try_for_each(|object| duties.admit(object.placement.group, epoch))?;
             fragments().for_each(|fragment| duties.forget(fragment));
-            self.store.delete(fragments())
+            Ok(())
         };
-        deleted.await;
-        Ok(Answer::Done)
+        self.store.delete(fragments().collect(), admit).await.map(|()| Answer::Done)
     }
 
     /// Two servers with different maps might each take the other for the owner, and both drop
-    /// their copies. So the epochs must be equal.
-    fn lacking(&self, epoch: u64, mut parts: Vec<Part>) -> Reply {
-        let (duties, index) = (self.duties.lock(), self.store.index());
-        if parts.iter().any(|part| duties.group_epoch(part.group()) != Some(epoch)) {
+    /// their copies. So the epochs must be equal, and be so before the index is read: from then on
+    /// this server drops nothing under an earlier one.
+    async fn lacking(&self, epoch: u64, parts: Vec<Part>) -> Reply {
+        if parts.iter().any(|part| self.duties.lock().group_epoch(part.group()) != Some(epoch)) {
             return Err(Refusal::Unsure);
         }
-        parts.retain(|part| !index.has_sound(part));
+        let (_, parts) = self.store.sort_out(parts).await?;
         Ok(Answer::Parts { parts, next: None })
     }
 
-    async fn inventory(&self, after: Option<Cursor>, depth: Depth) -> Answer {
-        let (from, mut bytes) = (after.map_or(Bound::Unbounded, Bound::Excluded), 0);
-        let has_room = |part: &Part| {
+    async fn inventory(&self, after: Option<Cursor>, depth: Depth) -> Reply {
+        let keys = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let (mut page, mut bytes) = (self.store.list(keys, PAGE_PARTS).await?, 0);
+        let fills_page = |part: &Part| {
             bytes += u64::from(part.object.fragment_bytes());
-            depth == Depth::Index || bytes <= PAGE_BYTES
+            depth == Depth::Bytes && bytes >= PAGE_BYTES
         };
-        let page: Vec<_> =
-            self.store.index().parts(from).take(PAGE_PARTS).take_while(has_room).collect();
-        let next = page.last().map(|&part| part.into());
-        Answer::Parts { parts: self.inspect(page, depth).await, next }
+        if let Some(last) = page.parts.iter().position(fills_page) {
+            page.next = Some(page.parts[last].into());
+            page.parts.truncate(last + 1);
+        }
+        self.inspect(page, depth).await
     }
 
-    /// Those of `parts` that are here and sound.
-    async fn inspect(&self, parts: Vec<Part>, depth: Depth) -> Vec<Part> {
+    /// Answers with those of the parts that are here and sound.
+    async fn inspect(&self, Page { parts, next }: Page, depth: Depth) -> Reply {
         let mut sound = Vec::new();
-        for part in parts {
-            let is_sound = match depth {
-                Depth::Index => self.store.index().has_sound(&part),
-                Depth::Bytes => self.read_for(Chore::Repair, part).await.is_ok(),
-            };
-            sound.extend(is_sound.then_some(part));
+        match depth {
+            Depth::Index => (sound, _) = self.store.sort_out(parts).await?,
+            Depth::Bytes => {
+                for part in parts {
+                    sound.extend(self.read_for(Chore::Repair, part).await.ok().map(|_| part));
+                }
+            }
         }
-        sound
+        Ok(Answer::Parts { parts: sound, next })
     }
 }

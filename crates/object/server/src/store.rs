@@ -1,25 +1,31 @@
 //! One server's fragments on its disk. It knows nothing of other servers.
 
+mod catalog;
 mod index;
 mod probe;
 mod segment;
+mod table;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
-use index::{Freed, Index};
-use parking_lot::{Mutex, MutexGuard};
+use catalog::Catalog;
+use index::{Entry, Freed, Index, Stored};
+pub use index::{Keys, Page};
+use parking_lot::MutexGuard;
 use probe::Probe;
 use rustix::io::Errno;
 use segment::{Record, SegmentId};
-use shoal_proto::data::Fragment;
+use shoal_proto::data::{Fragment, GroupId};
 use shoal_proto::manager::Space;
 use shoal_proto::object::{Cursor, Part, Refusal};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use table::Table;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 use writer::Put;
 pub use writer::Writer;
@@ -34,11 +40,16 @@ const FORMATION_PREFIX: &str = "formation-";
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
 const READS_AT_ONCE: usize = 4;
+/// Enough threads for every batch and read in flight, and some for the index, deletes and the probe.
+pub const DISK_THREADS: usize = 1 + READS_AT_ONCE + 4;
+/// How often the index's file is brought up to date. A start reads the segments written since.
+const INDEX_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Store {
     disk: Arc<dyn Disk>,
     capacity_bytes: Option<u64>,
-    index: Mutex<Index>,
+    catalog: Catalog,
+    has_lost_its_index: Notify,
     puts: mpsc::UnboundedSender<Put>,
     queue_room: Arc<Semaphore>,
     readers: Semaphore,
@@ -51,19 +62,57 @@ impl Store {
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
     ) -> io::Result<(Self, Writer)> {
-        let (index, freed, next_number) = on_disk(&disk, load).await?;
+        let (names, probe) = on_disk(&disk, |disk| (disk.list(), Probe::open(disk))).await;
+        let mut segments: Vec<_> = names?.iter().filter_map(|it| SegmentId::parse(it)).collect();
+        segments.sort_unstable();
+        let segments: Arc<[_]> = segments.into();
+        let (catalog, leftovers) = Catalog::open(disk.clone(), segments.clone()).await?;
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
             disk,
             capacity_bytes,
-            index: Mutex::new(index),
+            catalog,
+            has_lost_its_index: Notify::new(),
             puts,
             queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             readers: Semaphore::new(READS_AT_ONCE),
-            probe: Probe::default(),
+            probe,
         };
-        store.release(freed).await;
-        Ok((store, Writer { puts: queued, next_number }))
+        // With no table every segment is read, and their entries may not all fit in memory.
+        let is_rebuilding = store.index().table().is_none();
+        for &segment in segments.iter() {
+            if !store.index().is_closed(segment) {
+                store.recover(segment).await?;
+            }
+            if is_rebuilding {
+                store.compact_if_due().await;
+            }
+        }
+        let last_number = segments.last().map_or(0, |id| id.number);
+        Ok((store, Writer { puts: queued, last_number, leftovers }))
+    }
+
+    /// Adds the records of a segment that the index may lack. Of two of one fragment, the later stays.
+    async fn recover(&self, segment: SegmentId) -> io::Result<()> {
+        let records = on_disk(&self.disk, move |disk| segment::recover(disk, segment)).await?;
+        let mut freed = Freed::default();
+        {
+            let keys = records.iter().map(|record| record.part.into()).collect();
+            let (mut index, stored) = self.look_up(keys).await.map_err(io::Error::other)?;
+            index.pin(segment);
+            let place = |entry: Entry| (entry.segment, entry.record.offset);
+            for entry in records.into_iter().map(|record| Entry { segment, record }) {
+                match index.get(&stored, entry.key()) {
+                    Some(known) if known == entry => {}
+                    Some(known) if place(known) > place(entry) => freed.add(entry),
+                    _ => index.insert(&stored, entry, &mut freed),
+                }
+            }
+            index.close(segment);
+            index.unpin(segment, &mut freed);
+        }
+        self.release(freed).await;
+        Ok(())
     }
 
     /// Which forming of the file system these fragments are from. Another would use their ids
@@ -79,14 +128,16 @@ impl Store {
         on_disk(&self.disk, move |disk| disk.create(&name).ok().map(|_| formation)).await
     }
 
+    /// For the totals. Single fragments take the disk, and so the methods below.
     pub fn index(&self) -> MutexGuard<'_, Index> {
-        self.index.lock()
+        self.catalog.index()
     }
 
-    /// What puts may use. A little of the disk is left, for punching holes and for its other users.
+    /// What puts may use. A little of the disk is left: for punching holes, for its other users, and
+    /// for the index's next table.
     pub fn space(&self) -> io::Result<Space> {
         let disk = self.disk.space()?;
-        let reserve = (disk.total_bytes / 50).min(1 << 30);
+        let reserve = (disk.total_bytes / 50).min(1 << 30) + self.table_bytes();
         let total_bytes = disk.total_bytes.min(self.capacity_bytes.unwrap_or(u64::MAX));
         let unused = total_bytes.saturating_sub(self.index().bytes());
         Ok(Space { total_bytes, free_bytes: unused.min(disk.free_bytes.saturating_sub(reserve)) })
@@ -104,22 +155,19 @@ impl Store {
         self.probe.fault()
     }
 
-    /// Whether a read failed for the sake of the whole disk, and not of what it read.
-    async fn is_disk_at_fault(&self, error: &io::Error) -> bool {
-        self.disk_fault().is_some()
-            || (error.raw_os_error().is_some() && !self.probe.run(&self.disk).await)
+    /// The fragment that the scrub read last. It is on the disk after the next probe.
+    pub fn bookmark(&self) -> Option<Cursor> {
+        self.probe.bookmark()
+    }
+
+    pub fn set_bookmark(&self, bookmark: Option<Cursor>) {
+        self.probe.set_bookmark(bookmark);
     }
 
     /// Returns once the fragment is synced. One that is here and sound is never replaced.
     pub async fn put(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         shoal_erasure::verify(&part.object, part.index, &(0..part.object.blocks()), &fragment)
             .map_err(|_| Refusal::Corrupt)?;
-        if self.index().conflicts_with(&part) {
-            return Err(Refusal::Invalid);
-        }
-        if self.index().has_sound(&part) {
-            return Ok(());
-        }
         let room = self.queue_room.clone().try_acquire_many_owned(Record::bytes(&part) as u32);
         let (done, stored) = oneshot::channel();
         _ = self.puts.send(Put { part, fragment, done, _room: room.or(Err(Refusal::Overloaded))? });
@@ -129,48 +177,148 @@ impl Store {
     /// Fails with `Corrupt` whatever kept a working disk from giving the right bytes.
     pub async fn get(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let _turn = self.readers.acquire().await;
+        let mut failed: Option<(Entry, io::Error)> = None;
         loop {
-            let entry = self.index().get(&part).ok_or(Refusal::Missing)?;
+            let entry = {
+                let (mut index, stored) = self.look_up(vec![part.into()]).await?;
+                let entry = index.find(&stored, part).ok_or(Refusal::Missing)?;
+                // Otherwise it was replaced under the read that failed.
+                if let Some((_, error)) = failed.filter(|(read, _)| *read == entry) {
+                    if index.set_damaged(entry.key(), true) {
+                        tracing::warn!(?part, segment = %entry.segment, %error, "damaged fragment");
+                    }
+                    return Err(Refusal::Corrupt);
+                }
+                entry
+            };
             let wanted = blocks.clone();
             let read =
                 move |disk: &dyn Disk| entry.record.read(&*entry.segment.open(disk)?, &wanted);
             match on_disk(&self.disk, read).await {
                 Ok(fragment) => {
-                    if entry.is_damaged && blocks == (0..part.object.blocks()) {
-                        self.index().set_damaged(&entry, false);
+                    if blocks == (0..part.object.blocks()) {
+                        self.index().set_damaged(entry.key(), false);
                     }
                     return Ok(fragment);
                 }
-                Err(error) if is_shortage(&error) => return Err(Refusal::Overloaded),
-                Err(error) if self.is_disk_at_fault(&error).await => return Err(Refusal::Io),
-                Err(error) if self.index().set_damaged(&entry, true) => {
-                    if !entry.is_damaged {
-                        tracing::warn!(?part, segment = %entry.segment, %error, "damaged fragment");
-                    }
-                    return Err(Refusal::Corrupt);
+                Err(error) => {
+                    self.rule_out_the_machine(&error).await?;
+                    failed = Some((entry, error));
                 }
-                // It was deleted or replaced under the read.
-                Err(_) => {}
             }
         }
     }
 
-    /// Forgets these fragments at once; the future gives their space back.
+    /// Whether the fragment is here, sound or not.
+    pub async fn holds(&self, part: Part) -> Result<bool, Refusal> {
+        let (index, stored) = self.look_up(vec![part.into()]).await?;
+        Ok(index.find(&stored, part).is_some())
+    }
+
+    /// Sorts parts into those that are here and not known to be damaged, and the rest.
+    pub async fn sort_out(&self, parts: Vec<Part>) -> Result<(Vec<Part>, Vec<Part>), Refusal> {
+        let (index, stored) = self.look_up(parts.iter().map(|&it| it.into()).collect()).await?;
+        Ok(parts.into_iter().partition(|&part| index.has_sound(&stored, part)))
+    }
+
+    /// The first parts among `keys`: at most `limit`, and perhaps fewer although there are more.
+    pub async fn list(&self, keys: Keys, limit: usize) -> Result<Page, Refusal> {
+        let (index, stored) = self.consult(move |table| table.list(keys, limit)).await?;
+        Ok(index.page(stored, keys, limit))
+    }
+
+    /// Forgets these fragments and gives their space back, unless `may` refuses. Nothing can ask
+    /// for them between the two.
     ///
-    /// Nothing is synced. A fragment that a loss of power brings back is found to be unwanted, as
-    /// it was the first time.
-    pub fn delete<I: IntoIterator<Item = Cursor>>(
+    /// A fragment that a loss of power brings back is found to be unwanted, as it was the first time.
+    pub async fn delete(
         &self,
-        fragments: I,
-    ) -> impl Future<Output = ()> + use<'_, I> {
-        let (mut index, mut freed) = (self.index(), Freed::default());
-        fragments.into_iter().for_each(|cursor| index.remove(cursor, &mut freed));
-        self.release(freed)
+        fragments: Vec<Cursor>,
+        may: impl FnOnce() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let mut freed = Freed::default();
+        {
+            let (mut index, stored) = self.look_up(fragments.clone()).await?;
+            may()?;
+            fragments.into_iter().for_each(|key| index.remove(&stored, key, &mut freed));
+        }
+        self.release(freed).await;
+        Ok(())
+    }
+
+    async fn look_up(&self, keys: Vec<Cursor>) -> Result<(MutexGuard<'_, Index>, Stored), Refusal> {
+        let keys: Arc<[_]> = keys.into();
+        self.consult(move |table| table.find(&keys)).await
+    }
+
+    async fn consult(
+        &self,
+        read: impl Fn(&Table) -> io::Result<Stored> + Clone + Send + 'static,
+    ) -> Result<(MutexGuard<'_, Index>, Stored), Refusal> {
+        let error = match self.catalog.consult(read).await {
+            Ok(found) => return Ok(found),
+            Err(error) => error,
+        };
+        self.rule_out_the_machine(&error).await?;
+        self.give_up_index(&error).await;
+        Err(Refusal::Io)
+    }
+
+    /// Succeeds if the error says something of the bytes that were to be read, and not only of the
+    /// process or of the whole disk.
+    async fn rule_out_the_machine(&self, error: &io::Error) -> Result<(), Refusal> {
+        if is_shortage(error) {
+            Err(Refusal::Overloaded)
+        } else if self.disk_fault().is_some()
+            || (error.raw_os_error().is_some() && !self.probe.run(&self.disk).await)
+        {
+            Err(Refusal::Io)
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn give_up_index(&self, error: &io::Error) {
+        tracing::error!(%error, "the index is damaged");
+        if self.catalog.discard().await.is_ok() {
+            self.has_lost_its_index.notify_one();
+        }
+    }
+
+    async fn keep_index(&self) {
+        loop {
+            sleep(INDEX_PERIOD).await;
+            // A disk that refuses even this is the probe's to report.
+            if self.catalog.commit().await.is_ok() {
+                self.compact_if_due().await;
+            }
+        }
+    }
+
+    async fn compact_if_due(&self) {
+        let has_room = || self.disk.space().is_ok_and(|it| it.free_bytes > self.table_bytes());
+        if !self.catalog.is_due_for_compaction().await || !has_room() {
+            return;
+        }
+        match self.catalog.compact().await {
+            Ok(()) => {}
+            Err(error) if is_full(&error) || self.rule_out_the_machine(&error).await.is_err() => {
+                tracing::warn!(%error, "cannot write the index, so it grows in memory");
+            }
+            Err(error) => self.give_up_index(&error).await,
+        }
+    }
+
+    fn table_bytes(&self) -> u64 {
+        self.index().table().map_or(0, |table| table.bytes())
     }
 
     async fn release(&self, freed: Freed) {
         if freed.spans.is_empty() && freed.segments.is_empty() {
             return;
+        }
+        if let Err(error) = self.catalog.commit().await {
+            return tracing::warn!(%error, "cannot give space back");
         }
         on_disk(&self.disk, move |disk| {
             let removed = freed.segments.iter().map(|&id| (id, disk.remove(&id.to_string())));
@@ -188,6 +336,13 @@ impl Store {
     }
 }
 
+/// The keys of a group's fragments, from the first or after a cursor.
+pub fn keys_of(group: GroupId, after: Option<Cursor>) -> Keys {
+    let (first, last) = (Cursor::first_of(group), Cursor::last_of(group));
+    let from = after.map_or(Bound::Included(first), |it| Bound::Excluded(it.clamp(first, last)));
+    (from, Bound::Included(last))
+}
+
 /// Whether the process ran out of something, which says nothing of the disk.
 fn is_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
@@ -195,20 +350,4 @@ fn is_shortage(error: &io::Error) -> bool {
 
 fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
-/// The index, what it has no use for, and the number of the last segment.
-fn load(disk: &dyn Disk) -> io::Result<(Index, Freed, u64)> {
-    let mut segments: Vec<_> =
-        disk.list()?.iter().filter_map(|name| SegmentId::parse(name)).collect();
-    segments.sort();
-    let (mut index, mut freed) = (Index::default(), Freed::default());
-    for &id in &segments {
-        index.pin(id);
-        for record in segment::recover(disk, id)? {
-            index.insert(id, record, &mut freed);
-        }
-        index.unpin(id, &mut freed);
-    }
-    Ok((index, freed, segments.last().map_or(0, |id| id.number)))
 }

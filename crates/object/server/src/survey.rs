@@ -12,7 +12,6 @@ use shoal_erasure::Failure;
 use shoal_proto::NodeId;
 use shoal_proto::data::{GroupId, Object, ObjectId};
 use shoal_proto::group::Group;
-use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Cursor, Part, Request};
 use tokio::time::sleep;
 
@@ -20,6 +19,8 @@ use crate::server::Server;
 
 const PAUSE: Duration = Duration::from_millis(100);
 const GROUPS_AT_ONCE: usize = 4;
+/// Back-pressure: surveys wait while repair has this many fragments to see to.
+const MOST_BACKLOG: usize = 1 << 17;
 
 pub async fn run(server: &Server) {
     loop {
@@ -40,35 +41,32 @@ async fn survey(server: &Server, id: GroupId) -> Result<(), Failure> {
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
     let holders = group.positions().flat_map(|position| group.holders(position));
-    let lists = holders.filter(|&holder| map.is_up(holder)).map(async |holder| {
-        list(server, &map, holder, id, group.epoch).await.map(|parts| (holder, parts))
-    });
-    let lists = try_join_all(lists).await?;
-    let held: Vec<_> = server.store.index().parts_of(id, None).map(Cursor::from).collect();
-    let mut duties = server.duties.lock();
-    duties.note_survey(id, group.epoch, lacking(group, &lists));
-    // Objects may have been deleted while this server was away, or before its disk was rolled back.
-    duties.doubt(held);
-    Ok(())
-}
-
-async fn list(
-    server: &Server,
-    map: &ClusterMap,
-    holder: NodeId,
-    group: GroupId,
-    epoch: u64,
-) -> Result<Vec<Part>, Failure> {
-    let (mut parts, mut after) = (Vec::new(), None);
-    loop {
-        let survey = Request::Survey { group, epoch, after };
-        let (page, next) = server.peers.at(map, holder).list(&survey).await?;
-        parts.extend(page);
-        if next.is_none() {
-            return Ok(parts);
+    let holders: Vec<_> = holders.filter(|&holder| map.is_up(holder)).collect();
+    let mut after = None;
+    while server.duties.lock().group_epoch(id) == Some(group.epoch) {
+        if server.duties.lock().backlog() >= MOST_BACKLOG {
+            sleep(PAUSE).await;
+            continue;
         }
-        after = next;
+        let request = Request::Survey { group: id, epoch: group.epoch, after };
+        let pages = holders.iter().map(|&holder| server.peers.at(&map, holder).list(&request));
+        let pages = try_join_all(pages).await?;
+        // The pages can be compared only as far as the shortest goes.
+        after = pages.iter().filter_map(|(_, next)| *next).min();
+        after = after.map(|last| Cursor { index: u8::MAX, ..last });
+        let lists = holders.iter().zip(pages).map(|(&holder, (mut parts, _))| {
+            parts.retain(|&part| after.is_none_or(|last| Cursor::from(part) <= last));
+            (holder, parts)
+        });
+        let lacking = lacking(group, &lists.collect::<Vec<_>>());
+        let mut duties = server.duties.lock();
+        if after.is_none() {
+            duties.note_survey(id, group.epoch, lacking);
+            break;
+        }
+        lacking.into_iter().for_each(|part| duties.want(part));
     }
+    Ok(())
 }
 
 /// The fragments that their owners did not list, of all objects that anyone did.

@@ -29,9 +29,9 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = fs::File::create_new(self.0.path().join(name))?;
-        self.0.sync()?;
-        Ok(Box::new(file))
+        fs::File::create_new(self.0.path().join(name))?;
+        self.sync()?;
+        self.open(name)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -43,6 +43,14 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.0.path().join(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.path().join(from), self.0.path().join(to))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
     }
 
     fn space(&self) -> io::Result<Space> {

@@ -14,9 +14,7 @@ use rustix::io::Errno;
 use shoal_proto::manager::Space;
 use tokio::time::sleep;
 
-use super::{Disk, File};
-
-const PAGE: u64 = 4096;
+use super::{Disk, File, PAGE_BYTES as PAGE};
 
 /// Clones are handles on one disk; [`MemoryDisk::snapshot`] makes another.
 #[derive(Clone)]
@@ -31,12 +29,19 @@ pub enum DiskFault {
     Hang,
 }
 
-#[derive(Clone)]
+type Inode = usize;
+
+#[derive(Clone, Default)]
 struct State {
-    files: BTreeMap<String, Contents>,
+    names: BTreeMap<String, Inode>,
+    /// The names as of their last sync.
+    synced_names: BTreeMap<String, Inode>,
+    /// Also those that have been removed, and may still be open.
+    files: Vec<Contents>,
     total_bytes: u64,
     latency: Duration,
     syncs: u64,
+    read_bytes: u64,
     fault: Option<DiskFault>,
 }
 
@@ -47,6 +52,12 @@ struct Contents {
     pages: BTreeMap<u64, Bytes>,
     /// What each page that has changed since the last sync was then.
     synced: BTreeMap<u64, Option<Bytes>>,
+}
+
+impl State {
+    fn named_files(&self) -> impl Iterator<Item = &Contents> {
+        self.names.values().map(|&inode| &self.files[inode])
+    }
 }
 
 impl Contents {
@@ -66,7 +77,7 @@ impl Contents {
 impl MemoryDisk {
     pub fn new(total_bytes: u64) -> Self {
         let latency = Duration::from_millis(1);
-        let state = State { files: BTreeMap::new(), total_bytes, latency, syncs: 0, fault: None };
+        let state = State { total_bytes, latency, ..State::default() };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -87,9 +98,17 @@ impl MemoryDisk {
         self.0.lock().total_bytes = total_bytes;
     }
 
-    /// Undoes the unsynced changes to each page, unless it `survives`.
+    /// Undoes the unsynced changes to the names, and to each page, unless that `survives`.
     pub fn lose_power(&self, mut survives: impl FnMut() -> bool) {
-        for file in self.0.lock().files.values_mut() {
+        let state = &mut *self.0.lock();
+        if state.names != state.synced_names && !survives() {
+            state.names = state.synced_names.clone();
+        }
+        state.synced_names = state.names.clone();
+        for (inode, file) in state.files.iter_mut().enumerate() {
+            if state.names.values().all(|&named| named != inode) {
+                *file = Contents::default();
+            }
             for (offset, old) in std::mem::take(&mut file.synced) {
                 if !survives() {
                     file.set(offset, old);
@@ -102,19 +121,24 @@ impl MemoryDisk {
     pub fn flip(&self, nth: u64) {
         let Some(nth) = nth.checked_rem(self.used_bytes()) else { return };
         let mut state = self.0.lock();
-        let mut pages = state.files.values_mut().flat_map(|file| file.pages.values_mut());
-        let page = pages.nth((nth / PAGE) as usize).expect("that many pages are in use");
-        let mut bytes = page.to_vec();
+        let offsets = |&inode: &Inode| state.files[inode].pages.keys().map(move |&at| (inode, at));
+        let page = state.names.values().flat_map(offsets).nth((nth / PAGE) as usize);
+        let (inode, offset) = page.expect("that many pages are in use");
+        let mut bytes = state.files[inode].pages[&offset].to_vec();
         bytes[(nth % PAGE) as usize] ^= 1;
-        *page = bytes.into();
+        state.files[inode].set(offset, Some(bytes.into()));
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.0.lock().files.values().map(|file| file.pages.len() as u64 * PAGE).sum()
+        self.0.lock().named_files().map(|file| file.pages.len() as u64 * PAGE).sum()
     }
 
     pub fn syncs(&self) -> u64 {
         self.0.lock().syncs
+    }
+
+    pub fn read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     fn working(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -137,22 +161,39 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.working()?.files.keys().cloned().collect())
+        Ok(self.working()?.names.keys().cloned().collect())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.working()?.files.insert(name.into(), Contents::default());
+        {
+            let state = &mut *self.working()?;
+            state.names.insert(name.into(), state.files.len());
+            state.files.push(Contents::default());
+        }
+        self.sync()?;
         self.open(name)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = MemoryFile { disk: self.clone(), name: name.into() };
-        file.with(|_| ())?;
-        Ok(Box::new(file))
+        let inode = *self.working()?.names.get(name).ok_or(ErrorKind::NotFound)?;
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.working()?.files.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+        self.working()?.names.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let names = &mut self.working()?.names;
+        let inode = names.remove(from).ok_or(ErrorKind::NotFound)?;
+        names.insert(to.into(), inode);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.working()?;
+        state.synced_names = state.names.clone();
+        Ok(())
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -163,12 +204,12 @@ impl Disk for MemoryDisk {
 
 struct MemoryFile {
     disk: MemoryDisk,
-    name: String,
+    inode: Inode,
 }
 
 impl MemoryFile {
     fn with<T>(&self, act: impl FnOnce(&mut Contents) -> T) -> io::Result<T> {
-        self.disk.working()?.files.get_mut(&self.name).map(act).ok_or(ErrorKind::NotFound.into())
+        Ok(act(&mut self.disk.working()?.files[self.inode]))
     }
 }
 
@@ -181,6 +222,7 @@ impl File for MemoryFile {
         if range.end > self.size()? {
             return Err(ErrorKind::UnexpectedEof.into());
         }
+        self.disk.0.lock().read_bytes += range.end - range.start;
         let first = range.start - range.start % PAGE;
         let mut bytes = vec![0; (range.end.next_multiple_of(PAGE) - first) as usize];
         self.with(|file| {

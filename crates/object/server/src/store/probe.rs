@@ -1,7 +1,7 @@
 //! Finds out whether the disk still works, by writing a page, syncing it and reading it back.
 //!
 //! A failed read or write alone cannot tell a dead disk from a bad sector or a full one, and an
-//! idle server has neither.
+//! idle server has neither. The page holds the scrub's bookmark, which so costs no write of its own.
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;
@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_proto::codec;
+use shoal_proto::object::Cursor;
 use tokio::time::timeout;
 
-use super::segment::PAGE_BYTES;
 use super::{is_full, is_shortage};
-use crate::disk::{Disk, on_disk};
+use crate::disk::{Disk, PAGE_BYTES, on_disk};
 
 const NAME: &str = "probe";
 /// How often a disk is probed.
@@ -31,9 +32,25 @@ pub struct Probe {
     passed: tokio::sync::Mutex<u64>,
     writes: AtomicU64,
     fault: Mutex<Option<String>>,
+    bookmark: Mutex<Option<Cursor>>,
 }
 
 impl Probe {
+    /// The page has no checksum: any cursor will do as a bookmark.
+    pub fn open(disk: &dyn Disk) -> Self {
+        let page = disk.open(NAME).and_then(|file| file.read(0..PAGE_BYTES));
+        let bookmark = page.ok().and_then(|page| codec::decode::<Option<Cursor>>(&page).ok()?);
+        Self { bookmark: Mutex::new(bookmark), ..Self::default() }
+    }
+
+    pub fn bookmark(&self) -> Option<Cursor> {
+        *self.bookmark.lock()
+    }
+
+    pub fn set_bookmark(&self, bookmark: Option<Cursor>) {
+        *self.bookmark.lock() = bookmark;
+    }
+
     /// Why the last probe failed.
     pub fn fault(&self) -> Option<String> {
         self.fault.lock().clone()
@@ -46,8 +63,11 @@ impl Probe {
     /// Probes the disk now, and says whether it works.
     pub async fn run(&self, disk: &Arc<dyn Disk>) -> bool {
         let mut passed = self.passed.lock().await;
-        let serial = *passed;
-        let mut probe = pin!(on_disk(disk, move |disk| write_and_read(disk, serial)));
+        // The count makes each page differ from the last, so that a lost write shows.
+        let (mut page, is_first) = (codec::encode(&(self.bookmark(), *passed)), *passed == 0);
+        page.resize(PAGE_BYTES as usize, 0);
+        let mut probe =
+            pin!(on_disk(disk, move |disk| write_and_read(disk, page.into(), is_first)));
         let outcome = loop {
             let writes = self.writes.load(Relaxed);
             match timeout(HANG_TIMEOUT, &mut probe).await {
@@ -73,12 +93,11 @@ impl Probe {
 
 /// Only the first probe may make the file. If it is gone later, so are the fragments beside it: the
 /// directory has been emptied, or its disk unmounted.
-fn write_and_read(disk: &dyn Disk, serial: u64) -> io::Result<()> {
+fn write_and_read(disk: &dyn Disk, page: Bytes, is_first: bool) -> io::Result<()> {
     let file = match disk.open(NAME) {
-        Err(error) if error.kind() == ErrorKind::NotFound && serial == 0 => disk.create(NAME)?,
+        Err(error) if error.kind() == ErrorKind::NotFound && is_first => disk.create(NAME)?,
         opened => opened?,
     };
-    let page = Bytes::from(serial.to_le_bytes().repeat(PAGE_BYTES as usize / size_of::<u64>()));
     file.write(0, std::slice::from_ref(&page))?;
     file.sync()?;
     let is_same = file.read(0..PAGE_BYTES)? == page;

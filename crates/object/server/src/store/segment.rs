@@ -20,9 +20,8 @@ use shoal_proto::data::{Fragment, MAX_FRAGMENT_BYTES};
 use shoal_proto::object::Part;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, File, PAGE_BYTES};
 
-pub const PAGE_BYTES: u64 = 4096;
 const LABEL_BYTES: u64 = 64;
 const SUM_BYTES: u64 = 8;
 /// A segment takes no more batches once it is this long.
@@ -33,7 +32,7 @@ pub const BATCH_BYTES: u64 = 4 << 20;
 const TAIL_BYTES: u64 = BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
 
 /// Names a segment's file. Later segments order after earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentId {
     pub number: u64,
     /// Seeds the checksums of labels. No client knows it, so no file's bytes can pass for a label

@@ -1,8 +1,10 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, select_biased};
+use parking_lot::Mutex;
 use shoal_proto::data::{GroupId, Object, ObjectId, Placement};
 use shoal_proto::{FileId, SessionId};
 use tokio::time::timeout;
@@ -54,7 +56,8 @@ async fn check(store: &Store, serial: u64, len: u32) -> Result<(), Refusal> {
 }
 
 async fn delete(store: &Store, serials: impl Iterator<Item = u64>) {
-    store.delete(serials.map(|serial| sample(serial, 1).0.into())).await;
+    let keys = serials.map(|serial| sample(serial, 1).0.into()).collect();
+    store.delete(keys, || Ok(())).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,6 +178,166 @@ async fn bad_bytes_and_a_second_shape_are_refused() {
         assert_eq!(check(store, 0, 200).await, Err(Refusal::Missing));
     })
     .await;
+}
+
+/// A fragment of one page, which a loss of power cannot leave half punched.
+const SMALL: u32 = 100;
+
+/// The serials of all that the store lists, in order.
+async fn listed(store: &Store, limit: usize) -> Vec<u64> {
+    let (mut serials, mut after) = (Vec::new(), None);
+    loop {
+        let page = store.list(keys_of(GroupId(0), after), limit).await.unwrap();
+        serials.extend(page.parts.iter().map(|part| part.object.id.serial));
+        if page.next.is_none() {
+            return serials;
+        }
+        after = page.next;
+    }
+}
+
+/// A disk whose index has a table.
+async fn indexed_disk(fragments: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new(1 << 30);
+    run(&disk, async |store| {
+        put_all(store, 0..fragments, SMALL).await;
+        sleep(2 * INDEX_PERIOD).await;
+        assert!(store.index().table().is_some());
+    })
+    .await;
+    disk
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_reads_and_keeps_in_memory_little_of_a_large_index() {
+    let disk = indexed_disk(40_000).await;
+    // The first start has an open segment to search.
+    run(&disk, async |_| sleep(2 * INDEX_PERIOD).await).await;
+    let before = disk.read_bytes();
+    run(&disk, async |store| {
+        assert!(disk.read_bytes() - before < 40_000, "a byte for each fragment is too much");
+        assert_eq!(store.index().fragments(), 40_000);
+        assert!(store.index().log().len() < 10);
+        check(store, 12_345, SMALL).await.unwrap();
+        assert_eq!(put(store, 7, SMALL + 1).await, Err(Refusal::Invalid));
+        assert!(listed(store, 1000).await.into_iter().eq(0..40_000));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_lost_while_the_index_changes_loses_no_fragment_and_claims_none_that_is_gone() {
+    let disk = MemoryDisk::new(1 << 30);
+    let (kept, mut rng) = (Mutex::new(BTreeSet::new()), fastrand::Rng::with_seed(1));
+    for round in 0..60 {
+        run(&disk, async |store| {
+            let held = listed(store, rng.usize(50..2000)).await;
+            assert!(held.is_sorted() && held.len() as u64 == store.index().fragments());
+            assert!(kept.lock().iter().all(|serial| held.binary_search(serial).is_ok()));
+            for &serial in &held {
+                check(store, serial, SMALL).await.unwrap();
+            }
+            let churn = async |mut rng: fastrand::Rng| loop {
+                let first = rng.u64(..3000);
+                let serials = first..first + rng.u64(..60);
+                if rng.bool() {
+                    put_all(store, serials.clone(), SMALL).await;
+                    kept.lock().extend(serials);
+                } else {
+                    kept.lock().retain(|serial| !serials.contains(serial));
+                    delete(store, serials).await;
+                }
+            };
+            // Compactions come one after another, so that the power fails at each of their steps.
+            let compact = async || loop {
+                store.catalog.compact().await.unwrap();
+                sleep(Duration::from_millis(round % 3 * 20)).await;
+            };
+            let work = futures_util::future::join(churn(rng.fork()), compact());
+            sleep(Duration::from_millis(1)).await;
+            _ = timeout(Duration::from_millis(rng.u64(50..150)), work).await;
+        })
+        .await;
+        disk.lose_power(|| rng.bool());
+    }
+    assert!(kept.lock().len() > 500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_anywhere_in_the_index_loses_nothing() {
+    let whole = indexed_disk(5000).await;
+    run(&whole, async |store| {
+        delete(store, 0..500).await;
+        // The last page of the journal cannot be told from a torn one, so nothing depends on this.
+        put(store, 0, SMALL).await.unwrap();
+        sleep(2 * INDEX_PERIOD).await;
+    })
+    .await;
+    let mut restarts = 0;
+    for offset in (0..whole.open("index").unwrap().size().unwrap()).step_by(4096) {
+        let disk = whole.snapshot();
+        let file = disk.open("index").unwrap();
+        let mut page = file.read(offset..offset + 4096).unwrap().to_vec();
+        page[20] ^= 1;
+        file.write(offset, &[page.into()]).unwrap();
+
+        if let Ok((store, writer)) = Store::open(Arc::new(disk.clone()), None).await
+            && store.list(keys_of(GroupId(0), None), 5000).await.is_err()
+        {
+            writer.run(&store, || 0).await;
+            restarts += 1;
+        }
+        let held = run(&disk, async |store| listed(store, 5000).await).await;
+        assert!(held.into_iter().eq([0].into_iter().chain(500..5000)), "at {offset}");
+    }
+    assert!(restarts > 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_with_no_room_for_the_journal_still_deletes() {
+    let disk = indexed_disk(5000).await;
+    run(&disk, async |_| sleep(2 * INDEX_PERIOD).await).await;
+    let full = disk.used_bytes();
+    disk.set_total_bytes(full);
+    run(&disk, async |store| {
+        delete(store, 0..1000).await;
+        assert!(disk.used_bytes() <= full - 1000 * 4096);
+        check(store, 1000, SMALL).await.unwrap();
+    })
+    .await;
+    disk.lose_power(|| true);
+    run(&disk, async |store| assert!(listed(store, 999).await.into_iter().eq(1000..5000))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_whose_segment_has_vanished_is_not_believed() {
+    let disk = indexed_disk(5000).await;
+    let segments = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".segment"));
+    segments.for_each(|name| disk.remove(&name).unwrap());
+    run(&disk, async |store| assert_eq!(store.index().fragments(), 0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_goes_on_after_a_restart_from_about_where_it_was() {
+    let (disk, visited) = (MemoryDisk::new(1 << 30), Mutex::new(Vec::new()));
+    let visit = async |part: Part| {
+        visited.lock().push(part.object.id.serial);
+        sleep(Duration::from_secs(1)).await;
+    };
+    run(&disk, async |store| put_all(store, 0..100, SMALL).await).await;
+    for seconds in [65, 1000] {
+        run(&disk, async |store| {
+            select_biased! {
+                () = store.watch_disk().fuse() => {}
+                () = crate::scrub::walk(store, None, visit).fuse() => {}
+                () = sleep(Duration::from_secs(seconds)).fuse() => {}
+            }
+        })
+        .await;
+        disk.lose_power(|| false);
+    }
+    let visited = visited.into_inner();
+    assert!(BTreeSet::from_iter(&visited).len() == 100 && visited.len() <= 111, "{visited:?}");
 }
 
 #[tokio::test]

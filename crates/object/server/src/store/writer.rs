@@ -1,15 +1,17 @@
 //! Appends puts to the newest segment: all that have queued up meanwhile share the next sync.
 
 use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_proto::data::Fragment;
 use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::index::Freed;
+use super::index::{Entry, Freed, Index, Stored};
 use super::segment::{self, BATCH_BYTES, Record, SEGMENT_BYTES, SegmentId};
 use super::{Store, is_full};
-use crate::disk::on_disk;
+use crate::disk::{Disk, on_disk};
 
 pub(super) struct Put {
     pub part: Part,
@@ -19,7 +21,30 @@ pub(super) struct Put {
     pub _room: OwnedSemaphorePermit,
 }
 
-/// The segment that is being appended to.
+impl Put {
+    fn answer(self, result: Result<(), Refusal>) {
+        _ = self.done.send(result);
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    puts: Vec<Put>,
+    bytes: u64,
+}
+
+impl Batch {
+    fn push(&mut self, put: Put) {
+        self.bytes += Record::bytes(&put.part);
+        self.puts.push(put);
+    }
+
+    fn has_room(&self) -> bool {
+        self.bytes < BATCH_BYTES
+    }
+}
+
+/// A segment that is being appended to.
 struct Head {
     id: SegmentId,
     records: Vec<Record>,
@@ -31,109 +56,188 @@ impl Head {
     }
 }
 
-/// Puts are not stored until this runs.
+/// Nothing is stored until this runs.
 pub struct Writer {
     pub(super) puts: mpsc::UnboundedReceiver<Put>,
-    pub(super) next_number: u64,
+    pub(super) last_number: u64,
+    /// What the last run may have left unpunched.
+    pub(super) leftovers: Freed,
 }
 
 impl Writer {
-    pub async fn run(mut self, store: &Store, random: impl Fn() -> u64) {
-        let mut open: Option<Head> = None;
-        while let Some(first) = self.puts.recv().await {
-            let batch = self.gather(store, first);
-            if batch.is_empty() {
-                continue;
+    /// Returns only if the index is damaged. The store must then be opened again.
+    pub async fn run(self, store: &Store, random: impl Fn() -> u64) {
+        let Self { puts, last_number, leftovers } = self;
+        let appender =
+            Appender { store, last_number: last_number.into(), reserved_bytes: 0.into() };
+        tokio::select! {
+            biased;
+            () = store.has_lost_its_index.notified() => {}
+            _ = async {
+                tokio::join!(biased; appender.run(puts, random), store.release(leftovers), store.keep_index())
+            } => {}
+        }
+    }
+}
+
+struct Appender<'a> {
+    store: &'a Store,
+    last_number: AtomicU64,
+    /// The room that the batches in flight have been promised.
+    reserved_bytes: AtomicU64,
+}
+
+impl Appender<'_> {
+    async fn run(&self, mut puts: mpsc::UnboundedReceiver<Put>, random: impl Fn() -> u64) {
+        let mut head = None;
+        while let Some(first) = puts.recv().await {
+            let mut batch = Batch::default();
+            batch.push(first);
+            while batch.has_room()
+                && let Ok(put) = puts.try_recv()
+            {
+                batch.push(put);
             }
-            let mut head = {
-                let mut index = store.index.lock();
-                // The last segment is gone if all its fragments have been deleted.
-                let head = open.take().filter(|head| index.has_segment(head.id));
-                let head = head.unwrap_or_else(|| self.new_head(random()));
-                index.pin(head.id);
-                head
-            };
-            let mut freed = Freed::default();
-            let id = head.id;
-            let result = append(store, &mut head, &batch, &mut freed).await.map_err(|error| {
+            head = self.store(batch, head, random()).await;
+        }
+    }
+
+    /// Answers every put. Returns the segment if it can take another batch.
+    async fn store(&self, batch: Batch, head: Option<Head>, salt: u64) -> Option<Head> {
+        let batch = self.admit(batch).await;
+        if batch.puts.is_empty() {
+            return head;
+        }
+        let mut head = {
+            let mut index = self.store.index();
+            // An idle segment is gone if all its fragments have been deleted.
+            let head = head.filter(|head| index.has_segment(head.id));
+            let head = head.unwrap_or_else(|| self.new_head(salt));
+            index.pin(head.id);
+            head
+        };
+        let (id, start, earlier) = (head.id, head.end(), head.records.len());
+        let mut freed = Freed::default();
+        let stored = match self.append(&mut head, &batch).await {
+            Ok(()) => self.publish(id, &head.records[earlier..], &mut freed).await,
+            Err(error) => {
                 tracing::error!(segment = %id, %error, "cannot store fragments");
-                if is_full(&error) { Refusal::NoSpace } else { Refusal::Io }
-            });
-            batch.into_iter().for_each(|put| _ = put.done.send(result));
+                Err(if is_full(&error) { Refusal::NoSpace } else { Refusal::Io })
+            }
+        };
+        self.reserved_bytes.fetch_sub(batch.bytes, Relaxed);
+        for (at, put) in batch.puts.into_iter().enumerate() {
+            put.answer(stored.as_ref().map_or_else(|refusal| Err(*refusal), |results| results[at]));
+        }
+        let head = match stored {
+            Ok(_) if head.end() < SEGMENT_BYTES => Some(head),
+            Ok(_) => {
+                self.seal(head).await;
+                None
+            }
             // After a failed sync nobody can say what the file holds, so it is left for good.
-            match result {
-                Ok(()) if head.end() < SEGMENT_BYTES => open = Some(head),
-                Ok(()) => seal(store, head).await,
-                Err(_) => {}
+            Err(_) => {
+                freed.spans.entry(id).or_default().push(start..head.end());
+                None
             }
-            store.index.lock().unpin(id, &mut freed);
-            store.release(freed).await;
-        }
+        };
+        self.store.index().unpin(id, &mut freed);
+        self.store.release(freed).await;
+        head
     }
 
-    /// The next batch. Puts for which there is no room are refused here.
-    fn gather(&mut self, store: &Store, first: Put) -> Vec<Put> {
+    /// Answers the puts that need no write or have no room, and reserves room for the rest.
+    async fn admit(&self, Batch { puts, .. }: Batch) -> Batch {
         // A disk that cannot tell is not full: the write will find out what it is.
-        let room = store.space().map_or(u64::MAX, |space| space.free_bytes);
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        for put in [first].into_iter().chain(std::iter::from_fn(|| self.puts.try_recv().ok())) {
-            if bytes + Record::bytes(&put.part) > room {
-                _ = put.done.send(Err(Refusal::NoSpace));
-                continue;
-            }
-            bytes += Record::bytes(&put.part);
-            batch.push(put);
-            if bytes >= BATCH_BYTES {
-                break;
+        let free_bytes = self.store.space().map_or(u64::MAX, |space| space.free_bytes);
+        let room = free_bytes.saturating_sub(self.reserved_bytes.load(Relaxed));
+        let wanted_bytes = puts.iter().map(|put| Record::bytes(&put.part)).sum();
+        self.reserved_bytes.fetch_add(wanted_bytes, Relaxed);
+
+        let keys = puts.iter().map(|put| put.part.into()).collect();
+        let found = self.store.look_up(keys).await;
+        let mut admitted = Batch::default();
+        for put in puts {
+            let known = match &found {
+                Ok((index, stored)) => answer_without_writing(index, stored, put.part),
+                Err(refusal) => Some(Err(*refusal)),
+            };
+            match known {
+                Some(result) => put.answer(result),
+                None if admitted.bytes + Record::bytes(&put.part) > room => {
+                    put.answer(Err(Refusal::NoSpace));
+                }
+                None => admitted.push(put),
             }
         }
-        batch
+        self.reserved_bytes.fetch_sub(wanted_bytes - admitted.bytes, Relaxed);
+        admitted
     }
 
-    fn new_head(&mut self, salt: u64) -> Head {
-        self.next_number += 1;
-        Head { id: SegmentId { number: self.next_number, salt }, records: Vec::new() }
+    fn new_head(&self, salt: u64) -> Head {
+        let number = self.last_number.fetch_add(1, Relaxed) + 1;
+        Head { id: SegmentId { number, salt }, records: Vec::new() }
+    }
+
+    /// Writes and syncs a batch.
+    async fn append(&self, head: &mut Head, batch: &Batch) -> io::Result<()> {
+        let (id, start, mut pieces) = (head.id, head.end(), Vec::new());
+        for put in &batch.puts {
+            let record = Record { part: put.part, offset: head.end() };
+            record.encode(id, put.fragment.clone(), &mut pieces);
+            head.records.push(record);
+        }
+        let written = on_disk(&self.store.disk, move |disk| {
+            let file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
+            file.write(start, &pieces).map(|()| file)
+        });
+        let file = written.await?;
+        on_disk(&self.store.disk, move |_| file.sync()).await?;
+        self.store.probe.note_write();
+        Ok(())
+    }
+
+    /// Lets the index know of synced records, and returns the answer for each. Another put of the
+    /// same fragment may have been in flight too, and the first to get here stays.
+    async fn publish(
+        &self,
+        segment: SegmentId,
+        records: &[Record],
+        freed: &mut Freed,
+    ) -> Result<Vec<Result<(), Refusal>>, Refusal> {
+        let keys = records.iter().map(|record| record.part.into()).collect();
+        let (mut index, stored) = self.store.look_up(keys).await?;
+        let publish = |&record: &Record| {
+            let known = answer_without_writing(&index, &stored, record.part);
+            match known {
+                Some(_) => freed.add(Entry { segment, record }),
+                None => index.insert(&stored, Entry { segment, record }, freed),
+            }
+            known.unwrap_or(Ok(()))
+        };
+        Ok(records.iter().map(publish).collect())
+    }
+
+    async fn seal(&self, head: Head) {
+        let segment = head.id;
+        self.store.index().close(segment);
+        let seal = move |disk: &dyn Disk| {
+            segment::seal(&*segment.open(disk)?, segment, head.end(), &head.records)
+        };
+        if let Err(error) = on_disk(&self.store.disk, seal).await {
+            tracing::warn!(%segment, %error, "cannot write the segment's table of contents");
+        }
     }
 }
 
-/// Writes and syncs a batch, and only then lets the index know of it.
-async fn append(
-    store: &Store,
-    head: &mut Head,
-    batch: &[Put],
-    freed: &mut Freed,
-) -> io::Result<()> {
-    let (id, start, earlier) = (head.id, head.end(), head.records.len());
-    let mut pieces = Vec::new();
-    for put in batch {
-        let record = Record { part: put.part, offset: head.end() };
-        record.encode(id, put.fragment.clone(), &mut pieces);
-        head.records.push(record);
+/// A fragment that is here and sound is never replaced, nor is its id used for another shape.
+fn answer_without_writing(
+    index: &Index,
+    stored: &Stored,
+    part: Part,
+) -> Option<Result<(), Refusal>> {
+    if index.get(stored, part.into())?.record.part != part {
+        return Some(Err(Refusal::Invalid));
     }
-    let written = on_disk(&store.disk, move |disk| {
-        let file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
-        file.write(start, &pieces).map(|()| file)
-    });
-    let synced = match written.await {
-        Ok(file) => on_disk(&store.disk, move |_| file.sync()).await,
-        Err(error) => Err(error),
-    };
-    if synced.is_ok() {
-        store.probe.note_write();
-        let mut index = store.index.lock();
-        head.records[earlier..].iter().for_each(|&record| index.insert(id, record, freed));
-    } else {
-        freed.spans.entry(id).or_default().push(start..head.end());
-    }
-    synced
-}
-
-async fn seal(store: &Store, head: Head) {
-    let segment = head.id;
-    let seal = move |disk: &dyn crate::Disk| {
-        segment::seal(&*segment.open(disk)?, segment, head.end(), &head.records)
-    };
-    if let Err(error) = on_disk(&store.disk, seal).await {
-        tracing::warn!(%segment, %error, "the segment will be searched at the next start");
-    }
+    index.has_sound(stored, part).then_some(Ok(()))
 }
