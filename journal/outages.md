@@ -32,7 +32,10 @@ object whole, or its files are deleted. Former owners stay in the map for just a
 cures the reads; and `shoal server forget` refuses them.
 
 The price: after a restart of everything, `status` is healthy only once the shards' tables of objects
-have been read, and while an object is lost its shard is scanned a fifth of the time.
+have been read, and while an object is lost its shard is scanned again and again, at 100,000 rows a
+second on average. The rest between two scans was at first four times as long as the last had taken. Seed
+28 of the simulator then stayed unhealthy for a minute after its faults, in which shards had been without
+leaders for 27 s: waiting had counted as work.
 
 An object that loses every fragment between its put and its commit still escapes. Only `fsck` finds it.
 

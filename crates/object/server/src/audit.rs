@@ -14,15 +14,14 @@ use shoal_proto::meta::{Answer, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
 use shoal_proto::{NodeId, ShardId};
 use shoal_session::Session;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::collect::{PATIENCE, ask};
 use crate::server::Server;
 
 const PAUSE: Duration = Duration::from_millis(250);
-/// An audit is repeated while an object is lost. It rests this many times as long as it took, so
-/// that it does not keep the shards busy.
-const REST_FACTOR: u32 = 4;
+/// An audit is repeated while an object is lost, so it rests in proportion to the shard's work.
+const REST_PER_ROW: Duration = Duration::from_micros(10);
 /// Enough that each of thousands of owners is asked about many at a time.
 const BATCH_OBJECTS: usize = 1 << 16;
 const REQUEST_PARTS: usize = 1024;
@@ -31,23 +30,18 @@ const OWNERS_AT_ONCE: usize = 64;
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
     while !session.is_ended() {
-        let (mut rest, due) = (PAUSE, server.duties.lock().due_audits());
+        let (due, mut rows) = (server.duties.lock().due_audits(), 0);
         for shard in due {
-            let began = Instant::now();
-            if let Some(audit) = audit(server, session, shard).await {
-                // Time spent waiting for a shard that was away is no reason to spare it.
-                if !audit.failed.is_empty() {
-                    rest += began.elapsed() * REST_FACTOR;
-                }
+            if let Some(audit) = audit(server, session, shard, &mut rows).await {
                 server.duties.lock().note_audit(audit);
             }
         }
-        sleep(rest).await;
+        sleep(PAUSE + REST_PER_ROW * rows).await;
     }
 }
 
 /// Returns `None` if the shard does not answer.
-async fn audit(server: &Server, session: &Session, shard: ShardId) -> Option<Audit> {
+async fn audit(server: &Server, session: &Session, shard: ShardId, rows_read: &mut u32) -> Option<Audit> {
     let map = server.map()?;
     let is_in_doubt = |object: &Object| {
         let group = map.groups.get(object.placement.group);
@@ -57,6 +51,7 @@ async fn audit(server: &Server, session: &Session, shard: ShardId) -> Option<Aud
     loop {
         let scan = Query::Scan { table: Table::Objects, after };
         let Answer::Rows { rows, next } = ask(session, shard, scan).await? else { return None };
+        *rows_read = rows_read.saturating_add(rows.len() as u32);
         batch.extend(rows.into_iter().filter_map(|row| match row {
             Row::Object(object) if is_in_doubt(&object) => Some(object),
             _ => None,
