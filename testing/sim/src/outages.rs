@@ -213,3 +213,26 @@ fn reads_wait_for_disks_whose_errors_pass() {
         await_health(cluster, 60_000);
     });
 }
+
+/// Its heirs have been whole for long, and it has left the map.
+#[test]
+fn a_server_that_was_written_off_keeps_its_fragments_when_it_returns() {
+    tell(|cluster, servers| {
+        let drive = |cluster: &Cluster| cluster.servers[&servers[0]].drive.fragment_bytes();
+        let held = drive(cluster);
+        cluster.kill(servers[0]);
+        cluster.world.run_for(WRITTEN_OFF);
+        await_health(cluster, 10_000);
+        cluster.start(servers[0]);
+        for _ in 0..200 {
+            cluster.world.run_for(100);
+            assert!(
+                (held..held + 20_000).contains(&drive(cluster)),
+                "{} of {held}",
+                drive(cluster)
+            );
+        }
+        await_health(cluster, 10_000);
+        assert_survives(cluster, &servers[1..3]);
+    });
+}

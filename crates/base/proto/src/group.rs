@@ -48,6 +48,8 @@ pub struct Group {
     /// The epoch since which the group awaits an [`Audit`](crate::object::Audit). Owners catch up
     /// from each other, which cannot reveal an object that all of them have lost.
     pub unaudited_since: Option<u64>,
+    /// The servers that lost a position by being gone. Each gets its own back if it returns.
+    pub displaced: Vec<(u8, NodeId)>,
 }
 
 /// What the managers know of an object server, beyond its [`Node`](crate::map::Node).

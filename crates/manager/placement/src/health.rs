@@ -1,16 +1,14 @@
 //! What `shoal status` says of the objects.
 
-use std::collections::BTreeMap;
-
-use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::{HashMap, NodeId};
 
 use crate::{Reports, object_servers};
 
 /// Why some object may lack a copy, in words that name the server. If there is nothing here, and
-/// every server that [`holds`] something is up and has just reported, none does.
+/// every server that has [`holdings`] is up and has just reported, none does.
 pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
-    let mut behind = BTreeMap::<NodeId, usize>::new();
+    let mut behind = HashMap::<NodeId, usize>::default();
     for group in &map.groups.list {
         for (position, &owner) in group.positions().zip(&group.owners) {
             *behind.entry(owner).or_default() += usize::from(group.is_catching_up(position));
@@ -54,10 +52,15 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     problems
 }
 
-/// How many groups a server owns a position of, or is handing one over in.
-pub fn holds(map: &ClusterMap, server: NodeId) -> u64 {
-    let has_part = |group: &&shoal_proto::group::Group| {
-        group.owners.contains(&server) || group.former.iter().any(|&(_, former)| former == server)
-    };
-    map.groups.list.iter().filter(has_part).count() as u64
+/// How many groups each server owns a position of, or is a former owner in.
+pub fn holdings(map: &ClusterMap) -> HashMap<NodeId, u64> {
+    let mut holdings = HashMap::default();
+    for group in &map.groups.list {
+        let mut holders = Vec::from(&group.owners[..]);
+        holders.extend(group.former.iter().map(|&(_, former)| former));
+        holders.sort_unstable();
+        holders.dedup();
+        holders.into_iter().for_each(|holder| *holdings.entry(holder).or_default() += 1);
+    }
+    holdings
 }

@@ -10,14 +10,14 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub use health::{holds, problems};
+pub use health::{holdings, problems};
 use seating::Seating;
-use shoal_proto::NodeId;
 use shoal_proto::data::GroupId;
 use shoal_proto::group::{Group, Groups, Standing};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::object::{Audit, ObjectReport};
+use shoal_proto::{HashSet, NodeId};
 
 /// The last word from each object server that has been heard from.
 pub type Reports = BTreeMap<NodeId, (Space, ObjectReport)>;
@@ -56,6 +56,7 @@ fn object_servers(map: &ClusterMap) -> impl Iterator<Item = (NodeId, &Node)> {
 /// A server that has restarted, or has been out of touch, must catch up in all its groups.
 fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     groups.servers.retain(|id, _| map.nodes.contains_key(id));
+    let mut returned = HashSet::default();
     for (id, node) in object_servers(map) {
         let before = groups.servers.get(&id).copied();
         let reported = reports.get(&id).map(|(space, report)| Standing {
@@ -69,11 +70,14 @@ fn note_standings(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
 
         let known = before.and_then(|standing| standing.incarnation);
         if standing.incarnation.is_some() && standing.incarnation != known {
-            for group in &mut groups.list {
-                if let Some(position) = group.position_of(id) {
-                    group.catching_up |= 1 << position;
-                    group.epoch = map.epoch + 1;
-                }
+            returned.insert(id);
+        }
+    }
+    for group in groups.list.iter_mut().filter(|_| !returned.is_empty()) {
+        for (position, owner) in group.positions().zip(&group.owners) {
+            if returned.contains(owner) {
+                group.catching_up |= 1 << position;
+                group.epoch = map.epoch + 1;
             }
         }
     }

@@ -64,7 +64,7 @@ impl Cluster {
     }
 
     fn holds(&self, id: u32) -> u64 {
-        holds(&self.map, NodeId(id))
+        holdings(&self.map).get(&NodeId(id)).copied().unwrap_or(0)
     }
 
     fn problems(&self) -> Vec<String> {
@@ -206,4 +206,28 @@ fn a_domain_that_returns_relieves_the_crowded_ones() {
     rack.into_iter().for_each(|id| cluster.node(id).gone = false);
     cluster.settle();
     assert_eq!(cluster.most_in_one_domain(), 2);
+}
+
+#[test]
+fn a_host_that_returns_gets_its_own_positions_back_and_nothing_else_moves() {
+    let mut cluster = Cluster::new(120, 20);
+    let before = cluster.map.groups.clone();
+    for is_gone in [true, false] {
+        for id in (7..120).step_by(20) {
+            (cluster.node(id).up, cluster.node(id).gone) = (!is_gone, is_gone);
+        }
+        cluster.settle();
+        assert_eq!(cluster.holds(7) == 0, is_gone);
+    }
+    assert_eq!(cluster.moved_since(&before), 0);
+}
+
+#[test]
+fn thousands_of_servers_own_even_shares_and_each_shares_its_groups_with_many() {
+    let cluster = Cluster::new(7200, 300);
+    let holdings = holdings(&cluster.map);
+    assert!(holdings.len() == 7200 && holdings.values().all(|held| (23..=25).contains(held)));
+    assert_eq!(cluster.most_in_one_domain(), 1);
+    let shared = cluster.map.groups.list.iter().filter(|group| group.owners.contains(&NodeId(0)));
+    assert!(BTreeSet::from_iter(shared.flat_map(|group| &group.owners)).len() > 200);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
-use shoal_proto::{NameKey, NodeId, ShardId};
+use shoal_proto::{HashMap, NameKey, NodeId, ShardId};
 
 use crate::shards::{Planner, Seats};
 
@@ -75,12 +75,12 @@ impl Cluster {
 
     pub fn operate(&mut self, server: &str, verb: Verb) -> Result<(), Refusal> {
         let id = self.find(server).ok_or(Refusal::NoSuchServer)?;
-        let holds = self.holds(id);
+        let holds_any = self.holdings().contains_key(&id);
         let nodes = &mut self.map_mut().nodes;
         let node = nodes.get_mut(&id).expect("it was just found");
         match verb {
             _ if node.role == Role::Manager => return Err(Refusal::IsManager),
-            Verb::Forget if holds > 0 => return Err(Refusal::StillHolds),
+            Verb::Forget if holds_any => return Err(Refusal::StillHolds),
             Verb::Vouch if node.up => return Err(Refusal::StillUp),
             Verb::Drain => node.draining = true,
             Verb::Resume => node.draining = false,
@@ -122,10 +122,13 @@ impl Cluster {
         }
     }
 
-    /// How many shard replicas or placement groups a server has a part in.
-    pub fn holds(&self, server: NodeId) -> u64 {
-        let seats = self.shards.iter().flat_map(Seats::holders).filter(|&id| id == server);
-        seats.count() as u64 + shoal_placement::holds(&self.map, server)
+    /// How many shard replicas or placement groups each server has a part in, if in any.
+    pub fn holdings(&self) -> HashMap<NodeId, u64> {
+        let mut holdings = shoal_placement::holdings(&self.map);
+        for holder in self.shards.iter().flat_map(Seats::holders) {
+            *holdings.entry(holder).or_default() += 1;
+        }
+        holdings
     }
 
     pub fn numbered(&self) -> impl Iterator<Item = (ShardId, &Seats)> {

@@ -14,7 +14,7 @@ use crate::watch::Watch;
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
 /// missing, however lately they were heard.
 pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &State) -> Status {
-    let map = &cluster.map;
+    let (map, holdings) = (&cluster.map, cluster.holdings());
     let servers: Vec<_> = (map.nodes.iter())
         .map(|(&id, node)| ServerStatus {
             id,
@@ -22,7 +22,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             has_answered: fresh.servers.contains_key(&id),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
             disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
-            holds: cluster.holds(id),
+            holds: holdings.get(&id).copied().unwrap_or(0),
             served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
         })
         .collect();

@@ -41,7 +41,12 @@ pub async fn run(server: &Server, session: &Session) {
 }
 
 /// Returns `None` if the shard does not answer.
-async fn audit(server: &Server, session: &Session, shard: ShardId, rows_read: &mut u32) -> Option<Audit> {
+async fn audit(
+    server: &Server,
+    session: &Session,
+    shard: ShardId,
+    rows_read: &mut u32,
+) -> Option<Audit> {
     let map = server.map()?;
     let is_in_doubt = |object: &Object| {
         let group = map.groups.get(object.placement.group);
