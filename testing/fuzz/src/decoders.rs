@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_config::{ClientConfig, NodeConfig, ServerKeys};
 use shoal_proto::data::{Fragment, Object};
-use shoal_proto::map::{ClusterMap, Fences};
+use shoal_proto::map::{ClusterMap, Fences, MapUpdate};
 use shoal_proto::{codec, manager, meta, object, relay};
 
 use crate::Inventor;
@@ -22,6 +22,7 @@ const TYPES: &[fn(&[u8])] = &[
     check::<object::Request>,
     check::<object::Reply>,
     check::<ClusterMap>,
+    check::<MapUpdate>,
     check::<Fences>,
     check::<shoal_shard::PeerMessage>,
     check::<shoal_raft::Parcel>,

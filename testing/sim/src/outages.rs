@@ -3,7 +3,7 @@
 use shoal_client::{Client, OpenFlags};
 use shoal_object::DiskFault;
 use shoal_proto::Caller;
-use shoal_proto::manager::Status;
+use shoal_proto::manager::{Status, Verb};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
@@ -233,6 +233,27 @@ fn a_server_that_was_written_off_keeps_its_fragments_when_it_returns() {
             );
         }
         await_health(cluster, 10_000);
+        assert_survives(cluster, &servers[1..3]);
+    });
+}
+
+#[test]
+fn nothing_is_rebuilt_for_a_server_in_maintenance_until_that_is_ended() {
+    tell(|cluster, servers| {
+        let stored = |cluster: &Cluster| -> u64 {
+            servers[1..].iter().map(|host| cluster.servers[host].drive.fragment_bytes()).sum()
+        };
+        cluster.operate(servers[0], Verb::Maintain);
+        cluster.world.run_for(2000);
+        let before = stored(cluster);
+        cluster.kill(servers[0]);
+        cluster.world.run_for(WRITTEN_OFF);
+        assert_eq!(stored(cluster), before);
+        assert!(status(cluster).problems[0].ends_with("is down for maintenance"));
+        as_new_client(cluster, read_all);
+
+        cluster.operate(servers[0], Verb::Resume);
+        await_health(cluster, 20_000);
         assert_survives(cluster, &servers[1..3]);
     });
 }

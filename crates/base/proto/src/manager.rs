@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Fences, Node, Role};
+use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
 use crate::{Membership, NodeId, SessionId, ShardId, Term};
 
@@ -32,7 +32,7 @@ pub enum Request {
     KeepAlive,
     /// From the session itself, also to a deputy, or from an operator to evict it. Answer: `Done`.
     EndSession(SessionId),
-    /// Answer: `Map`, or `Done` if there is none later than this epoch. Epochs start at 1.
+    /// Answer: `Map` for epoch 0, which no map has. Else `Update`, or `Done` if there is none later.
     Map { known: u64 },
     /// From a server. The first of an unknown one adds it to the cluster. Answer: `Orders`.
     Heartbeat(Box<Heartbeat>),
@@ -64,7 +64,9 @@ pub struct Nonce(pub [u8; 16]);
 pub enum Verb {
     /// Move everything off it, and put nothing new there.
     Drain,
-    /// Undo `Drain`.
+    /// Move nothing off it while it is down. This and `Resume` also take a failure domain's name.
+    Maintain,
+    /// Undo `Drain` and `Maintain`.
     Resume,
     /// Strike it from the map, for good. It must hold nothing.
     Forget,
@@ -84,7 +86,8 @@ pub enum Answer {
     Enrolled(Vec<SessionId>),
     Session { id: SessionId, secret: [u8; 32], map: Arc<ClusterMap> },
     Map(Arc<ClusterMap>),
-    Orders(Box<Orders>),
+    Update(Arc<MapUpdate>),
+    Orders(Box<Orders<MapUpdate>>),
     Status(Box<Status>),
     Space(Capacity),
     Sessions(Vec<(SessionId, String)>),
@@ -241,12 +244,12 @@ pub enum ReplicaState {
     },
 }
 
-/// The reply to a heartbeat.
+/// The reply to a heartbeat. The map travels as an update to the one that the heartbeat had seen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Orders {
+pub struct Orders<Map = ClusterMap> {
     pub seen: Seen,
     /// Present if it has changed. Its list of shards is empty while the file system forms.
-    pub map: Option<Arc<ClusterMap>>,
+    pub map: Option<Arc<Map>>,
     /// For a metadata server. Present if they have changed.
     pub fences: Option<Arc<Fences>>,
     /// For a metadata server. Present along with `map`.

@@ -1,11 +1,14 @@
 //! What the managers tell everyone: who the servers are, and which sessions are over.
 
+mod update;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+pub use self::update::{MapUpdate, Revisions, Updates};
 use crate::group::Groups;
 use crate::{Membership, NameKey, NodeId, SessionId, ShardId};
 
@@ -26,13 +29,14 @@ pub struct ClusterMap {
     /// Metadata servers that work badly with others. They keep their replicas, but leave leading
     /// and relaying to the rest wherever those can do it.
     pub stood_down: BTreeSet<NodeId>,
+    pub revisions: Revisions,
 }
 
 impl ClusterMap {
     /// A map of no servers.
     pub fn blank(epoch: u64, name_key: NameKey) -> Self {
-        let (nodes, shards, moves, groups, stood_down) = Default::default();
-        Self { epoch, name_key, nodes, shards, moves, groups, stood_down }
+        let (nodes, shards, moves, groups, stood_down, revisions) = Default::default();
+        Self { epoch, name_key, nodes, shards, moves, groups, stood_down, revisions }
     }
 
     pub fn is_up(&self, server: NodeId) -> bool {
@@ -68,9 +72,17 @@ pub struct Node {
     pub gone: bool,
     /// An operator wants it emptied.
     pub draining: bool,
+    /// An operator expects it back, so it is not taken for gone however long it is down.
+    pub in_maintenance: bool,
 }
 
 impl Node {
+    /// A server that has just been heard from for the first time.
+    pub fn up(name: String, role: Role, address: String, domain: String) -> Self {
+        let (gone, draining, in_maintenance) = Default::default();
+        Self { name, role, address, domain, up: true, gone, draining, in_maintenance }
+    }
+
     /// Whether it should keep what it holds.
     pub fn stays(&self) -> bool {
         !self.gone && !self.draining

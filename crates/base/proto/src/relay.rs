@@ -49,7 +49,7 @@ pub enum FromRelay {
     Overloaded { seq: RequestSeq },
     /// Carries a [`Recall`](crate::lock::Recall).
     Recall { shard: ShardId },
-    /// Carries the [`ClusterMap`](crate::map::ClusterMap).
+    /// Carries a [`MapUpdate`](crate::map::MapUpdate) from the epoch of the session's heartbeat.
     Map,
     /// Not safe if the managers may be hearing other relays and not this one, and so be counting
     /// its sessions as silent.

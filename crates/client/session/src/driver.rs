@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
 use shoal_proto::lock::Recall;
-use shoal_proto::map::ClusterMap;
+use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::{NodeId, SessionId, ShardId, Time};
@@ -128,7 +128,9 @@ impl Shared {
         }
     }
 
-    pub fn learn_map(&self, map: Arc<ClusterMap>) {
+    pub fn update_map(&self, update: &MapUpdate) {
+        let known = self.map.borrow().clone();
+        let Some(map) = update.apply(Some(&known)).map(Arc::new) else { return };
         self.with(|courier, _| courier.learn_map(&map).then(|| self.map.send_replace(map)));
     }
 
@@ -183,7 +185,7 @@ impl Shared {
                 let recall = codec::decode(&payload)?;
                 self.with(|courier, _| courier.wires.recalls.try_send((shard, recall)));
             }
-            FromRelay::Map => self.learn_map(codec::decode(&payload)?),
+            FromRelay::Map => self.update_map(&codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true } => {
                 self.is_vouched_for.store(true, Relaxed);
                 self.lease.send_modify(SessionLease::renew);

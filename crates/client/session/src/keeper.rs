@@ -73,8 +73,8 @@ async fn tell_managers(shared: &Shared, managers: &Managers) {
         Ok(_) => {
             shared.lease.send_modify(SessionLease::renew);
             let known = shared.map.borrow().epoch;
-            if let Ok(Answer::Map(map)) = managers.round(&Request::Map { known }).await {
-                shared.learn_map(map);
+            if let Ok(Answer::Update(update)) = managers.round(&Request::Map { known }).await {
+                shared.update_map(&update);
             }
         }
         Err(ManagerError::Refused(Refusal::NoSuchSession)) => shared.end(),

@@ -1,5 +1,6 @@
 //! A server's heartbeats to the managers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::gauge;
@@ -8,7 +9,7 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::{
     Answer, Heartbeat, Orders, Profile, REPORT_PERIOD, Report, Request, Seen, Space,
 };
-use shoal_proto::map::{ClusterMap, Role};
+use shoal_proto::map::{ClusterMap, MapUpdate, Role};
 use shoal_rpc::{Endpoint, Listener};
 use tokio::time::sleep;
 
@@ -25,6 +26,8 @@ pub struct Reporter {
     id: NodeId,
     profile: Profile,
     seen: Seen,
+    /// The map of `seen`, which the managers send updates to.
+    map: Option<Arc<ClusterMap>>,
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
 }
@@ -44,6 +47,7 @@ impl Reporter {
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
+            map: None,
             complaint: None,
         }
     }
@@ -82,9 +86,7 @@ impl Reporter {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
                 }
-                self.seen = orders.seen;
-                orders.map.iter().for_each(|map| self.set_map(map));
-                return Some(*orders);
+                return self.complete(*orders);
             }
             Ok(_) => ManagerError::Unexpected,
             Err(error) => error,
@@ -96,5 +98,19 @@ impl Reporter {
             tracing::warn!(%error, "out of touch with the managers");
         }
         None
+    }
+
+    /// Applies the orders' update. If that does not give their map, the next are asked for all of it.
+    fn complete(&mut self, orders: Orders<MapUpdate>) -> Option<Orders> {
+        let Orders { seen, map: update, fences, duties, is_every_session_heard } = orders;
+        let map = update.and_then(|update| update.apply(self.map.as_deref())).map(Arc::new);
+        self.map = map.clone().or(self.map.take()).filter(|map| map.epoch == seen.epoch);
+        if self.map.is_none() {
+            self.seen.epoch = 0;
+            return None;
+        }
+        self.seen = seen;
+        map.iter().for_each(|map| self.set_map(map));
+        Some(Orders { seen, map, fences, duties, is_every_session_heard })
     }
 }

@@ -32,6 +32,7 @@ impl Cluster {
             up: true,
             gone: false,
             draining: false,
+            in_maintenance: false,
         };
         self.map.nodes.insert(NodeId(id), node);
         let space = Space { total_bytes, free_bytes: total_bytes };

@@ -68,22 +68,38 @@ impl Cluster {
     /// Records that a vetted server is up, at this address.
     pub fn admit(&mut self, id: NodeId, profile: &Profile) {
         let Profile { name, role, address, domain } = profile.clone();
-        let draining = self.map.nodes.get(&id).is_some_and(|node| node.draining);
-        let node = Node { name, role, address, domain, up: true, gone: false, draining };
+        let mut node = Node::up(name, role, address, domain);
+        if let Some(known) = self.map.nodes.get(&id) {
+            (node.draining, node.in_maintenance) = (known.draining, known.in_maintenance);
+        }
         self.map_mut().nodes.insert(id, node);
     }
 
-    pub fn operate(&mut self, server: &str, verb: Verb) -> Result<(), Refusal> {
-        let id = self.find(server).ok_or(Refusal::NoSuchServer)?;
-        let holds_any = self.holdings().contains_key(&id);
+    pub fn operate(&mut self, name: &str, verb: Verb) -> Result<(), Refusal> {
+        if let Some(id) = self.find(name) {
+            return self.operate_on(id, verb);
+        }
+        let is_meant = |(_, node): &(&NodeId, &Node)| {
+            matches!(verb, Verb::Maintain | Verb::Resume)
+                && node.domain == name
+                && node.role != Role::Manager
+        };
+        let domain: Vec<_> = self.map.nodes.iter().filter(is_meant).map(|(&id, _)| id).collect();
+        domain.first().ok_or(Refusal::NoSuchServer)?;
+        domain.into_iter().try_for_each(|id| self.operate_on(id, verb))
+    }
+
+    fn operate_on(&mut self, id: NodeId, verb: Verb) -> Result<(), Refusal> {
+        let is_needed = verb == Verb::Forget && self.holdings().contains_key(&id);
         let nodes = &mut self.map_mut().nodes;
         let node = nodes.get_mut(&id).expect("it was just found");
         match verb {
             _ if node.role == Role::Manager => return Err(Refusal::IsManager),
-            Verb::Forget if holds_any => return Err(Refusal::StillHolds),
+            Verb::Forget if is_needed => return Err(Refusal::StillHolds),
             Verb::Vouch if node.up => return Err(Refusal::StillUp),
             Verb::Drain => node.draining = true,
-            Verb::Resume => node.draining = false,
+            Verb::Maintain => node.in_maintenance = true,
+            Verb::Resume => (node.draining, node.in_maintenance) = (false, false),
             Verb::Forget => {
                 nodes.remove(&id);
                 self.forgotten.insert(id);

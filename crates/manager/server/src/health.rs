@@ -37,6 +37,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             let trouble = match disk_fault {
                 Some(fault) => &format!("has a failed disk: {fault}"),
                 None if node.up => "does not answer",
+                None if node.in_maintenance => "is down for maintenance",
                 None => "is down",
             };
             format!("{} ({}) {trouble}", node.name, node.address)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
-use shoal_proto::map::{Fences, Role};
+use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
 use shoal_proto::time::DOWN_AFTER;
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
@@ -44,6 +44,7 @@ pub struct Lead<Ticket> {
     next_publication: Time,
     /// The last map that was planned from. Planning is costly, and gives the same for the same.
     planned_epoch: u64,
+    updates: Option<Updates>,
     /// The fences that every shard is being given time to log. They are held still meanwhile, or
     /// a stream of ending sessions would keep any from settling.
     settling: Option<Arc<Fences>>,
@@ -73,6 +74,7 @@ impl<Ticket> Lead<Ticket> {
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
             planned_epoch: 0,
+            updates: None,
             settling: None,
             waiting: Vec::new(),
             in_flight: None,
@@ -114,7 +116,7 @@ impl<Ticket> Lead<Ticket> {
             self.review(cx.now, config, state, &mut next, &mut record);
         }
         if next != *cluster {
-            next.map_mut().epoch += 1;
+            next.map_mut().succeed(&cluster.map);
             review::narrate(cluster, &next);
             record.cluster = Some(next);
         }
@@ -145,8 +147,10 @@ impl<Ticket> Lead<Ticket> {
                 self.keep_alive(now, state, session).map(|()| Answer::Done)
             }
             (Request::Map { .. }, _) if cluster.born() == 0 => Err(Refusal::NotReady),
-            (Request::Map { known }, _) if known >= cluster.map.epoch => Ok(Answer::Done),
-            (Request::Map { .. }, _) => Ok(Answer::Map(cluster.map.clone())),
+            (Request::Map { known: 0 }, _) => Ok(Answer::Map(cluster.map.clone())),
+            (Request::Map { known }, _) => {
+                Ok(self.update(&cluster.map, known).map_or(Answer::Done, Answer::Update))
+            }
             (Request::Space, _) => capacity(cluster, &self.watch).map(Answer::Space),
             (Request::Hosts(sessions), _) => {
                 let host = |session| Some((session, state.sessions.get(&session)?.host.clone()));
@@ -175,6 +179,11 @@ impl<Ticket> Lead<Ticket> {
         Some((ticket, reply))
     }
 
+    fn update(&mut self, map: &Arc<ClusterMap>, known: u64) -> Option<Arc<MapUpdate>> {
+        self.updates.take_if(|updates| updates.map().epoch != map.epoch);
+        self.updates.get_or_insert_with(|| Updates::new(map.clone())).since(known)
+    }
+
     fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Result<(), Refusal> {
         state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
         self.watch.hear_session_directly(now, session);
@@ -200,7 +209,7 @@ impl<Ticket> Lead<Ticket> {
                 fences: fences.version,
                 round: (self.term, self.round),
             },
-            map: is_behind.then(|| map.clone()),
+            map: self.update(map, beat.seen.epoch),
             fences: (is_meta && beat.seen.fences != fences.version).then(|| fences.clone()),
             duties: (is_meta && is_behind).then(|| cluster.duties()),
             is_every_session_heard: self.all_heard_at.is_some_and(|at| now - at < DOWN_AFTER),
@@ -213,7 +222,7 @@ impl<Ticket> Lead<Ticket> {
         if self.in_flight.is_none() {
             let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
             cluster.add_shards(config.shards_per_server);
-            cluster.map_mut().epoch += 1;
+            cluster.map_mut().succeed(&ClusterMap::blank(0, config.name_key));
             self.propose(cx, &Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
         }
     }

@@ -72,15 +72,7 @@ mod tests {
     fn stood_down(so_far: &[u32], suspicions: impl IntoIterator<Item = (u32, u32)>) -> Vec<u32> {
         let mut map = ClusterMap::blank(1, NameKey(0));
         let (name, address, domain) = Default::default();
-        let node = Node {
-            name,
-            role: Role::Meta,
-            address,
-            domain,
-            up: true,
-            gone: false,
-            draining: false,
-        };
+        let node = Node::up(name, Role::Meta, address, domain);
         map.nodes.extend((0..6).map(|id| (NodeId(id), node.clone())));
         map.stood_down.extend(so_far.iter().copied().map(NodeId));
         let links = BadLinks(suspicions.into_iter().map(|(a, b)| (NodeId(a), NodeId(b))).collect());

@@ -21,6 +21,7 @@ pub fn mark_servers(cluster: &mut Cluster, watch: &Watch, now: Time) {
         match watch.presence(now, id, node.role) {
             Presence::Up | Presence::Unknown => {}
             Presence::Down => node.up = false,
+            Presence::Gone if node.in_maintenance => node.up = false,
             Presence::Gone => (node.up, node.gone) = (false, true),
         }
     }

@@ -266,6 +266,7 @@ mod tests {
                 up: true,
                 gone: false,
                 draining: false,
+                in_maintenance: false,
             };
             self.nodes.insert(NodeId(id), node);
         }

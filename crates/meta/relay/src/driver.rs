@@ -103,7 +103,7 @@ impl Driver {
         result
     }
 
-    pub fn set_map(self: &Arc<Self>, map: &ClusterMap) {
+    pub fn set_map(self: &Arc<Self>, map: &Arc<ClusterMap>) {
         let others =
             map.nodes.iter().filter(|(id, node)| node.role == Role::Meta && **id != self.me);
         let others = others.map(|(id, node)| (*id, node.address.as_str())).collect();

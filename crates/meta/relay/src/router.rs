@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_proto::map::{ClusterMap, Fences};
+use shoal_proto::map::{ClusterMap, Fences, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay, Weather};
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
@@ -117,7 +117,7 @@ pub struct Router<W> {
     heard: HashSet<SessionId>,
     /// Releases have no reply, so they count as load until the next tick.
     releases: usize,
-    map: Option<(u64, Bytes)>,
+    map: Option<Updates>,
     /// According to `map`.
     stood_down: BTreeSet<NodeId>,
     /// It has been told so since the last tick.
@@ -196,8 +196,9 @@ impl<W: Wires> Router<W> {
                     self.admit(now);
                 }
                 ToRelay::Heartbeat { epoch } => {
-                    if let Some((_, map)) = self.map.as_ref().filter(|(ours, _)| *ours > epoch) {
-                        self.wires.send_client(session, FromRelay::Map, map, Urgency::Now);
+                    if let Some(update) = self.map.as_mut().and_then(|map| map.since(epoch)) {
+                        let update = codec::encode(&update).into();
+                        self.wires.send_client(session, FromRelay::Map, &update, Urgency::Now);
                     }
                     self.tell(session, FromRelay::Heartbeat { is_safe: self.touch.is_safe(now) });
                 }
@@ -345,14 +346,14 @@ impl<W: Wires> Router<W> {
     }
 
     fn epoch(&self) -> u64 {
-        self.map.as_ref().map_or(0, |(epoch, _)| *epoch)
+        self.map.as_ref().map_or(0, |known| known.map().epoch)
     }
 
     /// Returns whether it was news.
-    pub fn set_map(&mut self, map: &ClusterMap) -> bool {
-        let is_news = self.map.as_ref().is_none_or(|(epoch, _)| map.epoch > *epoch);
+    pub fn set_map(&mut self, map: &Arc<ClusterMap>) -> bool {
+        let is_news = self.map.as_ref().is_none_or(|known| map.epoch > known.map().epoch);
         if is_news {
-            self.map = Some((map.epoch, codec::encode(map).into()));
+            self.map = Some(Updates::new(map.clone()));
             self.stood_down.clone_from(&map.stood_down);
             self.touch.set_map(map);
         }

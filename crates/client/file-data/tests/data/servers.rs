@@ -71,7 +71,7 @@ impl Servers {
 
             let (name, address, domain) = (id.to_string(), address.to_string(), id.to_string());
             let role = Role::Object;
-            let node = Node { name, role, address, domain, up: true, gone: false, draining: false };
+            let node = Node::up(name, role, address, domain);
             map.nodes.insert(id, node);
             let space = Space { total_bytes: 1 << 40, free_bytes: 1 << 40 };
             reports.insert(id, (space, ObjectReport::default()));

@@ -426,7 +426,7 @@ async fn heartbeats_and_maps_do_not_trouble_the_manager() {
     sleep(2 * EVICTION_TIMEOUT).await;
     assert!(world.manager.lock().heard[&session.id()].elapsed() <= HEARTBEAT_PERIOD);
 
-    Arc::make_mut(&mut world.manager.lock().map).epoch = 2;
+    world.manager.lock().change_map(|_| {});
     assert_eq!(session.refresh_map(2).await.epoch, 2);
     assert_eq!(session.refresh_map(3).await.epoch, 2);
     assert_eq!(world.manager.lock().requests, 1);
@@ -439,8 +439,7 @@ async fn a_relay_cut_off_from_the_manager_gets_nobody_evicted() {
     {
         let mut manager = world.manager.lock();
         manager.deaf_to = Some(0);
-        let map = Arc::make_mut(&mut manager.map);
-        (map.epoch, map.nodes.get_mut(&NodeId(0)).unwrap().up) = (2, false);
+        manager.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().up = false);
     }
     for _ in 0..60 {
         sleep(Duration::from_secs(1)).await;

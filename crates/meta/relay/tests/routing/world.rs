@@ -189,6 +189,7 @@ impl Manager {
             up: true,
             gone: false,
             draining: false,
+            in_maintenance: false,
         };
         let map = Arc::new(ClusterMap {
             nodes: (0..SERVERS).map(|host| (NodeId(host.into()), node(host))).collect(),
@@ -197,6 +198,13 @@ impl Manager {
         });
         let (fences, heard) = Default::default();
         Self { map, fences, heard, deaf_to: None, requests: 0, sessions: 0 }
+    }
+
+    pub fn change_map(&mut self, change: impl FnOnce(&mut ClusterMap)) {
+        let before = self.map.clone();
+        let map = Arc::make_mut(&mut self.map);
+        change(map);
+        map.succeed(&before);
     }
 
     fn answer(&mut self, caller: Identity, request: manager::Request) -> manager::Reply {
@@ -212,7 +220,9 @@ impl Manager {
                 self.heard.insert(id, Instant::now());
                 Ok(manager::Answer::Done)
             }
-            (manager::Request::Map { .. }, _) => Ok(manager::Answer::Map(self.map.clone())),
+            (manager::Request::Map { known }, _) => {
+                Ok(manager::Answer::Update(self.map.update_since(known).into()))
+            }
             (manager::Request::Space, _) => Err(manager::Refusal::NotReady),
             other => panic!("the manager was asked {other:?}"),
         }

@@ -4,7 +4,7 @@ use shoal_proto::manager::{self, Request};
 use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
 
-/// Take a server out of the cluster. To add one, see `shoal init`: it joins when it starts.
+/// Take a server out of the cluster, for good or for a while. To add one, see `shoal init`: it joins when it starts.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -20,6 +20,7 @@ const EXAMPLES: &str = "\
 Examples:
   shoal server drain object-oss3 --wait
   shoal server forget object-oss3
+  shoal server maintain oss4 && ssh oss4 reboot
   shoal server vouch meta-mds2";
 
 #[derive(clap::Subcommand)]
@@ -31,7 +32,11 @@ enum Verb {
         #[arg(long)]
         wait: bool,
     },
-    /// Undo a drain.
+    /// Let a server, or all those of a failure domain, be down for long without being rebuilt.
+    ///
+    /// What they hold has a copy less until they are back. End it with `resume`.
+    Maintain { name: String },
+    /// Undo a drain, or end maintenance.
     Resume { name: String },
     /// Strike an empty server from the cluster, for good.
     Forget { name: String },
@@ -46,6 +51,9 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
     let (name, order, outcome) = match &verb {
         Verb::Drain { name, wait: true } => (name, manager::Verb::Drain, "is empty"),
         Verb::Drain { name, .. } => (name, manager::Verb::Drain, "drains; see `shoal status`"),
+        Verb::Maintain { name } => {
+            (name, manager::Verb::Maintain, "may be down until it is resumed")
+        }
         Verb::Resume { name } => (name, manager::Verb::Resume, "takes its share again"),
         Verb::Forget { name } => (name, manager::Verb::Forget, "is forgotten"),
         Verb::Vouch { name } => (name, manager::Verb::Vouch, "is no longer waited for"),

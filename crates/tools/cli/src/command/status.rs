@@ -157,6 +157,7 @@ impl Verdict {
 fn state(node: &Node, has_answered: bool, holds: u64) -> &'static str {
     match node {
         Node { gone: true, .. } => "gone",
+        Node { in_maintenance: true, draining: false, .. } => "maintenance",
         Node { up: false, .. } => "down",
         _ if !has_answered => "silent",
         Node { draining: true, .. } if holds == 0 => "drained",
