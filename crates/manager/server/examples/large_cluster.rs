@@ -32,6 +32,8 @@ fn main() {
     world.measure("it returns", 3, 0..0);
     world.servers.iter_mut().for_each(|(incarnation, _)| incarnation.0 += 1);
     world.measure("all restart", 2, 0..0);
+    world.suspicions = 2;
+    world.measure("all suspect others", 3, 0..0);
 }
 
 fn profile(id: u32) -> Profile {
@@ -54,6 +56,8 @@ struct World {
     store: MemoryStore,
     now: Time,
     servers: Vec<(Incarnation, Seen)>,
+    /// How many peers each server suspects.
+    suspicions: u32,
     figures: Figures,
 }
 
@@ -66,6 +70,7 @@ impl World {
             store: MemoryStore::default(),
             now: Time::default(),
             servers: vec![Default::default(); SERVERS as usize],
+            suspicions: 0,
             figures: Figures::default(),
         };
         world.turn(|manager, cx| manager.lead(cx, Term(1), Succession::elected(cx.now)));
@@ -96,7 +101,9 @@ impl World {
             profile: profile(id),
             seen,
             space: Space { total_bytes: 20 << 40, free_bytes: 10 << 40 },
-            suspects: Default::default(),
+            suspects: (1..=self.suspicions)
+                .map(|step| NodeId((id + step * 97) % SERVERS))
+                .collect(),
             report: Report::Object(report),
         };
         let (asker, request) = (Identity::Server(NodeId(id)), Request::Heartbeat(heartbeat.into()));

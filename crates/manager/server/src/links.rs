@@ -4,7 +4,7 @@
 //! link does neither, no request crosses one, and nothing has to be routed around it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use shoal_proto::NodeId;
 use shoal_proto::manager::Heartbeat;
@@ -28,18 +28,31 @@ impl BadLinks {
 
     /// Few servers that between them have an end of every link: a greedy vertex cover. Of two with
     /// as many links, one that is stood down stays so, and then the more suspected is blamed.
-    pub fn culprits(mut self, map: &ClusterMap) -> Vec<Culprit> {
-        std::iter::from_fn(|| {
-            let ends: BTreeSet<_> = self.0.iter().flat_map(|&(a, b)| [a, b]).collect();
-            let blamed = ends.into_iter().map(|server| (server, self.other_ends(server)));
-            let culprit = blamed.max_by_key(|(server, peers)| {
-                let accusers = peers.iter().filter(|&&peer| self.0.contains(&(peer, *server)));
-                (peers.len(), map.stood_down.contains(server), accusers.count(), Reverse(*server))
-            })?;
-            self.0.retain(|&(a, b)| a != culprit.0 && b != culprit.0);
-            Some(culprit)
-        })
-        .collect()
+    pub fn culprits(self, map: &ClusterMap) -> Vec<Culprit> {
+        let mut ends = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for (end, other) in self.0.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            ends.entry(end).or_default().insert(other);
+        }
+        let blame = |server: NodeId, peers: &BTreeSet<NodeId>| {
+            let accusers = peers.iter().filter(|&&peer| self.0.contains(&(peer, server)));
+            (peers.len(), map.stood_down.contains(&server), accusers.count(), Reverse(server))
+        };
+        // Blame only falls as links are covered, so it is reckoned again only at the top.
+        let mut queue: BinaryHeap<_> = ends.iter().map(|(&id, peers)| blame(id, peers)).collect();
+        let mut culprits = Vec::new();
+        while let Some(queued @ (1.., .., Reverse(server))) = queue.pop() {
+            let present = blame(server, &ends[&server]);
+            if present < queued {
+                queue.push(present);
+                continue;
+            }
+            let peers = ends.remove(&server).expect("each server is queued once");
+            for peer in &peers {
+                ends.entry(*peer).and_modify(|others| _ = others.remove(&server));
+            }
+            culprits.push((server, peers));
+        }
+        culprits
     }
 
     /// Who should be stood down from now on. One that is down stays as it is, or a server that the
@@ -53,11 +66,6 @@ impl BadLinks {
         }
         chosen.extend(map.stood_down.iter().filter(|id| is_meta(id) && !map.is_up(**id)));
         chosen
-    }
-
-    fn other_ends(&self, server: NodeId) -> BTreeSet<NodeId> {
-        let both_ways = self.0.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
-        both_ways.filter(|(end, _)| *end == server).map(|(_, other)| other).collect()
     }
 }
 
