@@ -42,6 +42,9 @@ struct Args {
     /// The size of each.
     #[arg(long)]
     bytes: u32,
+    /// Begins with an index of this many fragments of 1 MiB, whose segments are empty files.
+    #[arg(long, default_value_t = 0)]
+    phantoms: usize,
     /// How many puts each of the 16 connections has under way.
     #[arg(long, default_value_t = 8)]
     depth: usize,
@@ -63,7 +66,12 @@ fn main() -> anyhow::Result<()> {
 
 async fn measure(args: &Args) -> anyhow::Result<()> {
     let path = args.dir.canonicalize()?.join("server.toml");
-    let load = Load::new(&configure(&path)?, args.bytes)?;
+    let config = configure(&path)?;
+    let load = Load::new(&config, args.bytes)?;
+    if args.phantoms > 0 {
+        let parts = (0..args.phantoms).map(|number| part(args.fragments + number as u64, 1 << 20));
+        shoal_object::fill_with_phantoms(&config, parts).await?;
+    }
 
     let server = Server::start(&path, &load).await?;
     let (began, cpu_before) = (Instant::now(), server.cpu_seconds()?);
@@ -114,6 +122,15 @@ fn configure(path: &Path) -> anyhow::Result<NodeConfig> {
     let config = roster.node(member(1, Role::Object, ADDRESS), ADDRESS.parse()?, data, keys);
     config.save(path)?;
     Ok(config)
+}
+
+/// As in a large cluster, the files are on 64 shards and the objects in 24 groups.
+fn part(number: u64, len: u32) -> Part {
+    let file = FileId((number % 64) << 48 | (number / 64));
+    let placement =
+        Placement { group: GroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
+    let id = ObjectId { file, session: SESSION, serial: number };
+    Part { object: Object { id, len, placement }, index: 0 }
 }
 
 /// Killed when dropped.
@@ -174,14 +191,9 @@ impl Load {
         Remote::new(&self.endpoint, Target::any(ADDRESS), Lane::Object)
     }
 
-    /// As in a large cluster, the files are on 64 shards and the objects in 24 groups.
     fn part(&self, number: u64) -> (Part, Option<Capability>) {
-        let file = FileId((number % 64) << 48 | (number / 64));
-        let placement =
-            Placement { group: GroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
-        let id = ObjectId { file, session: SESSION, serial: number };
-        let object = Object { id, len: self.contents.len() as u32, placement };
-        (Part { object, index: 0 }, Some(self.key.issue(SESSION, file, Rights::WRITE)))
+        let part = part(number, self.contents.len() as u32);
+        (part, Some(self.key.issue(SESSION, part.object.id.file, Rights::WRITE)))
     }
 
     async fn put(&self, server: &Remote<Request, Reply>, number: u64) -> anyhow::Result<()> {

@@ -61,9 +61,7 @@ pub enum Error {
 
 /// Runs a server on this machine's disk and network, until the process ends.
 pub fn run(config: &NodeConfig) -> Result<(), Error> {
-    let stamp =
-        Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
-    let disk = Arc::new(Folder(DataDir::claim(&config.data_dir, &stamp)?));
+    let disk = claim(config)?;
     loop {
         // Few threads, since a machine may run one server for each of its many disks.
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -80,6 +78,25 @@ pub fn run(config: &NodeConfig) -> Result<(), Error> {
             ended => return ended,
         }
     }
+}
+
+fn claim(config: &NodeConfig) -> Result<Arc<Folder>, ClaimError> {
+    let stamp =
+        Stamp { cluster: config.cluster.to_string(), server: config.id, format: store::FORMAT };
+    Ok(Arc::new(Folder(DataDir::claim(&config.data_dir, &stamp)?)))
+}
+
+/// Makes an empty server's index list fragments that have no bytes, for a benchmark. Its journal is
+/// left almost as long as it gets.
+#[cfg(feature = "fakes")]
+pub async fn fill_with_phantoms(
+    config: &NodeConfig,
+    parts: impl ExactSizeIterator<Item = shoal_proto::object::Part>,
+) -> Result<(), Error> {
+    let create_empty = |name: &str| std::fs::write(config.data_dir.join(name), []);
+    let in_journal = parts.len() / 34;
+    let filled = store::phantoms::fill(claim(config)?, parts, in_journal, create_empty).await;
+    filled.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })
 }
 
 /// Runs a server in any world. Dropping the future, which is not `Send`, is a crash.

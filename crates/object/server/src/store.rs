@@ -2,6 +2,8 @@
 
 mod catalog;
 mod index;
+#[cfg(feature = "fakes")]
+pub mod phantoms;
 mod probe;
 mod segment;
 mod table;
@@ -138,8 +140,9 @@ impl Store {
     pub fn space(&self) -> io::Result<Space> {
         let disk = self.disk.space()?;
         let reserve = (disk.total_bytes / 50).min(1 << 30) + self.table_bytes();
-        let total_bytes = disk.total_bytes.min(self.capacity_bytes.unwrap_or(u64::MAX));
-        let unused = total_bytes.saturating_sub(self.index().bytes());
+        let capacity = self.capacity_bytes.unwrap_or(u64::MAX);
+        let total_bytes = disk.total_bytes.min(capacity);
+        let unused = capacity.saturating_sub(self.index().bytes());
         Ok(Space { total_bytes, free_bytes: unused.min(disk.free_bytes.saturating_sub(reserve)) })
     }
 
