@@ -54,7 +54,7 @@ impl PartialFault {
         let kinds = [[LastingCut, LargePacketLoss, PacketLoss]; 3].concat();
         let kind = rng.choice([&kinds[..], &[DiskErrors]].concat()).expect("there are some");
         let roles = [Role::Manager, Role::Meta, Role::Meta, Role::Object];
-        let role = roles[rng.usize(..if kind == DiskErrors { 3 } else { 4 })];
+        let role = roles[rng.usize(..roles.len())];
         let server = rng.choice(cluster.hosts_of(Some(role))).expect("every role has hosts");
 
         let mut peers = match rng.usize(..5) {
@@ -119,7 +119,7 @@ impl PartialFault {
             .chain(inward.filter(|_| self.direction != Direction::Out));
         let network = &cluster.world.network;
         let impairment = match self.kind {
-            Fault::DiskErrors => return cluster.servers[&self.server].drive.refuse_writes(is_on),
+            Fault::DiskErrors => return cluster.servers[&self.server].drive.give_errors(is_on),
             Fault::LargePacketLoss => Impairment::LargerThan(self.most_bytes),
             Fault::PacketLoss => Impairment::Loss(30),
             _ => return links.for_each(|(from, to)| network.set_cut(from, to, is_on)),

@@ -121,9 +121,11 @@ impl Drive {
         self.fragments.used_bytes()
     }
 
-    /// Has every write to the replicas' log fail. As on a real disk, it is tried until it succeeds.
-    pub fn refuse_writes(&self, refuses: bool) {
-        self.refuses_writes.store(refuses, Relaxed);
+    /// Fails every use of fragments, and every write to the replicas' log. The latter is tried until
+    /// it succeeds, as on a real disk.
+    pub fn give_errors(&self, gives_errors: bool) {
+        self.refuses_writes.store(gives_errors, Relaxed);
+        self.fragments.set_fault(gives_errors.then_some(shoal_object::DiskFault::Errors));
     }
 
     /// Flips a bit of some fragment.
