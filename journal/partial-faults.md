@@ -52,6 +52,9 @@ relearn. A limit of a third keeps trouble that is everyone's from moving anythin
 
 - The first rule compared a probe with the *median* of its role. With 30% loss between one server and all object servers half of all probes are
   slow, the median with them, and the status named nobody (2 seeds of 200). The lower quartile is prompt under loss, and slow under load.
+- The first test for a suspect was six late probes of the last ten. Loss of 30% in one direction seldom gives that: one seed in about 800 had it unnamed after
+  15 s, and on real processes it took 16 s to stand one end of such a link down. A longer window would also fill by chance under load, on one of a thousand links. A cumulative sum is the
+  standard test between two rates, and is one counter. Its weights are those for telling 30% late from 5%; the 5% is a guess.
 - We took a disk that returns errors to be handled already, as a stalled one. It was, while it lasted. But on real processes the server was still
   "catching up" three minutes after its disk was well: after any failed write but for lack of space, RocksDB refuses all writes until it is
   opened again. The simulator has no RocksDB, and could not have found it.

@@ -129,13 +129,13 @@ impl PartialFault {
 
     /// Clients make no reports, so the status cannot tell of a fault that only they meet.
     fn is_named(&self, cluster: &Cluster, problems: &[String]) -> bool {
-        let names = |host: &Host| problems.iter().any(|it| it.contains(cluster.world.name(*host)));
         let is_server = |host| cluster.servers.contains_key(host);
-        match &self.others[..] {
-            others @ [_, ..] if !others.iter().any(is_server) => true,
-            [other] => names(&self.server) && names(other),
-            _ => names(&self.server),
-        }
+        let culprits = match &self.others[..] {
+            others @ [_, ..] if !others.iter().any(is_server) => return true,
+            &[other] => vec![self.server, other],
+            _ => vec![self.server],
+        };
+        problems.iter().any(|it| culprits.iter().all(|host| it.contains(cluster.world.name(*host))))
     }
 
     fn describe(&self, cluster: &Cluster) -> String {

@@ -3,7 +3,7 @@
 //! A peer is judged against the others of its role, so load on all alike makes no suspect. It takes
 //! seconds to become one and seconds to be cleared, so a link that half works does not flap.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_proto::NodeId;
@@ -13,17 +13,45 @@ use shoal_rpc::PATIENCE;
 const LEAST_DELAY: Duration = Duration::from_millis(150);
 /// A probe is late if it takes this many times the usual, or as long as a connection is given.
 const SLOW_FACTOR: u32 = 4;
-/// How many rounds are remembered. A suspect is cleared once none of them was late.
-const WINDOW: u32 = 10;
-/// How many of them must be late to make a suspect.
+/// A late round makes up for so many prompt ones. So the score rises under 30% loss in one
+/// direction, and not if one round in ten is late by chance.
+const LATE_WEIGHT: u32 = 6;
+/// So many late rounds in a row make a suspect, and so do more that are spread out.
 const LATE_ROUNDS: u32 = 6;
+/// So many prompt rounds in a row clear one.
+const PROMPT_ROUNDS: u32 = 10;
 
 /// Of the peers of one role.
 #[derive(Default)]
-pub struct Suspicion {
-    /// A bit for each remembered round, set if it was late.
-    rounds: BTreeMap<NodeId, u16>,
-    suspects: BTreeSet<NodeId>,
+pub struct Suspicion(BTreeMap<NodeId, Standing>);
+
+#[derive(Clone, Copy)]
+enum Standing {
+    /// The score is a cumulative sum (CUSUM) of the rounds, which never falls below zero.
+    Trusted {
+        score: u32,
+    },
+    Suspect {
+        prompt_rounds: u32,
+    },
+}
+
+impl Standing {
+    const CLEAR: Self = Self::Trusted { score: 0 };
+
+    fn after(self, is_late: bool) -> Self {
+        match (self, is_late) {
+            (Self::Trusted { score }, false) => Self::Trusted { score: score.saturating_sub(1) },
+            (Self::Trusted { score }, true) if score + LATE_WEIGHT < LATE_ROUNDS * LATE_WEIGHT => {
+                Self::Trusted { score: score + LATE_WEIGHT }
+            }
+            (_, true) => Self::Suspect { prompt_rounds: 0 },
+            (Self::Suspect { prompt_rounds }, false) if prompt_rounds + 1 < PROMPT_ROUNDS => {
+                Self::Suspect { prompt_rounds: prompt_rounds + 1 }
+            }
+            (Self::Suspect { .. }, false) => Self::CLEAR,
+        }
+    }
 }
 
 impl Suspicion {
@@ -35,24 +63,21 @@ impl Suspicion {
         let usual = sorted.get(sorted.len() / 4).copied().unwrap_or_default();
         let limit = (SLOW_FACTOR * usual).clamp(LEAST_DELAY, PATIENCE);
 
-        self.rounds.retain(|peer, _| delays.contains_key(peer));
+        self.0.retain(|peer, _| delays.contains_key(peer));
         for (&peer, &delay) in delays {
-            let rounds = self.rounds.entry(peer).or_default();
-            *rounds = (*rounds << 1 | u16::from(delay > limit)) % (1 << WINDOW);
-            if rounds.count_ones() >= LATE_ROUNDS {
-                self.suspects.insert(peer);
-            }
+            let standing = self.0.entry(peer).or_insert(Standing::CLEAR);
+            *standing = standing.after(delay > limit);
         }
-        self.suspects.retain(|peer| self.rounds.get(peer).is_some_and(|rounds| *rounds != 0));
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
-        self.suspects.iter().copied()
+        let suspects = self.0.iter().filter(|(_, it)| matches!(it, Standing::Suspect { .. }));
+        suspects.map(|(&peer, _)| peer)
     }
 
     /// If so, the fault is more likely this server's own.
     pub fn suspects_all(&self) -> bool {
-        !self.suspects.is_empty() && self.suspects.len() == self.rounds.len()
+        !self.0.is_empty() && self.suspects().count() == self.0.len()
     }
 }
 
@@ -72,9 +97,21 @@ mod tests {
         let mut suspicion = Suspicion::default();
         assert_eq!(play(&mut suspicion, LATE_ROUNDS - 1, [1, 200, 1]), []);
         assert_eq!(play(&mut suspicion, 1, [1, 200, 1]), [1]);
-        assert_eq!(play(&mut suspicion, WINDOW - 1, [1, 1, 1]), [1]);
+        assert_eq!(play(&mut suspicion, PROMPT_ROUNDS - 1, [1, 1, 1]), [1]);
         assert_eq!(play(&mut suspicion, 1, [1, 200, 1]), [1]);
-        assert_eq!(play(&mut suspicion, WINDOW, [1, 1, 1]), []);
+        assert_eq!(play(&mut suspicion, PROMPT_ROUNDS, [1, 1, 1]), []);
+    }
+
+    #[test]
+    fn one_late_round_in_three_makes_a_suspect_and_one_in_ten_never_does() {
+        for (period, suspects) in [(3, vec![1]), (10, vec![])] {
+            let mut suspicion = Suspicion::default();
+            for _ in 0..20 {
+                play(&mut suspicion, period - 1, [1, 1, 1]);
+                play(&mut suspicion, 1, [1, 200, 1]);
+            }
+            assert_eq!(play(&mut suspicion, 1, [1, 1, 1]), suspects);
+        }
     }
 
     #[test]

@@ -112,7 +112,8 @@ fn draw_server<'a>(rig: &'a Rig, roles: &[Role], random: &mut SmallRng) -> &'a N
 fn endure(rig: &Rig, named: &[&Node]) {
     let end = Instant::now() + LASTS;
     let names_them = |status: &Status| {
-        named.iter().all(|node| status.problems.iter().any(|it| it.contains(&node.name)))
+        let names_all = |problem: &String| named.iter().all(|node| problem.contains(&node.name));
+        named.is_empty() || status.problems.iter().any(names_all)
     };
     rig.await_status("until the status names the servers", Promise::Heals, LASTS, names_them);
     sleep(end.saturating_duration_since(Instant::now()));
