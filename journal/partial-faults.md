@@ -51,7 +51,8 @@ relearn. A limit of a third keeps trouble that is everyone's from moving anythin
 ## Wrong guesses
 
 - The first rule compared a probe with the *median* of its role. With 30% loss between one server and all object servers half of all probes are
-  slow, the median with them, and the status named nobody (2 seeds of 200). The lower quartile is prompt under loss, and slow under load.
+  slow, the median with them, and the status named nobody (2 seeds of 200). The lower quartile cured those, but not loss in both directions (1 seed of 600).
+  Going lower still would make suspects under uneven load. The server cannot tell, but each of the others can, so links between roles are now probed from both ends.
 - The first test for a suspect was six late probes of the last ten. Loss of 30% in one direction seldom gives that: one seed in about 800 had it unnamed after
   15 s, and on real processes it took 16 s to stand one end of such a link down. A longer window would also fill by chance under load, on one of a thousand links. A cumulative sum is the
   standard test between two rates, and is one counter. Its weights are those for telling 30% late from 5%; the 5% is a guess.

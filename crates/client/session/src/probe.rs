@@ -23,7 +23,7 @@ const PERIOD: Duration = Duration::from_millis(500);
 static LOAD: [u8; 16 << 10] = [0; _];
 /// How many servers of a role are probed, unless any two of them have work together.
 const SAMPLE: usize = 8;
-/// Each probes its own role and those after it. So no manager is probed by hundreds.
+/// Each samples its own role and those after it, so that no manager is probed by hundreds.
 const ROLES: [Role; 3] = [Role::Manager, Role::Meta, Role::Object];
 
 /// Probes peers, and answers their probes, until it is dropped.
@@ -66,9 +66,7 @@ impl Prober {
 
     pub(crate) fn set_map(&self, map: &ClusterMap) {
         let mut peers = self.peers.lock();
-        for (role, Peers { probes, .. }) in
-            ROLES.into_iter().zip(&mut *peers).skip_while(|(role, _)| *role != self.role)
-        {
+        for (role, Peers { probes, .. }) in ROLES.into_iter().zip(&mut *peers) {
             let wanted = self.choose(map, role);
             probes.retain(|peer, probe| wanted.get(peer) == Some(&probe.target));
             for (peer, target) in wanted {
@@ -87,18 +85,30 @@ impl Prober {
         self.peers.lock().iter().any(|peers| peers.suspicion.suspects_all())
     }
 
-    /// Successive servers take successive samples, so that together they cover the role.
+    /// Both ends probe a link between roles: a server that is slow to all of one role finds none of
+    /// them slower than the rest, but each of them can tell.
     fn choose(&self, map: &ClusterMap, role: Role) -> BTreeMap<NodeId, Target> {
-        let others = map
-            .nodes
-            .iter()
-            .filter(|(id, node)| **id != self.me && node.role == role && !node.gone);
-        let count = others.clone().count();
-        let wanted = if [self.role, role] == [Role::Meta; 2] { count } else { count.min(SAMPLE) };
-        let first = (self.me.0 as usize * SAMPLE).checked_rem(count).unwrap_or(0);
-        let chosen = others.cycle().skip(first).take(wanted);
-        chosen.map(|(&id, node)| (id, Target::node(id, &node.address))).collect()
+        let is_earlier = ROLES.iter().take_while(|it| **it != self.role).any(|it| *it == role);
+        let samples_me = |&id: &NodeId| sample(map, id, self.role, SAMPLE).contains(&self.me);
+        let chosen = match [self.role, role] {
+            [Role::Meta, Role::Meta] => sample(map, self.me, role, usize::MAX),
+            _ if is_earlier => others(map, self.me, role).filter(samples_me).collect(),
+            _ => sample(map, self.me, role, SAMPLE),
+        };
+        chosen.into_iter().map(|id| (id, Target::node(id, &map.nodes[&id].address))).collect()
     }
+}
+
+fn others(map: &ClusterMap, me: NodeId, role: Role) -> impl Iterator<Item = NodeId> + Clone {
+    let nodes = map.nodes.iter().filter(move |(_, node)| node.role == role && !node.gone);
+    nodes.map(|(&id, _)| id).filter(move |&id| id != me)
+}
+
+/// Successive servers take successive samples, so that together they cover the role.
+fn sample(map: &ClusterMap, prober: NodeId, role: Role, most: usize) -> Vec<NodeId> {
+    let count = others(map, prober, role).count();
+    let first = (prober.0 as usize * SAMPLE).checked_rem(count).unwrap_or(0);
+    others(map, prober, role).cycle().skip(first).take(count.min(most)).collect()
 }
 
 async fn judge(env: Env, peers: Arc<Mutex<[Peers; ROLES.len()]>>) {
