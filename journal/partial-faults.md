@@ -62,7 +62,7 @@ relearn. A limit of a third keeps trouble that is everyone's from moving anythin
 - The first cure waited for the disk, and then restarted. But a leader's thread that waits is spoken for by the heartbeat thread, for 10 s, and
   one run had a stall of 12.7 s. In the next, raft-engine panicked at a failed sync. So now any such failure restarts the server at once, and it waits for its disk before it listens.
 - The simulator's new client at first ran the whole workload. With eight changes stalled at once, the search for a linearization took over a minute
-  in some seeds. It now only mounts.
+  in some seeds. It now only mounts, and about one seed in 300 is still that slow.
 
 ## Figures
 
@@ -74,7 +74,8 @@ On one machine, which was busy with other work. The longest stall of any call, w
 | No large packets at one of them, for 130 s | 129 s | 4.5 s |
 | Each manager in turn cut off from the object servers, for 70 s | 66 s | 0.8 s |
 
-Three of the 4.5 s are the six late probes.
+Three of the 4.5 s are the six late probes. In 21 drawn faults on real processes the longest stall was 8.3 s, and the status named the
+servers within 12 s. Four checkpoints of 3,000 clients on 8 metadata servers, with 100 threads waiting for 32 cores, had nobody stood down.
 
 ## For slow servers
 
