@@ -298,11 +298,6 @@ impl OpenInode {
         Some(WriteLock { file: self.file, bytes: WHOLE_FILE, stamp })
     }
 
-    /// Whether the session holds less than the whole file.
-    pub(super) fn is_shared(&self) -> bool {
-        !self.writing.lock().held.covers(&WHOLE_FILE)
-    }
-
     /// Whether a recall could come while the session has nothing to say to its shard.
     pub(super) fn is_held_at_rest(&self) -> bool {
         let writing = self.writing.lock();

@@ -230,9 +230,6 @@ impl File {
                 self.state.lock().is_lost = true;
                 return Err(Errno::Io);
             }
-            if binding.inode.is_shared() {
-                Box::pin(binding.inode.commit()).await?;
-            }
             return Ok(start);
         }
     }
