@@ -9,9 +9,10 @@ use shoal_config::{ClusterId, NodeConfig, ServerKeys};
 use shoal_object::{Disk, MemoryDisk};
 use shoal_proto::meta::Refusal;
 use shoal_proto::relay::{FromRelay, ToRelay};
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use shoal_proto::{NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
-use shoal_rpc::{Endpoint, Env, Lane, Outbox, PATIENCE, Stream, Target};
+use shoal_rpc::{Endpoint, Env, Lane, Outbox, Stream, Target};
 use tokio::io::{AsyncWriteExt, copy_bidirectional};
 use tokio::time::{sleep, timeout};
 
@@ -87,15 +88,18 @@ async fn introduce(stream: &mut Box<dyn Stream>, party: &Endpoint, lane: Lane) {
         let mut tapped = tap.accept().await.expect("it was dialled");
         let _ = timeout(MOMENT, copy_bidirectional(&mut tapped, stream)).await;
     };
-    let (connection, ()) = tokio::join!(party.dial(&target, lane, &outbox, PATIENCE), pass_on);
+    let (connection, ()) =
+        tokio::join!(party.dial(&target, lane, &outbox, CONNECTION_TIMEOUT), pass_on);
     connection.expect("the party is honest");
 }
 
 async fn expect_service(session: &Endpoint) {
     let (target, outbox) = (Target::any(SERVER), Outbox::new(1));
     outbox.send(&ToRelay::Heartbeat { epoch: 0 }, &Bytes::new()).expect("there is room");
-    let mut connection =
-        session.dial(&target, Lane::Session, &outbox, PATIENCE).await.expect("it still listens");
+    let mut connection = session
+        .dial(&target, Lane::Session, &outbox, CONNECTION_TIMEOUT)
+        .await
+        .expect("it still listens");
     let answer =
         connection.receive().await.expect("it still answers").next().map(|frame| frame.open());
     assert!(matches!(answer, Some(Ok((FromRelay::Heartbeat { .. }, _)))));

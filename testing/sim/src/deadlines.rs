@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Errno};
 use tokio::time::{Instant, sleep};
 

@@ -12,7 +12,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Intent, Query, SetAttr};
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, WRITER_DEADLINE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, WRITER_DEADLINE};
 use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 

@@ -18,7 +18,8 @@ pub mod meta;
 mod name;
 pub mod object;
 pub mod relay;
-pub mod time;
+mod time;
+pub mod timeouts;
 
 pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
 pub use capability::{Capability, CapabilityKey};

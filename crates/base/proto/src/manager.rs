@@ -8,16 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
 use crate::{Membership, NodeId, SessionId, ShardId, Term};
-
-/// How often a server sends its [`Heartbeat`].
-pub const REPORT_PERIOD: Duration = Duration::from_millis(250);
 
 /// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

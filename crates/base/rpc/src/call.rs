@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::HashMap;
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::{
-    Closed, Connection, DialError, Endpoint, Identity, Incoming, Lane, Outbox, PATIENCE, Target,
-    Unsent,
+    Closed, Connection, DialError, Endpoint, Identity, Incoming, Lane, Outbox, Target, Unsent,
 };
 
 /// How many bytes of requests may wait to be written before callers wait instead.
@@ -94,10 +94,10 @@ impl<Request, Response> Clone for Remote<Request, Response> {
 
 impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Remote<Request, Response> {
     pub fn new(endpoint: &Endpoint, target: Target, lane: Lane) -> Self {
-        Self::patient(endpoint, target, lane, PATIENCE)
+        Self::patient(endpoint, target, lane, CONNECTION_TIMEOUT)
     }
 
-    /// One that bears more silence than [`PATIENCE`].
+    /// One that bears more silence than [`CONNECTION_TIMEOUT`].
     pub fn patient(endpoint: &Endpoint, target: Target, lane: Lane, patience: Duration) -> Self {
         let (endpoint, line) = (endpoint.clone(), Mutex::new(None));
         Self(Arc::new(Dialer { endpoint, target, lane, patience, line }), PhantomData)
@@ -107,7 +107,7 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Remote<Req
         &self.0.target
     }
 
-    /// Makes one attempt. It fails once the server has been silent for [`PATIENCE`], but waits
+    /// Makes one attempt. It fails once the server has been silent for [`CONNECTION_TIMEOUT`], but waits
     /// without limit for one that is only slow.
     pub async fn call(&self, request: &Request, payload: Bytes) -> Outcome<Response> {
         let (ticket, response) = self.0.enlist();

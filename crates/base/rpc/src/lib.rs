@@ -36,7 +36,6 @@ pub use frame::{Corrupt, Frame, Frames, MAX_FRAME_BYTES, framed};
 pub use handshake::{DialError, Rejection, lead_in};
 pub use link::{Link, LinkEvent};
 pub use listener::{Incoming, ListenError, Listener};
-pub use liveness::PATIENCE;
 #[cfg(feature = "fakes")]
 pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};

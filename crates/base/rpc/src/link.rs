@@ -8,15 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use shoal_proto::codec::Malformed;
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, LINK_PROBE_PERIOD};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, PATIENCE, Target, Unsent,
-};
+use crate::{Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, Target, Unsent};
 
-/// How often an idle link is tried, so that it is mended before it is needed. A server has hundreds,
-/// so it is as seldom as still finds a dead one within twice [`PATIENCE`].
-const PROBE_PERIOD: Duration = Duration::from_millis(1500);
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 
 /// Messages arrive in order, but any may be lost. Dropping the link ends it.
@@ -80,7 +76,7 @@ async fn maintain(
 ) {
     let (mut redial, mut has_complained) = (REDIAL, false);
     loop {
-        match endpoint.dial(&target, lane, &outbox, PATIENCE).await {
+        match endpoint.dial(&target, lane, &outbox, CONNECTION_TIMEOUT).await {
             Ok(connection) => {
                 is_up.store(true, Relaxed);
                 let Err(error) = attend(connection, &mut handle).await;
@@ -106,7 +102,7 @@ async fn attend(
 ) -> Result<std::convert::Infallible, Closed> {
     handle(LinkEvent::Connected)?;
     loop {
-        match tokio::time::timeout(PROBE_PERIOD, connection.receive()).await {
+        match tokio::time::timeout(LINK_PROBE_PERIOD, connection.receive()).await {
             Ok(frames) => handle(LinkEvent::Received(frames?))?,
             Err(_) => connection.ping(),
         }

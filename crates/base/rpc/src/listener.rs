@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use shoal_proto::timeouts::HANDSHAKE_TIMEOUT;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -21,8 +22,6 @@ use crate::seats::{SWEEP_PERIOD, Seat, Seats};
 use crate::turnstile::Turnstile;
 use crate::{Accept, Closed, Connection, Endpoint, Identity, Lane, Stream, handshake, liveness};
 
-/// Generous, since a dialer may be one of thousands in a process that all connect at once.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(15);
 /// How much a lane holds of large frames that are being read or served.
 const LANE_MEMORY_BYTES: usize = 512 << 20;
 /// Time for connections that were told to close to do so.
@@ -121,7 +120,7 @@ async fn greet(
     let outcome = tokio::select! {
         biased;
         () = seat.outbox().closed() => None,
-        outcome = liveness::within(HANDSHAKE_LIMIT, handshake) => outcome,
+        outcome = liveness::within(HANDSHAKE_TIMEOUT, handshake) => outcome,
     };
     let Admitted { stream, lane, identity, key } = match outcome {
         Some(Ok(admitted)) => admitted,

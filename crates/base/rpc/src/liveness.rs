@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-pub(crate) const TICK: Duration = Duration::from_millis(300);
-/// The silence after which a dialer gives up, unless it is told otherwise.
-pub const PATIENCE: Duration = Duration::from_millis(1800);
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, scale};
+
+pub(crate) const TICK: Duration = scale(CONNECTION_TIMEOUT, 1, 6);
 /// The silence after which either end breaks it.
 const QUIET_TICKS: u32 = 2;
 /// How long a sender may stop in the middle of a large frame, which ties up shared memory.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time};
 
 use crate::Client;

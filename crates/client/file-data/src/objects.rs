@@ -12,6 +12,7 @@ use shoal_erasure::{Failure, Servers};
 use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
+use shoal_proto::timeouts::READ_TIMEOUT;
 use shoal_rpc::{Backoff, Env};
 use shoal_session::Pass;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,10 +21,6 @@ use crate::cluster::Cluster;
 use crate::health::Health;
 use crate::place::Turn;
 
-/// How long a read waits for enough servers to come back. Giving up loses nothing.
-const READ_PATIENCE: Duration = Duration::from_secs(65);
-/// A write that gives up loses all since the last commit, so it outlasts any failover.
-const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
@@ -107,7 +104,7 @@ impl Objects {
         let (asked, mut backoff) = (Instant::now(), BACKOFF);
         let result = loop {
             match call().await {
-                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < READ_PATIENCE => {}
+                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < READ_TIMEOUT => {}
                 result => break result,
             }
             sleep(backoff.next(self.env())).await;

@@ -1,19 +1,17 @@
 //! The calls that a session has under way: their numbers, their slots, and when to repeat them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_proto::lock::Release;
 use shoal_proto::meta::{Body, Change, Query, Request};
 use shoal_proto::relay::Purpose;
+use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, HashMap, NodeId, RequestSeq, ShardId, Slot, Time, codec};
 use tokio::sync::oneshot;
 
 use crate::Outcome;
 
-/// Twice what a failover may take.
-pub const GIVE_UP: Duration = Duration::from_secs(120);
 /// The slots from here on are for commits alone. Or two sessions could fill theirs with changes
 /// that await each other's commits.
 const COMMITS_ONLY: Slot = Slot(Slot::COUNT - 32);
@@ -55,7 +53,7 @@ pub struct Call {
 
 impl Call {
     pub fn is_hopeless(&self, now: Time) -> bool {
-        self.may_give_up && now - self.first_sent >= GIVE_UP
+        self.may_give_up && now - self.first_sent >= CALL_TIMEOUT
     }
 }
 

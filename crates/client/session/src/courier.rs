@@ -9,7 +9,7 @@ use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{Purpose, ToRelay, Weather};
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::{LEASE, RETRY_PERIOD};
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 use tokio::sync::oneshot;
@@ -21,9 +21,6 @@ use crate::links::Links;
 use crate::routes::{self, Routes};
 use crate::transfers::Transfers;
 
-/// The wait for an answer before a repeat. It is long because relays repeat on evidence. This only
-/// catches what was lost unnoticed, and must not add to an overload.
-const SILENCE: Duration = Duration::from_secs(10);
 /// The pause after a first refusal, and how often it doubles.
 const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
 /// Leaves room in a frame for any envelope on the way.
@@ -297,7 +294,7 @@ impl<W: Wires> Courier<W> {
     fn send(&mut self, now: Time, seq: RequestSeq, server: NodeId) {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
-        call.due = now + SILENCE.mul_f64(self.skew);
+        call.due = now + RETRY_PERIOD.mul_f64(self.skew);
         let head = ToRelay::Request { shard: call.shard, seq, purpose: call.purpose };
         if !self.wires.send(server, head, &call.request) {
             self.refused(now, seq);

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use shoal_config::ServerKeys;
 use shoal_proto::SessionId;
 use shoal_proto::manager::{Answer, Application, Refusal, Reply, Request};
+use shoal_proto::timeouts::PROXY_TIMEOUT;
 use shoal_rpc::{Endpoint, Identity, Incoming};
 use tokio::sync::{mpsc, oneshot};
 
@@ -24,8 +25,6 @@ use crate::{Gossip, ManagerError, Uplink};
 const QUEUED: usize = 1 << 15;
 /// Small enough that a record with a batch from every deputy keeps no manager from its heartbeats.
 const BATCH: usize = 256;
-/// Time for an election. After it clients are sent on, in case only this deputy is cut off.
-const BATCH_PATIENCE: Duration = Duration::from_secs(3);
 /// Short, so that the sender has time to try another way.
 const DETOUR_PATIENCE: Duration = Duration::from_millis(500);
 /// The most bytes of a host's name that are kept.
@@ -134,7 +133,7 @@ impl Deputy {
     }
 
     async fn call(&self, request: Request) -> Option<Answer> {
-        self.uplink.call_within(BATCH_PATIENCE, &request).await.ok()
+        self.uplink.call_within(PROXY_TIMEOUT, &request).await.ok()
     }
 }
 

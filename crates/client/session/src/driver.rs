@@ -14,8 +14,9 @@ use shoal_proto::lock::Recall;
 use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use shoal_proto::{NodeId, SessionId, ShardId, Time};
-use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, PATIENCE, Target};
+use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -154,7 +155,7 @@ impl Shared {
             connection.receive().await?.try_for_each(|frame| self.take(server, frame))?;
             // Extra patience is for a storm. Kept for life, it would lengthen every later stall.
             if self.endpoint.env().now() >= settled {
-                connection.set_patience(PATIENCE);
+                connection.set_patience(CONNECTION_TIMEOUT);
             }
         }
     }

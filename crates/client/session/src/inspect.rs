@@ -6,17 +6,15 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use shoal_proto::manager::{self, Request, Status};
 use shoal_proto::meta::{Answer, Query, Report};
+use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, ShardId};
 use tokio::time::timeout;
 
 use crate::{ManagerError, Managers, Session};
 
 impl Managers {
-    /// Time enough for the managers to elect a leader.
-    pub const PATIENCE: Duration = Duration::from_secs(6);
-
     pub async fn status(&self) -> Result<Status, ManagerError> {
-        match self.call_within(Self::PATIENCE, &Request::Status).await? {
+        match self.call_within(INSPECTION_TIMEOUT, &Request::Status).await? {
             manager::Answer::Status(status) => Ok(*status),
             _ => Err(ManagerError::Unexpected),
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_proto::manager::{Answer, Refusal, Request};
-use shoal_proto::time::HEARTBEAT_PERIOD;
+use shoal_proto::timeouts::HEARTBEAT_PERIOD;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 

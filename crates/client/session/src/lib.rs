@@ -39,6 +39,7 @@ use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Recall, Release, Releases};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
+use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -46,7 +47,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
 
-use crate::calls::{Ask, Errand, GIVE_UP};
+use crate::calls::{Ask, Errand};
 use crate::courier::Courier;
 use crate::driver::Shared;
 use crate::transfers::{TransferId, Transfers};
@@ -319,7 +320,7 @@ impl Session {
             biased;
             () = self.ended() => Err(Refusal::Evicted),
             _ = lease.wait_for(|lease| lease.holds(self.env().now())) => Ok(()),
-            () = sleep(GIVE_UP) => Err(Errno::TimedOut.into()),
+            () = sleep(CALL_TIMEOUT) => Err(Errno::TimedOut.into()),
         }
     }
 

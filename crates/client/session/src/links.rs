@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use shoal_proto::{NodeId, Time};
-use shoal_rpc::PATIENCE;
 use smallvec::SmallVec;
 
 /// The pause before dialling after a loss, and how often it doubles while losses go on.
@@ -98,6 +98,6 @@ impl Links {
     /// When one relay after another falls silent they are more likely swamped than dead, and every
     /// move would swamp them further.
     pub fn patience(&self) -> Duration {
-        PATIENCE * self.silences.clamp(1, 4)
+        CONNECTION_TIMEOUT * self.silences.clamp(1, 4)
     }
 }

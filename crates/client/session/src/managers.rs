@@ -8,11 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::manager::{Answer, Refusal, Reply, Request};
 use shoal_proto::map::Role;
-use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, PATIENCE, Remote, Target};
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, FAILOVER_LIMIT};
+use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
-/// As long as a failover may take.
-pub const CALL_LIMIT: Duration = Duration::from_secs(60);
 /// For managers that are more likely swamped than dead. To hang up is to waste what they have done for us.
 pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
 /// How many deputies a client turns to, one after another.
@@ -51,7 +50,7 @@ impl Managers {
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, PATIENCE)
+        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, CONNECTION_TIMEOUT)
     }
 
     /// The same managers, for a caller who may be one of a crowd, and must not lose its place in line.
@@ -63,7 +62,13 @@ impl Managers {
     /// The managers by way of a few of these metadata servers, drawn by chance.
     pub(crate) fn by_deputies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
         fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut addresses);
-        Self::at(endpoint, addresses.into_iter().take(DEPUTIES), Role::Meta, Lane::Deputy, PATIENCE)
+        Self::at(
+            endpoint,
+            addresses.into_iter().take(DEPUTIES),
+            Role::Meta,
+            Lane::Deputy,
+            CONNECTION_TIMEOUT,
+        )
     }
 
     fn at(
@@ -80,7 +85,7 @@ impl Managers {
 
     /// Keeps trying for a minute, unless the answer is final or the configuration is at fault.
     pub async fn call(&self, request: &Request) -> Result<Answer, ManagerError> {
-        self.call_within(CALL_LIMIT, request).await
+        self.call_within(FAILOVER_LIMIT, request).await
     }
 
     pub async fn call_within(

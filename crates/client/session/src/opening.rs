@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::manager::{Answer, Application, Nonce, Refusal, Reply, Request};
 use shoal_proto::map::Role;
-use shoal_rpc::{Backoff, Endpoint, Lane, PATIENCE, Remote, Target};
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, FAILOVER_LIMIT};
+use shoal_rpc::{Backoff, Endpoint, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
-use crate::managers::{CALL_LIMIT, MOST_PATIENCE};
+use crate::managers::MOST_PATIENCE;
 use crate::{ManagerError, Managers};
 
 /// How long the same few deputies are tried.
@@ -28,7 +29,7 @@ pub async fn apply(
     let (mut obstacle, mut pauses) = (ManagerError::TimedOut, BETWEEN_ROUNDS);
     let mut managers = managers.to_vec();
     fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut managers);
-    let mut patience = PATIENCE;
+    let mut patience = CONNECTION_TIMEOUT;
     let rounds = async {
         loop {
             for manager in &managers {
@@ -47,7 +48,7 @@ pub async fn apply(
             sleep(pauses.next(endpoint.env())).await;
         }
     };
-    timeout(CALL_LIMIT, rounds).await.unwrap_or(Err(obstacle))
+    timeout(FAILOVER_LIMIT, rounds).await.unwrap_or(Err(obstacle))
 }
 
 async fn find_deputies(

@@ -1,22 +1,17 @@
 //! A server's heartbeats to the managers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
-use shoal_proto::manager::{
-    Answer, Heartbeat, Orders, Profile, REPORT_PERIOD, Report, Request, Seen, Space,
-};
+use shoal_proto::manager::{Answer, Heartbeat, Orders, Profile, Report, Request, Seen, Space};
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
+use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
 use shoal_rpc::{Endpoint, Listener};
 use tokio::time::sleep;
 
 use crate::{ManagerError, Prober, Uplink};
-
-/// How long one heartbeat is tried before a fresher one takes its place.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Each heartbeat tells the managers that the orders before it were acted on. So its owner must
 /// act on one's orders *before* it looks at its state for the next.
@@ -81,7 +76,7 @@ impl Reporter {
         let suspects = self.prober.suspects();
         let heartbeat = Heartbeat { id, profile, seen, space, suspects, report };
         let request = Request::Heartbeat(Box::new(heartbeat));
-        let error = match self.uplink.call_within(PATIENCE, &request).await {
+        let error = match self.uplink.call_within(REPORT_TIMEOUT, &request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_proto::NodeId;
-use shoal_rpc::PATIENCE;
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 
 /// No probe is late for taking less. A packet that is lost costs more: TCP waits 200 ms at least.
 const LEAST_DELAY: Duration = Duration::from_millis(150);
@@ -61,7 +61,7 @@ impl Suspicion {
         sorted.sort_unstable();
         // The lower quartile, since loss on this server's own side delays half of all probes.
         let usual = sorted.get(sorted.len() / 4).copied().unwrap_or_default();
-        let limit = (SLOW_FACTOR * usual).clamp(LEAST_DELAY, PATIENCE);
+        let limit = (SLOW_FACTOR * usual).clamp(LEAST_DELAY, CONNECTION_TIMEOUT);
 
         self.0.retain(|peer, _| delays.contains_key(peer));
         for (&peer, &delay) in delays {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_proto::Time;
 use shoal_proto::relay::ToRelay;
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use tokio::sync::oneshot;
 
 /// For how long after a sign of a crowd a transfer needs a pass.

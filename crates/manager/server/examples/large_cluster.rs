@@ -13,6 +13,7 @@ use shoal_proto::group::Incarnation;
 use shoal_proto::manager::*;
 use shoal_proto::map::Role;
 use shoal_proto::object::ObjectReport;
+use shoal_proto::timeouts::REPORT_PERIOD;
 use shoal_proto::{NameKey, NodeId, Term, Time, Timestamp, codec};
 use shoal_rpc::Identity;
 use shoal_state_machine::{Context, Machine, MemoryStore, Succession};

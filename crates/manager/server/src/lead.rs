@@ -12,7 +12,7 @@ use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
-use shoal_proto::time::DOWN_AFTER;
+use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 

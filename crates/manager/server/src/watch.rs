@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::time::{DOWN_AFTER, EVICTION_TIMEOUT, UNRELAYED_TIMEOUT};
+use shoal_proto::timeouts::{DOWN_AFTER, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT};
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
-/// The silence after which what a server holds is made again elsewhere. It outlasts a restart.
-pub const GONE_AFTER: Duration = Duration::from_secs(60);
 /// A gap this long between two looks means that the leader itself was away.
 const ABSENCE: Duration = Duration::from_secs(1);
 /// While its own last heartbeat is of this age, the leader is behind with everyone's: they come the

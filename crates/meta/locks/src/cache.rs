@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
-use shoal_proto::time::{LEASE_WITH_DRIFT, RECALL_PERIOD};
+use shoal_proto::timeouts::{LEASE_WITH_DRIFT, RESEND_PERIOD};
 use shoal_proto::{FileId, HashMap, NameHash, SessionId, Term, Time};
 use smallvec::SmallVec;
 
@@ -278,7 +278,7 @@ impl CacheLocks {
             return None;
         }
         if lease.recall_at <= now {
-            lease.recall_at = now + RECALL_PERIOD;
+            lease.recall_at = now + RESEND_PERIOD;
             let owed = lease.recalls.iter().map(|(&key, it)| Release { key, stamp: it.stamp });
             effects.recalls.push((session, owed.collect()));
         }

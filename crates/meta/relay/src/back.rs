@@ -1,10 +1,10 @@
 //! The way back from the shards on this server to the sessions that use them.
 
+use shoal_proto::timeouts::RELAY_HOLD;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 use smallvec::SmallVec;
 
-use crate::front::HOLD;
 use crate::pacer::Haste;
 
 /// How a request came.
@@ -22,7 +22,7 @@ pub struct Back {
     /// Copies of a request may come by two relays, and the one that came last need not be the one
     /// that the client still listens to.
     unanswered: HashMap<(SessionId, RequestSeq), (Origins, ShardId, Time)>,
-    /// For recalls. A session that has not been heard for [`HOLD`] is looked for at every relay.
+    /// For recalls. A session that has not been heard for [`RELAY_HOLD`] is looked for at every relay.
     latest: HashMap<SessionId, (NodeId, Time)>,
 }
 
@@ -67,7 +67,7 @@ impl Back {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.unanswered.retain(|_, (.., since)| now - *since < HOLD);
-        self.latest.retain(|_, (_, since)| now - *since < HOLD);
+        self.unanswered.retain(|_, (.., since)| now - *since < RELAY_HOLD);
+        self.latest.retain(|_, (_, since)| now - *since < RELAY_HOLD);
     }
 }

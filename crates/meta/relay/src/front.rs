@@ -3,11 +3,10 @@
 //! Holding them is what makes a failover cheap: the relay repeats them to the new leader in a few
 //! packets, and their clients need not even hear of it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use metrics::{Histogram, histogram};
 use shoal_proto::relay::Purpose;
+use shoal_proto::timeouts::RELAY_HOLD;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 
@@ -21,8 +20,6 @@ const COMMITS: usize = 1024;
 const SESSION_BYTES: usize = 64 << 20;
 const ALL_REQUESTS: usize = 1 << 18;
 const ALL_BYTES: usize = 512 << 20;
-/// A client that still wants an answer has repeated its request before this.
-pub const HOLD: Duration = Duration::from_secs(20);
 /// A request longer than this is *large*, and travels apart so that it holds up no create.
 const SMALL_BYTES: usize = 1024;
 /// A session with so many small requests under way is not held up by waiting for any one.
@@ -212,7 +209,8 @@ impl Front {
 
     /// Drops what nobody waits for any more.
     pub fn expire(&mut self, now: Time, is_connected: impl Fn(SessionId) -> bool) {
-        let unwanted = |session, held: &Held| now - held.since >= HOLD || !is_connected(session);
+        let unwanted =
+            |session, held: &Held| now - held.since >= RELAY_HOLD || !is_connected(session);
         for key in self.select(unwanted) {
             self.remove(key);
         }

@@ -1,12 +1,7 @@
 //! Who leads each shard, by the leaders' own word.
 
-use std::time::Duration;
-
+use shoal_proto::timeouts::ANNOUNCEMENT_LIFETIME;
 use shoal_proto::{HashMap, NodeId, ShardId, Term, Time};
-
-/// A claim that is not repeated for this long is in doubt, and gives way to any other, even of an
-/// earlier term. An election takes less than half of it.
-const CLAIM_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Leaders(HashMap<ShardId, Claim>);
@@ -23,7 +18,7 @@ impl Leaders {
     }
 
     pub fn is_heard(&self, now: Time, shard: ShardId) -> bool {
-        self.0.get(&shard).is_some_and(|claim| now - claim.heard < CLAIM_LASTS)
+        self.0.get(&shard).is_some_and(|claim| now - claim.heard < ANNOUNCEMENT_LIFETIME)
     }
 
     /// Returns whether the shard has a new leader. Whatever the last had not answered, it never will.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use shoal_proto::map::{ClusterMap, Fences, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay, Weather};
+use shoal_proto::timeouts::ANNOUNCEMENT_PERIOD;
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
@@ -23,8 +24,6 @@ use crate::touch::Touch;
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
-/// A change of leader is announced at once. Repeats only show that the leader is still there.
-const ANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(1);
 
 /// A connection to another metadata server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

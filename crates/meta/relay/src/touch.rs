@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::time::DOWN_AFTER;
+use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::{NodeId, Time};
 
 /// How long a sign of safety holds. It leaves the relays time to learn of each other's trouble.

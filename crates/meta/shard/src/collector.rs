@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::time::{EVICTION_TIMEOUT, READER_GRACE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, READER_GRACE};
 use shoal_proto::{FileId, HashMap, Time};
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ use shoal_proto::map::Fences;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, ToShard,
 };
-use shoal_proto::time::LEASE_WITH_DRIFT;
+use shoal_proto::timeouts::LEASE_WITH_DRIFT;
 use shoal_proto::{
     Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time, mark,
 };

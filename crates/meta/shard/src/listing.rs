@@ -9,6 +9,7 @@ use std::time::Duration;
 use shoal_namespace::{Summary, Ticket, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page};
+use shoal_proto::timeouts::PIN_LIFETIME;
 use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time, mark};
 use shoal_state_machine::Read;
 
@@ -17,8 +18,6 @@ use crate::leader::{Op, Turn};
 use crate::query::{Answering, CutState, Reader, Unanswered};
 use crate::waits::OpId;
 
-/// How long a pin outlives its last use.
-const PIN_LIFETIME: Duration = Duration::from_secs(60);
 /// Beyond this many pins, the least lately used goes.
 const MAX_PINS: usize = 8192;
 /// After a cut, changes have the directory for as long as the cut took, up to this.

@@ -4,11 +4,10 @@
 //! its claims and withholds the locks that it spoils. So the steps can still be taken when the
 //! commit comes, and no client has cached what they change.
 
-use std::time::Duration;
-
 use shoal_locks::Scope;
 use shoal_namespace::{Applied, Prepared, Probe, Record, Step, Ticket, TxnId};
 use shoal_proto::lock::LockKey;
+use shoal_proto::timeouts::OUTCOME_TIMEOUT;
 use shoal_proto::{ShardId, Time, Timestamp, mark};
 
 use crate::claims::Age;
@@ -17,9 +16,6 @@ use crate::holdings::Holdings;
 use crate::leader::{Blocked, Op, Turn};
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
-
-/// How long a vote goes without an outcome before we ask for it.
-const INQUIRE_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Part {
     age: Age,
@@ -129,7 +125,7 @@ impl Turn<'_, '_> {
             Stage::InDoubt { inquire_at } if inquire_at <= self.cx.now => {
                 mark!("a shard in doubt asked for the outcome");
                 self.send(txn.coordinator, Message::Inquire(txn));
-                let inquire_at = self.cx.now + INQUIRE_AFTER;
+                let inquire_at = self.cx.now + OUTCOME_TIMEOUT;
                 part.stage = Stage::InDoubt { inquire_at };
                 Err(self.block_until(id, inquire_at))
             }
@@ -181,7 +177,7 @@ impl Turn<'_, '_> {
                     }
                 }
                 self.send(txn.coordinator, Message::Vote(txn, Some(ticket)));
-                Err(self.doubt(id, part, ticket, self.cx.now + INQUIRE_AFTER))
+                Err(self.doubt(id, part, ticket, self.cx.now + OUTCOME_TIMEOUT))
             }
             (Stage::Preparing, _) => self.end_part(part, Some(Message::Vote(txn, None))),
             (Stage::Resolving { committed }, Applied::Noted) => {

@@ -1,15 +1,10 @@
 //! What shards say to each other. Whoever asks, asks again until it has its answer.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
 
 use crate::claims::Age;
 use crate::waits::OpId;
-
-/// How long a shard waits for another's answer before it asks again.
-pub const RESEND_AFTER: Duration = Duration::from_millis(250);
 
 /// A message between shards, which their hosts carry without looking into it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
 use shoal_mounts::Located;
 use shoal_proto::manager::{Request, Status};
+use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, FileId, NodeId, codec};
 use shoal_rpc::{Endpoint, Env};
 use shoal_session::Managers;
@@ -52,7 +53,7 @@ impl Reach {
             .context("this takes the servers' key, so run it as root on a server")?;
         let endpoint = Endpoint::server(Env::system(config.source), config.cluster, OPERATOR, keys);
         let managers = Managers::new(&endpoint, config.managers);
-        block_on(async { Ok(managers.call_within(Managers::PATIENCE, request).await.map(drop)?) })
+        block_on(async { Ok(managers.call_within(INSPECTION_TIMEOUT, request).await.map(drop)?) })
     }
 }
 

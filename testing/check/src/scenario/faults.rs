@@ -14,7 +14,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use shoal_local::Shape;
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 
 use self::plan::{Fault, Planner, ROLES, WITH_A_CLOCK};
 use crate::rig::company::{Cast, Company, Preload};

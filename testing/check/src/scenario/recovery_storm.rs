@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use shoal_bench::checkpoint;
 use shoal_bench::door::{Calls, Library};
 use shoal_local::{Node, Role, Shape};
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 
 use crate::clock::seconds;
 use crate::history::Excuse;

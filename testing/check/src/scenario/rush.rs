@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use shoal_bench::checkpoint::Report;
 use shoal_bench::crew::SESSIONS_AT_ONCE;
 use shoal_local::{Role, Shape};
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 
 use crate::clock::seconds;
 use crate::rig::disk::Disk;

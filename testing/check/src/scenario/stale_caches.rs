@@ -14,7 +14,7 @@ use nix::errno::Errno;
 use shoal_bench::door::{Door, Library, Mount};
 use shoal_bench::op::{Op, Seen};
 use shoal_local::{Node, Role, Shape};
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use tokio::runtime::Runtime;
 
 use crate::history::Excuse;

@@ -14,7 +14,7 @@ use shoal_bench::door::{Calls, Library, Mount, Opening};
 use shoal_bench::op::Op;
 use shoal_bench::servers::Census;
 use shoal_local::Shape;
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 

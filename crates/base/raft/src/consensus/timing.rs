@@ -1,33 +1,36 @@
-//! The periods of a Raft group.
+//! The periods of a Raft group. Those on which its safety and its failovers rest follow from the
+//! election timeout.
 
 use std::ops::Range;
 use std::time::Duration;
+
+use shoal_proto::timeouts::{ELECTION_TIMEOUT, LONGEST_ELECTION_TIMEOUT, fit, scale};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-pub const HEARTBEAT: Duration = millis(100);
+pub const HEARTBEAT: Duration = scale(ELECTION_TIMEOUT, 1, 10);
 /// A replica that has sent no heartbeat or echo for this long has its last one repeated.
-pub const LATE: Duration = millis(200);
+pub const LATE: Duration = scale(HEARTBEAT, 2, 1);
 /// But after this long its thread is taken to be stuck, and not starved.
 pub const STUCK: Duration = millis(10_000);
 /// How long a leader counts on an echo, from the *sending* of its heartbeat.
-pub const LEASE: Duration = millis(800);
+pub const LEASE: Duration = scale(ELECTION_TIMEOUT, 8, 10);
 /// How long a follower elects nobody, from hearing its leader. It outlasts [`LEASE`] even if one
 /// clock is 5% slow and the other 5% fast.
-pub const PROMISE: Duration = millis(900);
+pub const PROMISE: Duration = scale(ELECTION_TIMEOUT, 9, 10);
 /// The silence after which a follower stands for election.
-pub const ELECTION: Range<Duration> = millis(1000)..millis(1500);
+pub const ELECTION: Range<Duration> = ELECTION_TIMEOUT..LONGEST_ELECTION_TIMEOUT;
 /// How long the others have to elect one of their own, before a member that is stood down may win.
-pub const LAST_RESORT: Duration = ELECTION.end.saturating_mul(2);
+pub const LAST_RESORT: Duration = scale(ELECTION.end, 2, 1);
 /// How soon a pre-vote is repeated. It disturbs nobody, so it can be soon.
-pub const CANVASS: Range<Duration> = millis(100)..millis(200);
+pub const CANVASS: Range<Duration> = HEARTBEAT..scale(HEARTBEAT, 2, 1);
 /// How long a leader goes on without a majority. Its heartbeats may still be arriving, and keeping
 /// the others from electing one that can hear them.
-pub const ABDICATION: Duration = millis(2000);
+pub const ABDICATION: Duration = scale(ELECTION_TIMEOUT, 2, 1);
 /// How long a successor has to take over.
-pub const HANDOVER: Duration = millis(1000);
+pub const HANDOVER: Duration = ELECTION_TIMEOUT;
 /// How long the preferred leader must have kept up before it is handed the group.
 pub const PROBATION: Duration = millis(3000);
 /// A follower is caught up while it has applied what was committed one to two of these ago.
@@ -35,7 +38,7 @@ pub const ALLOWED_LAG: Duration = millis(500);
 /// For this long from the start of a burst, a follower syncs its entries and applies none.
 pub const YIELD: Duration = millis(6000);
 /// But after this much silence from its leader it applies them, to be ready for the election.
-pub const UNEASE: Duration = millis(300);
+pub const UNEASE: Duration = scale(HEARTBEAT, 3, 1);
 /// How often a replica in doubt asks the others.
 pub const QUESTION: Duration = millis(200);
 /// How often the table is checkpointed and the log compacted.
@@ -54,6 +57,10 @@ pub const CATCH_UP: Duration = millis(60_000);
 pub const LEADER_TURN: Duration = millis(10);
 
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
+// Nobody stands for election while it has promised not to, nor for one late heartbeat.
+const _: () = assert!(fit(&[PROMISE], ELECTION.start) && fit(&[LATE, HEARTBEAT], LEASE));
+// A follower has applied its backlog before it can be elected, and a leader outlasts a vain election.
+const _: () = assert!(fit(&[UNEASE], ELECTION.start) && fit(&[ELECTION.end], ABDICATION));
 
 pub fn draw(rng: &mut fastrand::Rng, range: Range<Duration>) -> Duration {
     Duration::from_micros(rng.u64(range.start.as_micros() as u64..range.end.as_micros() as u64))

@@ -1,5 +1,6 @@
 //! What honest peers can count on.
 
+use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -70,7 +71,7 @@ async fn a_server_that_falls_silent_during_a_call_is_noticed_and_dialled_again()
     world.net.cut(ip(SERVER), None);
     let cut = Instant::now();
     assert_eq!(call.await.unwrap().unwrap_err().to_string(), "the peer has fallen silent");
-    assert!(cut.elapsed() <= PATIENCE);
+    assert!(cut.elapsed() <= CONNECTION_TIMEOUT);
     assert_eq!(ping(&remote).await.unwrap_err().to_string(), "it does not answer");
 
     world.net.heal();
@@ -86,13 +87,13 @@ async fn a_link_knows_when_it_is_down_and_mends_itself() {
     assert_eq!(arrivals.recv().await, Some(1));
 
     world.net.cut(ip(SERVER), None);
-    sleep(2 * PATIENCE).await;
+    sleep(2 * CONNECTION_TIMEOUT).await;
     assert!(!link.is_up());
     assert!((0..1000).any(|_| link.send(&2_u32, Bytes::new()) == Err(Unsent::Full)));
-    sleep(2 * PATIENCE).await;
+    sleep(2 * CONNECTION_TIMEOUT).await;
 
     world.net.heal();
-    sleep(PATIENCE).await;
+    sleep(CONNECTION_TIMEOUT).await;
     link.send(&3_u32, Bytes::new()).unwrap();
     assert_eq!(arrivals.recv().await, Some(3));
 }
@@ -127,7 +128,7 @@ async fn written_by_an_outsider(lane: Lane) -> u64 {
     let (_server, mut arrivals) = world.collect_numbers(lane);
     let outbox = Outbox::new(64 << 20);
     let (dialer, server) = (world.server(2), target(SERVER));
-    let mut near = dialer.dial(&server, lane, &outbox, PATIENCE).await.unwrap();
+    let mut near = dialer.dial(&server, lane, &outbox, CONNECTION_TIMEOUT).await.unwrap();
     outbox.set_expecting(true);
     tokio::spawn(async move { while near.receive().await.is_ok() {} });
     sleep(Duration::from_millis(1)).await;

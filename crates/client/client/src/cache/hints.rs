@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use shoal_proto::meta::{Answer, Found, Page, Refusal};
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Attr, FileId, HashMap, Kind, Stripes, Time};
 
 use super::Topic;

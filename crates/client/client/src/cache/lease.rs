@@ -6,14 +6,12 @@ use hashlink::LinkedHashMap;
 use shoal_proto::Time;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::{LEASE, RENEWAL_MARGIN};
 
 use super::fact::Fact;
 
 /// A lease is worth keeping up for this long after a path led through its shard.
 const WORTH_KEEPING: Duration = Duration::from_secs(2);
-/// Its upkeep is due when this much of it is left: time for the next round, and for the answer.
-const UPKEEP_MARGIN: Duration = Duration::from_millis(450);
 
 /// A lock, and what it vouches for.
 pub struct Held {
@@ -53,7 +51,7 @@ impl Lease {
 
     /// Whether to send its upkeep now. One at a time, so that a slow shard gets fewer.
     pub fn begin_upkeep(&mut self, now: Time) -> bool {
-        let is_due = self.is_worth_keeping(now) && self.end <= now + UPKEEP_MARGIN;
+        let is_due = self.is_worth_keeping(now) && self.end <= now + RENEWAL_MARGIN;
         is_due && !std::mem::replace(&mut self.is_upkeep_under_way, true)
     }
 

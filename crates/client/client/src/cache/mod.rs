@@ -10,10 +10,9 @@ mod lease;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
+use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
 
 use fact::Fact;
@@ -26,7 +25,6 @@ const FEWEST_LOCKS: usize = 256;
 /// A session whose paths lead through so many shards keeps their leases up, in rounds this far
 /// apart. Each that lapsed would cost a path one more round trip, and both ends a packet.
 const MANY_SHARDS: usize = 8;
-const UPKEEP_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Cache {
     pub hints: Hints,
@@ -80,7 +78,7 @@ impl Cache {
         if now < self.next_upkeep {
             return Vec::new();
         }
-        self.next_upkeep = now + UPKEEP_PERIOD;
+        self.next_upkeep = now + RENEWAL_PERIOD;
         if self.leases.values().filter(|lease| lease.is_worth_keeping(now)).count() < MANY_SHARDS {
             return Vec::new();
         }

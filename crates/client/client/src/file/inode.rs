@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData};
 use shoal_proto::lock::{Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
-use shoal_proto::time::RECALL_PERIOD;
+use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -247,7 +247,7 @@ impl OpenInode {
         let tenure = tenure.clone();
         tenure.runtime.clone().spawn(async move {
             // A grant whose reply was lost does not come, and its request may be waiting for us.
-            let _ = timeout(RECALL_PERIOD, self.await_grant(recall.stamp)).await;
+            let _ = timeout(RESEND_PERIOD, self.await_grant(recall.stamp)).await;
             let releases = self.give_way(&tenure, recall).await;
             tenure.session.release(shard, releases);
         });

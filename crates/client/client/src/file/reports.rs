@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_proto::meta::{PAGE_ITEMS, Query};
-use shoal_proto::time::OPEN_REPORT_PERIOD;
+use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
 use shoal_proto::{Caller, FileId, ShardId};
 use tokio::time::{Instant, sleep_until, timeout};
 

@@ -12,10 +12,11 @@ use shoal_erasure::Failure;
 use shoal_proto::data::{BLOCK_BYTES, Object};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
+use shoal_proto::timeouts::READ_TIMEOUT;
 use shoal_proto::{Capability, Errno};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, Effort, GLANCE, Objects, READ_PATIENCE};
+use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::Condition;
 
 /// The same blocks of some neighbouring data fragments. Whatever their number, any `needed`
@@ -79,7 +80,7 @@ impl Objects {
             drop(pass);
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            let is_too_late = effort.spent() > READ_PATIENCE || self.cluster.has_ended();
+            let is_too_late = effort.spent() > READ_TIMEOUT || self.cluster.has_ended();
             if pieces.is_some() || hope < row.needed() || is_too_late {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {

@@ -11,10 +11,11 @@ use shoal_erasure::Failure;
 use shoal_proto::data::{Layout, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
+use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Capability, Errno, NodeId};
 use tokio::time::{Instant, timeout};
 
-use super::{BACKOFF, Effort, GLANCE, Objects, WRITE_PATIENCE};
+use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::Condition;
 use crate::place::{self, Plan, Unplaceable, Wish};
 
@@ -65,7 +66,7 @@ impl Objects {
             if self.cluster.has_ended() {
                 return Err(Errno::Io);
             }
-            if effort.spent() > WRITE_PATIENCE {
+            if effort.spent() > CALL_TIMEOUT {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }

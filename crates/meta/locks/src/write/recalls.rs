@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::time::{RECALL_PERIOD, WRITER_DEADLINE};
+use shoal_proto::timeouts::{RESEND_PERIOD, WRITER_DEADLINE};
 use shoal_proto::{FileId, SessionId, Time};
 
 /// A holder is silent once it has said nothing in so many periods.
-const SILENT_AFTER: u32 = (WRITER_DEADLINE.as_millis() / RECALL_PERIOD.as_millis()) as u32;
+const SILENT_AFTER: u32 = (WRITER_DEADLINE.as_millis() / RESEND_PERIOD.as_millis()) as u32;
 
 #[derive(Default)]
 pub struct Recalls {
@@ -31,7 +31,7 @@ impl Recalls {
     /// out a holder's lease would go on to wait a whole deadline.
     pub fn add(&mut self, now: Time, session: SessionId, file: Option<FileId>) {
         let debtor = self.debtors.entry(session).or_insert_with(|| {
-            let due = now + RECALL_PERIOD;
+            let due = now + RESEND_PERIOD;
             self.schedule.push_back((due, session));
             Debtor { files: BTreeSet::new(), due, quiet: Some(0) }
         });
@@ -71,7 +71,7 @@ impl Recalls {
                 self.debtors.remove(&session);
                 continue;
             }
-            debtor.due = now + RECALL_PERIOD;
+            debtor.due = now + RESEND_PERIOD;
             self.schedule.push_back((debtor.due, session));
             if !debtor.files.is_empty() {
                 return Some((session, self.files(session).take(PAGE_ITEMS).collect()));

@@ -15,12 +15,11 @@ use shoal_proto::lock::{
 use shoal_proto::meta::{
     Answer, Body, Change, Commit, CommitMode, FromShard, NewNode, Query, Refusal, XattrMode,
 };
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_proto::{
     Caller, CapabilityKey, Errno, FileId, Kind, Name, NodeId, Rights, ShardId, Slot, Term,
 };
 use shoal_relay::{Haste, Inbound, Outbound};
-use shoal_rpc::PATIENCE;
 use shoal_session::{Outcome, Session};
 use tokio::time::{Instant, sleep};
 use world::{CLIENTS, Delivery, SERVERS, World, ip};
@@ -158,7 +157,7 @@ async fn a_client_whose_relay_dies_silently_repeats_through_another() {
 
     assert_eq!(world.answer_next().await.request(), first.request());
     assert_eq!(call.await.result, Ok(Answer::Done));
-    assert!(died.elapsed() <= PATIENCE + 2 * MOMENT, "{:?}", died.elapsed());
+    assert!(died.elapsed() <= CONNECTION_TIMEOUT + 2 * MOMENT, "{:?}", died.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,7 +165,7 @@ async fn a_client_that_once_met_silence_everywhere_is_later_as_quick_as_any() {
     let (mut world, session) = start().await;
     world.net.cut(ip(CLIENTS), None);
     let call = change(&session, SHARD);
-    sleep(5 * PATIENCE).await;
+    sleep(5 * CONNECTION_TIMEOUT).await;
     world.net.heal();
     world.answer_next().await;
     call.await;
@@ -176,7 +175,7 @@ async fn a_client_that_once_met_silence_everywhere_is_later_as_quick_as_any() {
     world.net.cut(ip(0), Some(ip(CLIENTS)));
     let (died, _call) = (Instant::now(), change(&session, SHARD));
     world.answer_next().await;
-    assert!(died.elapsed() <= PATIENCE + Duration::from_secs(1), "{:?}", died.elapsed());
+    assert!(died.elapsed() <= CONNECTION_TIMEOUT + Duration::from_secs(1), "{:?}", died.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -213,7 +212,7 @@ async fn a_reply_lost_between_servers_is_asked_for_again_when_the_link_is_back()
     let first = world.next().await;
     world.net.cut(ip(0), Some(ip(1)));
     world.reply(&first, Ok(Answer::Done));
-    sleep(PATIENCE + MOMENT).await;
+    sleep(CONNECTION_TIMEOUT + MOMENT).await;
     world.net.heal();
     let healed = Instant::now();
 

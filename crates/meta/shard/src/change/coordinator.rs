@@ -8,17 +8,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_namespace::{Decision, Outcome, Record, Step, Ticket, TxnId};
+use shoal_proto::timeouts::{RESEND_PERIOD, VOTE_TIMEOUT};
 use shoal_proto::{ShardId, Time, mark};
 
 use super::{ChangeOp, Stage};
 use crate::claims::Age;
 use crate::leader::{Blocked, Op, Turn};
-use crate::peer::{Message, RESEND_AFTER};
+use crate::peer::Message;
 use crate::waits::OpId;
 
-/// How long a first attempt waits for votes, with other shards' names in doubt meanwhile. It
-/// outlasts a silent lock holder. Later attempts wait longer, in case the shards are only slow.
-const VOTING_TIME: Duration = Duration::from_millis(1500);
 /// After a shard has failed to vote, how long the others are left in peace.
 const PAUSE_AFTER_SILENCE: Duration = Duration::from_millis(500);
 /// How often decisions that all have acknowledged are dropped from the store.
@@ -46,7 +44,7 @@ impl Ballot {
         awaited: BTreeMap<ShardId, Vec<Step>>,
         outcome: Outcome,
     ) -> Self {
-        let closes = now + VOTING_TIME * (1 + attempts.min(3));
+        let closes = now + VOTE_TIMEOUT * (1 + attempts.min(3));
         Self {
             age,
             here,
@@ -55,7 +53,7 @@ impl Ballot {
             votes: Vec::new(),
             is_lost: false,
             resend_at: now,
-            overdue: now + RESEND_AFTER,
+            overdue: now + RESEND_PERIOD,
             closes,
         }
     }
@@ -107,7 +105,7 @@ impl Turn<'_, '_> {
             return Err(self.retry(id, op, pause));
         }
         if ballot.resend_at <= now {
-            ballot.resend_at = now + RESEND_AFTER;
+            ballot.resend_at = now + RESEND_PERIOD;
             self.leader.waits.wake_at(id, ballot.resend_at);
             for (shard, steps) in &ballot.awaited {
                 self.send(*shard, Message::Prepare(ballot.age, steps.clone()));
@@ -157,7 +155,7 @@ impl Turn<'_, '_> {
         for &(shard, ticket) in &votes {
             self.send(shard, Message::Outcome(txn, Some(ticket)));
         }
-        self.leader.deliveries.pending.insert(txn, (self.cx.now + RESEND_AFTER, votes));
+        self.leader.deliveries.pending.insert(txn, (self.cx.now + RESEND_PERIOD, votes));
     }
 
     pub fn redeliver(&mut self) {

@@ -25,6 +25,7 @@ use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
 use shoal_proto::data::Extent;
 use shoal_proto::meta::{Change, Refusal};
+use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
 
@@ -32,12 +33,9 @@ use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Op, Turn};
-use crate::peer::{Message, RESEND_AFTER};
+use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
-/// A request that has made no headway for this long is dropped. Its client sends it again if it
-/// still cares.
-const LIFETIME: Duration = Duration::from_secs(90);
 /// The pause after a failed attempt doubles from the first of these to the second.
 const BACK_OFF_MICROS: (u64, u64) = (1_000, 128_000);
 
@@ -179,7 +177,7 @@ impl Turn<'_, '_> {
         if let Some(past) = request.and_then(|id| self.namespace.recall(self.cx.store, id)) {
             return self.on_change_applied(id, op, past);
         }
-        if request.is_some() && self.cx.now >= op.began + LIFETIME {
+        if request.is_some() && self.cx.now >= op.began + CHANGE_LIFETIME {
             return self.on_change_applied(id, op, Applied::Superseded);
         }
         let bulk_bytes = op.task.bulk_bytes();
@@ -275,7 +273,7 @@ impl Turn<'_, '_> {
         }
         let inquiry = op.inquiry.get_or_insert_default();
         if inquiry.resend_at <= self.cx.now {
-            inquiry.resend_at = self.cx.now + RESEND_AFTER;
+            inquiry.resend_at = self.cx.now + RESEND_PERIOD;
             inquiry.asked.clear();
             self.leader.waits.wake_at(id, inquiry.resend_at);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_proto::data::*;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::*;
-use shoal_proto::time::READER_GRACE;
+use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::*;
 use shoal_shard::Input;
 

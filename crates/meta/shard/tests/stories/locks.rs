@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_proto::meta::*;
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::*;
 
 use crate::world::*;

@@ -237,7 +237,7 @@ fn a_crowd_that_renames_onto_one_name_takes_turns() {
     let dir = world.split_dir(ROOT, "run");
     let names = Vec::from_iter((0..RANKS).map(|rank| format!("r{rank}")));
     names.iter().for_each(|name| drop(world.make(dir, name, Kind::File)));
-    world.pass(2 * time::LEASE);
+    world.pass(2 * timeouts::LEASE);
 
     world.peer_messages = 0;
     let calls =
@@ -258,14 +258,14 @@ fn a_rename_that_waits_for_a_dead_shard_holds_up_nobody_in_its_line() {
     world.make(doomed, "stuck", Kind::File);
     world.change(rename(doomed, "stuck", from, "stuck")).unwrap();
     ["a", "b"].iter().for_each(|free| drop(world.make(from, free, Kind::File)));
-    world.pass(2 * time::LEASE);
+    world.pass(2 * timeouts::LEASE);
 
     // The first loses for want of its inode's shard. One of the others then loses to its fellow.
     world.deaf = Some(doomed.shard());
     let stuck = world.begin(rename(from, "stuck", to, "last"));
-    world.pass(time::LEASE * 5 / 2);
+    world.pass(timeouts::LEASE * 5 / 2);
     let free = ["a", "b"].map(|free| world.begin(rename(from, free, to, "last")));
-    world.pass(20 * time::LEASE);
+    world.pass(20 * timeouts::LEASE);
     assert!(free.iter().all(|free| world.poll(free).unwrap().result == Ok(Answer::Done)));
     assert!(world.poll(&stuck).is_none());
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shoal_proto::data::{Extent, Source};
 use shoal_proto::lock::{Generation, LockKey, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::*;
-use shoal_proto::time::{EVICTION_TIMEOUT, LEASE, WRITER_DEADLINE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE, WRITER_DEADLINE};
 use shoal_proto::*;
 
 use crate::world::*;

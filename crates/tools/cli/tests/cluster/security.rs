@@ -13,9 +13,9 @@ use shoal_config::{ClientConfig, NodeConfig};
 use shoal_fuzz::{Inventor, noise};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Change, Intent, Query, Refusal, SetAttr};
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, INSPECTION_TIMEOUT};
 use shoal_proto::{Caller, Errno, FileId, Name, Rights, manager, object};
-use shoal_rpc::{Closed, Endpoint, Lane, Outbox, PATIENCE, Remote, Target};
-use shoal_session::Managers;
+use shoal_rpc::{Closed, Endpoint, Lane, Outbox, Remote, Target};
 use shoal_testkit::{TestCluster, cluster, run};
 
 use crate::library::{read, root, write_new};
@@ -66,7 +66,7 @@ async fn garbage_idle_connections_and_malformed_frames_do_not_stop_service() {
         let (target, outbox) = (Target::any(&node.address), Outbox::new(1));
         outbox.send(&[0xff_u8; 12], &Bytes::new()).unwrap();
         let mut connection =
-            session.endpoint().dial(&target, lane, &outbox, 10 * PATIENCE).await.unwrap();
+            session.endpoint().dial(&target, lane, &outbox, 10 * CONNECTION_TIMEOUT).await.unwrap();
         let closed = loop {
             if let Err(closed) = connection.receive().await {
                 break closed;
@@ -119,7 +119,7 @@ async fn no_request_that_a_client_can_make_up_harms_a_server() {
             )
         {
             let _ = session.managers().call(&request).await;
-            let _ = session.ask_deputy(Managers::PATIENCE, &request).await;
+            let _ = session.ask_deputy(INSPECTION_TIMEOUT, &request).await;
         }
     };
     stream::iter(0..30_000).for_each_concurrent(32, attack).await;
@@ -136,7 +136,7 @@ async fn a_client_has_no_say_over_servers_or_other_sessions() {
 
     for request in [manager::Request::EndSession(victim.session().id()), drain] {
         let directly = attacker.managers().call(&request).await;
-        for refusal in [directly, attacker.ask_deputy(Managers::PATIENCE, &request).await] {
+        for refusal in [directly, attacker.ask_deputy(INSPECTION_TIMEOUT, &request).await] {
             assert_eq!(refusal.unwrap_err().to_string(), manager::Refusal::Denied.to_string());
         }
     }
@@ -222,7 +222,7 @@ async fn keys_are_rotated_and_revoked_under_a_client_with_an_open_file() {
     for node in cluster.local().nodes() {
         let (target, outbox) = (Target::any(node.address.to_string()), Outbox::new(1));
         let is_shut_out = async || {
-            let dialled = stolen.dial(&target, Lane::Manager, &outbox, PATIENCE).await;
+            let dialled = stolen.dial(&target, Lane::Manager, &outbox, CONNECTION_TIMEOUT).await;
             dialled.is_err_and(|error| error.to_string().contains("revoked"))
         };
         while !is_shut_out().await {

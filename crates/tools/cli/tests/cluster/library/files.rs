@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::SetAttr;
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, LEASE};
 use shoal_proto::{Errno, manager};
 use shoal_testkit::{Role, cluster};
 use tokio::time::sleep;

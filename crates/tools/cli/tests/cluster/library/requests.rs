@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use shoal_proto::meta::{RenameMode, SetAttr};
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{Role, cluster};
 
 use super::*;

@@ -5,7 +5,7 @@ use std::time::Instant;
 use shoal_proto::Rights;
 use shoal_proto::data::{Extent, Source};
 use shoal_proto::meta::{Answer, Query, SetAttr};
-use shoal_proto::time::{EVICTION_TIMEOUT, READER_GRACE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, READER_GRACE};
 use shoal_testkit::cluster;
 
 use super::*;

@@ -3,7 +3,7 @@
 use std::process::Child;
 
 use shoal_config::NodeConfig;
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_testkit::{Role, cluster, eventually, run};
 
 use super::*;

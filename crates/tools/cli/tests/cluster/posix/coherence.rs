@@ -267,7 +267,7 @@ fn an_open_file_outlives_its_unlink_on_another_mount_under_no_name() {
     assert_eq!(fs::read_dir(cluster.mount(1)).unwrap().count(), 0);
     assert_eq!(file.metadata().unwrap().nlink(), 0);
     // Longer than the collector would leave the data of a file that nobody has open.
-    thread::sleep(shoal_proto::time::READER_GRACE + std::time::Duration::from_secs(15));
+    thread::sleep(shoal_proto::timeouts::READER_GRACE + std::time::Duration::from_secs(15));
 
     file.write_all_at(b"more", bytes.len() as u64).unwrap();
     file.sync_all().unwrap();

@@ -12,7 +12,7 @@ use libc::{F_RDLCK, F_UNLCK, F_WRLCK};
 use nix::errno::Errno;
 use nix::fcntl::FcntlArg::{F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_SETLK};
 use nix::fcntl::fcntl;
-use shoal_proto::time::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_testkit::{Role, TestCluster, cluster, eventually};
 
 use super::{errno, on_both, with_own_descriptors};

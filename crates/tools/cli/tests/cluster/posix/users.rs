@@ -23,7 +23,7 @@ use rustix::thread::{Gid, Uid};
 use serde::de::DeserializeOwned;
 use shoal_bypass::message::{Greeting, Reply, Request, XATTR};
 use shoal_proto::codec;
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::{errno, on_both, remount};

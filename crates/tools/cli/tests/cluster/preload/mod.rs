@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use shoal_config::ClientConfig;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Intent, Query};
-use shoal_proto::time::LEASE;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Name};
 use shoal_session::Session;
 use shoal_testkit::{TestCluster, cluster, eventually, run};

@@ -1,0 +1,161 @@
+//! How long nodes wait for each other: ten roots, what follows from them, and the relations that
+//! must hold, which the compiler checks. `docs/design/timing.md` puts them on one line of time.
+//!
+//! A period that only paces a node's own work, such as a sweep, is kept beside that work. Nothing
+//! on another node depends on it.
+
+use std::time::Duration;
+
+/// `span` times `numerator / denominator`, to the millisecond.
+pub const fn scale(span: Duration, numerator: u64, denominator: u64) -> Duration {
+    Duration::from_millis(span.as_millis() as u64 * numerator / denominator)
+}
+
+/// Whether these, one after another, take less than `limit`.
+pub const fn fit(spans: &[Duration], limit: Duration) -> bool {
+    match spans {
+        [] => !limit.is_zero(),
+        [first, rest @ ..] => fit(rest, limit.saturating_sub(*first)),
+    }
+}
+
+// The roots.
+
+/// The longest that a failover may stall a call. It is promised.
+pub const FAILOVER_LIMIT: Duration = Duration::from_secs(60);
+/// The longest that a stuck client may hold up names and readers. It is promised.
+pub const STUCK_CLIENT_LIMIT: Duration = Duration::from_secs(2);
+/// How long a client may trust its cache locks on a shard, from the *sending* of the request whose
+/// reply renewed them.
+pub const LEASE: Duration = Duration::from_secs(1);
+/// The least silence after which a Raft follower stands for election.
+pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The silence after which a dialer gives up a connection on which it expects something.
+pub const CONNECTION_TIMEOUT: Duration = Duration::from_millis(1800);
+/// How long a shard waits for a client's or another shard's answer before it asks again.
+pub const RESEND_PERIOD: Duration = Duration::from_millis(250);
+/// The silence after which the managers mark a server down.
+pub const DOWN_AFTER: Duration = Duration::from_secs(3);
+/// The silence after which what a server holds is made again elsewhere. It outlasts a restart.
+pub const GONE_AFTER: Duration = Duration::from_secs(60);
+/// The silence after which a session is evicted.
+pub const EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a handshake may take. A dialer may be one of thousands that all connect at once.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+
+// Locks.
+
+/// How long a server takes a lease to last.
+pub const LEASE_WITH_DRIFT: Duration = scale(LEASE, 11, 10);
+/// How often a client looks for leases to renew ahead of time.
+pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 5);
+/// It renews one when this much is left.
+pub const RENEWAL_MARGIN: Duration = scale(LEASE, 45, 100);
+/// How long a client that only reads waits for a writer that says nothing.
+pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
+
+// Clocks drift by up to 5% each.
+const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));
+// A renewal that only just missed a round is still sent, and answered, in time.
+const _: () = assert!(fit(&[RENEWAL_PERIOD, RENEWAL_PERIOD], RENEWAL_MARGIN));
+// A stuck client is waited out in time, though its silence is noticed only at the next resend.
+const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
+const _: () = assert!(fit(&[WRITER_DEADLINE, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
+// A holder that has lost its lease to a pause still has time to speak before it is passed over.
+const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], WRITER_DEADLINE));
+
+// Two-phase commit.
+
+/// How long a first attempt waits for votes, with other shards' names in doubt meanwhile. Later
+/// attempts wait longer, in case the shards are only slow.
+pub const VOTE_TIMEOUT: Duration = scale(LEASE, 3, 2);
+/// How long a vote goes without an outcome before its shard asks for it.
+pub const OUTCOME_TIMEOUT: Duration = scale(RESEND_PERIOD, 2, 1);
+
+// A participant may have to wait out a silent holder, after a prepare that was lost once.
+const _: () = assert!(fit(&[RESEND_PERIOD, LEASE_WITH_DRIFT], VOTE_TIMEOUT));
+
+// Leaders.
+
+/// The most silence after which a follower stands for election.
+pub const LONGEST_ELECTION_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 3, 2);
+/// A change of leader is announced to the relays at once. Repeats show that it is still there.
+pub const ANNOUNCEMENT_PERIOD: Duration = ELECTION_TIMEOUT;
+/// An announcement that is not repeated for this long gives way to any other, even of an earlier term.
+pub const ANNOUNCEMENT_LIFETIME: Duration = scale(ELECTION_TIMEOUT, 4, 1);
+/// How long a metadata server waits for the managers on its clients' behalf. After it they are sent
+/// on, in case only this server is cut off.
+pub const PROXY_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 3, 1);
+/// How long an operator's command waits for the managers.
+pub const INSPECTION_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 6, 1);
+
+// An ordinary election strands no client, and fails no caller of the managers.
+const _: () = assert!(fit(&[ANNOUNCEMENT_PERIOD, LONGEST_ELECTION_TIMEOUT], ANNOUNCEMENT_LIFETIME));
+const _: () = assert!(fit(&[LONGEST_ELECTION_TIMEOUT], PROXY_TIMEOUT));
+const _: () = assert!(fit(&[CONNECTION_TIMEOUT, LONGEST_ELECTION_TIMEOUT], INSPECTION_TIMEOUT));
+
+// Servers.
+
+/// How often a server sends the managers its heartbeat.
+pub const REPORT_PERIOD: Duration = scale(DOWN_AFTER, 1, 12);
+/// How long one heartbeat is tried before a fresher one takes its place.
+pub const REPORT_TIMEOUT: Duration = scale(DOWN_AFTER, 2, 3);
+/// How often an idle link between servers is tried, so that it is mended before it is needed.
+pub const LINK_PROBE_PERIOD: Duration = scale(CONNECTION_TIMEOUT, 5, 6);
+
+// A server whose manager dies in silence finds that out, and tries another, before it is marked down.
+const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));
+const _: () = assert!(fit(&[REPORT_PERIOD, REPORT_TIMEOUT, REPORT_PERIOD], DOWN_AFTER));
+const _: () = assert!(fit(&[DOWN_AFTER, HANDSHAKE_TIMEOUT], GONE_AFTER));
+
+// Sessions.
+
+/// How often a client shows that its session lives.
+pub const HEARTBEAT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 6);
+/// How long a client may count on not having been evicted, from a heartbeat that was vouched for.
+pub const SESSION_LEASE: Duration = scale(EVICTION_TIMEOUT, 2, 3);
+/// How long a session lives on the heartbeats that it sends to the managers itself. One that reaches
+/// no metadata server can neither use its locks nor give them back.
+pub const UNRELAYED_TIMEOUT: Duration = scale(EVICTION_TIMEOUT, 2, 1);
+/// How often a client reports the files that it has held open for this long.
+pub const OPEN_REPORT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 3);
+/// How long unlinked or overwritten data outlives the last sign of a reader. Shards also reclaim
+/// nothing while an eviction may be overdue.
+pub const READER_GRACE: Duration = scale(EVICTION_TIMEOUT, 3, 2);
+
+// A relay may vouch for a heartbeat and then fail to pass it on, so the managers may count from the
+// one before. What is left is for clocks, and for changes on their way.
+const _: () = assert!(fit(&[HEARTBEAT_PERIOD, scale(SESSION_LEASE, 11, 10)], EVICTION_TIMEOUT));
+// A client whose relay dies in silence finds another before its session lease ends.
+const _: () =
+    assert!(fit(&[HEARTBEAT_PERIOD, CONNECTION_TIMEOUT, HEARTBEAT_PERIOD], SESSION_LEASE));
+// Only an evicted reader can find its data gone.
+const _: () = assert!(fit(&[OPEN_REPORT_PERIOD, EVICTION_TIMEOUT], READER_GRACE));
+
+// Calls.
+
+/// The wait for an answer before a client repeats a request, stretched by up to half. It is long
+/// because relays repeat on evidence: it only catches what was lost unnoticed.
+pub const RETRY_PERIOD: Duration = scale(FAILOVER_LIMIT, 1, 6);
+/// How long a relay keeps a request that is not repeated.
+pub const RELAY_HOLD: Duration = scale(RETRY_PERIOD, 2, 1);
+/// A change that has made no headway for this long is dropped by its shard, until it is repeated.
+pub const CHANGE_LIFETIME: Duration = scale(FAILOVER_LIMIT, 3, 2);
+/// How long a listing's snapshot outlives its last use.
+pub const PIN_LIFETIME: Duration = FAILOVER_LIMIT;
+/// When a client gives up a request, or a write to the object servers.
+pub const CALL_TIMEOUT: Duration = scale(FAILOVER_LIMIT, 2, 1);
+/// When it gives up a read from the object servers, which loses nothing.
+pub const READ_TIMEOUT: Duration = scale(FAILOVER_LIMIT, 13, 12);
+
+const _: () = assert!(fit(&[scale(RETRY_PERIOD, 3, 2)], RELAY_HOLD));
+// No call fails for a failover that keeps its promise, nor for a wait for somebody's eviction.
+const _: () = assert!(fit(&[FAILOVER_LIMIT], READ_TIMEOUT));
+const _: () = assert!(fit(&[FAILOVER_LIMIT, RETRY_PERIOD], CALL_TIMEOUT));
+const _: () = assert!(fit(&[UNRELAYED_TIMEOUT, HEARTBEAT_PERIOD], CHANGE_LIFETIME));
+const _: () = assert!(fit(&[CHANGE_LIFETIME], CALL_TIMEOUT));
+// The promise is kept even if the relay, the leader and a first repeat are all lost in turn.
+const _: () = assert!(fit(
+    &[CONNECTION_TIMEOUT, ANNOUNCEMENT_LIFETIME, LEASE_WITH_DRIFT, RELAY_HOLD],
+    FAILOVER_LIMIT
+));
