@@ -16,7 +16,7 @@ use shoal_proto::{
     Term, Time, Timestamp,
 };
 use shoal_shard::{Config, Input, Output, Shard};
-use shoal_state_machine::{Context, Machine, MemoryStore, Succession};
+use shoal_state_machine::{Context, Machine, MemoryStore};
 
 use crate::Inventor;
 
@@ -141,7 +141,7 @@ impl<'a> World<'a> {
         self.turn(id, |shard, cx| {
             shard.follow(cx);
             shard.load(cx.store);
-            shard.lead(cx, term, Succession::elected(cx.now));
+            shard.lead(cx, term, cx.now);
         });
     }
 

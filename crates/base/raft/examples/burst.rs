@@ -8,9 +8,9 @@ use std::vec::Drain;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use shoal_proto::{NodeId, Term};
+use shoal_proto::{NodeId, Term, Time};
 use shoal_raft::{GroupId, Message, Native, Owner, Placement, Priority, Replicas};
-use shoal_state_machine::{Context, Machine, Read, Succession};
+use shoal_state_machine::{Context, Machine, Read};
 
 const GROUPS: [GroupId; 3] = [GroupId(0), GroupId(1), GroupId(2)];
 const RECORD_BYTES: usize = 128;
@@ -51,7 +51,7 @@ impl Machine for Creates {
         cx.proposals.push(entry);
     }
 
-    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term, _: Succession) {}
+    fn lead(&mut self, _: &mut Context<'_, ()>, _: Term, _: Time) {}
 
     fn follow(&mut self, _: &mut Context<'_, ()>) {}
 

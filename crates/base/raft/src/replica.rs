@@ -145,9 +145,9 @@ impl<M: Machine> Replica<M> {
         }
         if let (None, Some(term)) = (self.office, office) {
             self.office = office;
-            let succession = self.consensus.succession();
+            let vacant_since = self.consensus.vacant_since();
             let (machine, mut cx) = self.enter(now, wall);
-            machine.lead(&mut cx, term, succession);
+            machine.lead(&mut cx, term, vacant_since);
         }
     }
 

@@ -29,7 +29,8 @@ pub trait Machine: Send + 'static {
     fn apply(&mut self, cx: &mut Context<'_, Self::Output>, entry: &[u8]);
 
     /// This replica leads, and has applied every entry of earlier terms. At most once in a term.
-    fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, succession: Succession);
+    /// No earlier leader has been [confirmed](Context::is_confirmed) after `vacant_since`.
+    fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, vacant_since: Time);
 
     /// This replica has stopped leading; its unapplied proposals may or may not commit. Called
     /// before any other leader's entry is applied, and before leadership is handed over.
@@ -57,20 +58,4 @@ pub struct Context<'a, Output> {
     /// majority has synced it, until [`Machine::follow`] is called.
     pub proposals: &'a mut Vec<Vec<u8>>,
     pub outputs: &'a mut Vec<Output>,
-}
-
-/// How a leader came into office.
-#[derive(Clone, Copy, Debug)]
-pub struct Succession {
-    /// No earlier leader has been [confirmed](Context::is_confirmed) since then.
-    pub vacant_since: Time,
-    /// The last one stepped aside for it, and had not fallen silent.
-    pub is_handover: bool,
-}
-
-impl Succession {
-    /// By an election, with no leader since `vacant_since`.
-    pub fn elected(vacant_since: Time) -> Self {
-        Self { vacant_since, is_handover: false }
-    }
 }

@@ -16,7 +16,7 @@ use shoal_proto::object::ObjectReport;
 use shoal_proto::timeouts::REPORT_PERIOD;
 use shoal_proto::{NameKey, NodeId, Term, Time, Timestamp, codec};
 use shoal_rpc::Identity;
-use shoal_state_machine::{Context, Machine, MemoryStore, Succession};
+use shoal_state_machine::{Context, Machine, MemoryStore};
 
 const DISKS_PER_HOST: u32 = 24;
 const SERVERS: u32 = 300 * DISKS_PER_HOST;
@@ -74,7 +74,7 @@ impl World {
             suspicions: 0,
             figures: Figures::default(),
         };
-        world.turn(|manager, cx| manager.lead(cx, Term(1), Succession::elected(cx.now)));
+        world.turn(|manager, cx| manager.lead(cx, Term(1), cx.now));
         world
     }
 

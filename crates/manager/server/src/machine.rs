@@ -1,9 +1,9 @@
 //! The managers' state machine.
 
 use shoal_proto::manager::{Answer, Profile, Refusal, Reply, Request};
-use shoal_proto::{NameKey, NodeId, Term};
+use shoal_proto::{NameKey, NodeId, Term, Time};
 use shoal_rpc::Identity;
-use shoal_state_machine::{Context, Machine, Read, Succession};
+use shoal_state_machine::{Context, Machine, Read};
 
 use crate::lead::Lead;
 use crate::state::State;
@@ -56,7 +56,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
         }
     }
 
-    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Succession) {
+    fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Time) {
         self.lead = Some(Lead::new(cx.now, term, self.config.me));
     }
 

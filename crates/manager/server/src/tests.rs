@@ -9,7 +9,7 @@ use shoal_proto::{
     Membership, NameKey, NodeId, Position, SessionId, ShardId, Term, Time, Timestamp,
 };
 use shoal_rpc::Identity;
-use shoal_state_machine::{Context, Machine, MemoryStore, Succession};
+use shoal_state_machine::{Context, Machine, MemoryStore};
 
 use crate::{Call, Config, Manager};
 
@@ -123,7 +123,7 @@ impl World {
         self.turn(|manager, cx| {
             manager.follow(cx);
             manager.load(cx.store);
-            manager.lead(cx, term, Succession::elected(cx.now));
+            manager.lead(cx, term, cx.now);
             manager.flush(cx);
         });
     }

@@ -17,7 +17,7 @@ use shoal_proto::timeouts::LEASE_WITH_DRIFT;
 use shoal_proto::{
     Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time, mark,
 };
-use shoal_state_machine::{Context, Succession};
+use shoal_state_machine::Context;
 
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
@@ -88,12 +88,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(
-        config: &Config,
-        namespace: &Namespace,
-        term: Term,
-        Succession { vacant_since, .. }: Succession,
-    ) -> Self {
+    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time) -> Self {
         // No leader grants anything before the shard is formatted.
         let changes_from =
             if namespace.is_formatted() { vacant_since + LEASE_WITH_DRIFT } else { vacant_since };

@@ -39,8 +39,8 @@ use shoal_namespace::{Batch, Namespace};
 use shoal_proto::lock::Recall;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
-use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, codec};
-use shoal_state_machine::{Context, Empty, Machine, Read, Succession};
+use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
+use shoal_state_machine::{Context, Empty, Machine, Read};
 pub use thresholds::Thresholds;
 
 use crate::leader::{Leader, Turn};
@@ -124,8 +124,8 @@ impl Machine for Shard {
         }
     }
 
-    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, succession: Succession) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, succession));
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
+        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since));
         let fences = self.fences.clone();
         self.turn(cx).expect("just now").take_over(fences);
         cx.outputs.push(Output::Leading(term));

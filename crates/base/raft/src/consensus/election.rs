@@ -8,7 +8,6 @@ use std::time::Duration;
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 use shoal_proto::{NodeId, Time};
-use shoal_state_machine::Succession;
 
 use super::leader::Leadership;
 use super::{Consensus, message, timing};
@@ -55,12 +54,12 @@ impl Consensus {
     fn note_free_voter(&mut self, now: Time, free_for: Duration) {
         // The voter's clock may be 5% fast, and this one 5% slow.
         let freed = Time(now.0.saturating_sub(free_for / 10 * 9));
-        self.succession.vacant_since = self.succession.vacant_since.max(freed);
+        self.vacant_since = self.vacant_since.max(freed);
     }
 
-    /// For a leader.
-    pub fn succession(&self) -> Succession {
-        self.succession
+    /// For a leader: no earlier one has been confirmed since then.
+    pub fn vacant_since(&self) -> Time {
+        self.vacant_since
     }
 
     pub(super) fn tick_election(&mut self, now: Time) {
@@ -96,8 +95,7 @@ impl Consensus {
         }
         if is_leader && self.leadership.is_none() {
             // A promise that still runs was made to a leader that has handed over.
-            let vacant_since = self.succession.vacant_since.max(self.promised_until.min(now));
-            self.succession = Succession { vacant_since, is_handover: now < self.promised_until };
+            self.vacant_since = self.vacant_since.max(self.promised_until.min(now));
             tracing::info!(group = %self.group, term, "elected");
             metrics::counter!("shoal_elections_total").increment(1);
             self.leadership = Some(Leadership::new(now, self.last()));

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
 use shoal_proto::{NodeId, Term, Time, codec};
-use shoal_state_machine::{Store, Succession};
+use shoal_state_machine::Store;
 
 use self::consistency::Consistency;
 use self::leader::Leadership;
@@ -95,7 +95,7 @@ pub struct Consensus {
     /// Until then it elects nobody, itself included: a leader's lease rests on that.
     promised_until: Time,
     /// No other leader's lease has rested since then on any who voted for this replica.
-    succession: Succession,
+    vacant_since: Time,
     next_campaign: Time,
     /// The term and the vote, as last noted.
     ballot: (u64, u64),
@@ -150,7 +150,7 @@ impl Consensus {
             loans: BTreeMap::new(),
             is_retired: false,
             promised_until: now + timing::PROMISE,
-            succession: Succession::elected(now),
+            vacant_since: now,
             next_campaign: now,
             ballot: (0, 0),
             failed_elections: 0,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use shoal_proto::{Term, Time};
-use shoal_state_machine::{Context, Machine, Read, Succession};
+use shoal_state_machine::{Context, Machine, Read};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -65,12 +65,7 @@ impl Machine for Ledger {
         cx.outputs.push(Output::Applied { line, text: text.to_vec(), is_acknowledged });
     }
 
-    fn lead(
-        &mut self,
-        cx: &mut Context<'_, Output>,
-        term: Term,
-        Succession { vacant_since, .. }: Succession,
-    ) {
+    fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
         assert!(!self.is_leading && term > self.last_term, "led twice in term {term}");
         (self.is_leading, self.last_term) = (true, term);
         cx.outputs.push(Output::Leading { term, vacant_since });

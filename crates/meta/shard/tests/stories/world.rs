@@ -10,7 +10,7 @@ use shoal_proto::lock::{Generation, Grant, Recall, Release, Releases, WHOLE_FILE
 use shoal_proto::meta::*;
 use shoal_proto::*;
 use shoal_shard::{Config, Input, Output, Shard};
-use shoal_state_machine::{Context, Machine, MemoryStore, Read, Store, Succession, Visitor};
+use shoal_state_machine::{Context, Machine, MemoryStore, Read, Store, Visitor};
 
 pub const ROOT: FileId = FileId::ROOT;
 const NAME_KEY: NameKey = NameKey(11);
@@ -174,7 +174,7 @@ impl World {
             shard.follow(cx);
             committed.iter().for_each(|entry| shard.apply(cx, entry));
             shard.load(cx.store);
-            shard.lead(cx, term, Succession::elected(cx.now));
+            shard.lead(cx, term, cx.now);
         });
     }
 
