@@ -58,6 +58,9 @@ holds the table of descriptors, and so not even a pipe closes. But a *thread's* 
 waits for that, with the connection's `abort` file as its output. With the shell disarmed, the test that kills a daemon among
 punches and stores hung in its first round, in `folio_wait_bit`. Armed, it passes its ten.
 
+**That does not cover a kill that takes the shell too,** as the end of a PID namespace or a `SIGKILL` to a whole cgroup does. We saw it once on 6.1:
+`shoal-check` gave up on a missing kernel module, its namespace ended, and a daemon stayed in `invalidate_inode_pages2_range`. Then it takes `umount -f`.
+
 ## What is left, and the check
 
 A cached call is not atomic, and cannot be made so (rows four and five). Neither is a read on ext4: beside a thread that kept
