@@ -164,7 +164,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
     let faults = if seed >= FIRST_PARTIAL_SEED {
-        partial::run(&mut cluster).map(|fault| [(fault, 1)].into())
+        partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         nemesis.run(&mut cluster, STORM);

@@ -41,18 +41,18 @@ enum Direction {
     Both,
 }
 
-pub fn run(cluster: &mut Cluster) -> Result<Fault, Failure> {
+/// The kinds take turns, so any ten seeds in a row have them all.
+pub fn run(cluster: &mut Cluster, seed: u64) -> Result<Fault, Failure> {
     cluster.workload.set_lull(true);
     cluster.world.run_for(PRELUDE);
-    let fault = PartialFault::draw(cluster.world.rng.fork(), cluster);
+    let kinds = [Fault::LastingCut, Fault::LargePacketLoss, Fault::PacketLoss];
+    let kind = if seed.is_multiple_of(10) { Fault::DiskErrors } else { kinds[seed as usize % 3] };
+    let fault = PartialFault::draw(kind, cluster.world.rng.fork(), cluster);
     fault.endure(cluster).map(|()| fault.kind)
 }
 
 impl PartialFault {
-    fn draw(mut rng: Rng, cluster: &Cluster) -> Self {
-        use Fault::*;
-        let kinds = [[LastingCut, LargePacketLoss, PacketLoss]; 3].concat();
-        let kind = rng.choice([&kinds[..], &[DiskErrors]].concat()).expect("there are some");
+    fn draw(kind: Fault, mut rng: Rng, cluster: &Cluster) -> Self {
         let roles = [Role::Manager, Role::Meta, Role::Meta, Role::Object];
         let role = roles[rng.usize(..roles.len())];
         let server = rng.choice(cluster.hosts_of(Some(role))).expect("every role has hosts");
@@ -64,7 +64,7 @@ impl PartialFault {
         };
         peers.retain(|peer| *peer != server);
         let others = match rng.u8(..4) {
-            _ if kind == DiskErrors => Vec::new(),
+            _ if kind == Fault::DiskErrors => Vec::new(),
             0 => cluster.world.hosts().filter(|host| *host != server).collect(),
             1 => peers,
             _ => Vec::from_iter(rng.choice(peers)),
