@@ -74,6 +74,14 @@ pub fn covered_names(table: &[u8]) -> BTreeSet<Vec<u8>> {
     lines(table).filter_map(name).collect()
 }
 
+/// The lines of `table`, a `mountinfo`, that tell where and how one daemon's file system is mounted.
+/// None if some may be missing, as they are after a `chroot` to a directory within a mount.
+pub fn lines_of(table: &[u8], device: (u32, u32)) -> BTreeSet<Vec<u8>> {
+    let has_root = lines(table).any(|line| fields(line).nth(4) == Some(b"/"));
+    let is_of_device = |line: &[u8]| parse(line).is_some_and(|mount| mount.device == device);
+    lines(table).filter(|line| has_root && is_of_device(line)).map(Vec::from).collect()
+}
+
 fn lines(table: &[u8]) -> impl Iterator<Item = &[u8]> {
     table.split(|&byte| byte == b'\n')
 }

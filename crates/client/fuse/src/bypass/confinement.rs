@@ -4,8 +4,9 @@
 //! a read-only bind mount. Mount points are told by their last name alone, which errs only towards
 //! the kernel, and which no rename of a directory above them changes.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
@@ -16,21 +17,38 @@ use shoal_proto::Name;
 pub struct Confinement {
     /// The thread's `mountinfo`, which tells when it has changed.
     table: File,
+    /// Our file system's major and minor.
+    device: (u32, u32),
+    /// The table's lines for it, one of which is the mount that the thread was vouched for through.
+    /// Empty if that may be out of sight.
+    ours: BTreeSet<Vec<u8>>,
     covered: Arc<[Name]>,
 }
 
 impl Confinement {
     /// May block. `None` if the thread's table cannot be read or believed: in a user namespace one
     /// may `chroot`, and keep a directory open whose mounts the table then leaves out.
-    pub fn of(thread: u32, is_trusted: bool) -> Option<Self> {
+    pub fn of(thread: u32, is_trusted: bool, device: (u32, u32)) -> Option<Self> {
         let namespace = fs::metadata(format!("/proc/{thread}/ns/user")).ok().map(|it| it.ino());
         if namespace != user_namespace() && !is_trusted {
             return None;
         }
-        let (mut table, mut text) = (File::open(format!("/proc/{thread}/mountinfo")).ok()?, vec![]);
-        table.read_to_end(&mut text).ok()?;
+        Self::read(File::open(format!("/proc/{thread}/mountinfo")).ok()?, device)
+    }
+
+    fn read(mut table: File, device: (u32, u32)) -> Option<Self> {
+        let mut text = Vec::new();
+        table.rewind().and_then(|()| table.read_to_end(&mut text)).ok()?;
         let covered = shoal_mounts::covered_names(&text).into_iter();
-        Some(Self { table, covered: covered.filter_map(|name| Name::new(name).ok()).collect() })
+        let covered = covered.filter_map(|name| Name::new(name).ok()).collect();
+        Some(Self { table, device, ours: shoal_mounts::lines_of(&text, device), covered })
+    }
+
+    /// Reads the table again, and so may block. `None` if the mount that the thread came through may
+    /// have been moved, removed or remounted.
+    pub fn refresh(self) -> Option<Self> {
+        let now = Self::read(self.table, self.device)?;
+        (!self.ours.is_empty() && self.ours.is_subset(&now.ours)).then_some(now)
     }
 
     /// The names that only the kernel may look up.

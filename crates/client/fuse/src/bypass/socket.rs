@@ -72,8 +72,8 @@ impl Volume {
         let nonce = Nonce::try_from(nonce).ok().filter(|_| thread != 0).ok_or(Errno::Invalid)?;
         let connection = self.door.waiting.lock().remove(&nonce).ok_or(Errno::Invalid)?;
         let user = self.users.get(caller.uid);
-        let is_trusted = user.is_trusted;
-        let confinement = user.run_blocking(move || Confinement::of(thread, is_trusted));
+        let (is_trusted, device) = (user.is_trusted, self.page_cache().device);
+        let confinement = user.run_blocking(move || Confinement::of(thread, is_trusted, device));
         let confinement = timeout(MOUNTS_TIMEOUT, confinement).await.ok().flatten();
         let confinement = confinement.ok_or(Errno::NotPermitted)?;
         let (caller, covered) = (caller.clone(), confinement.covered());
@@ -146,10 +146,10 @@ impl Connection {
     async fn serve(&mut self, volume: &Volume) -> io::Result<()> {
         let charge = volume.users.get(self.peer()?).connections.charge(1);
         self.charge = Some(charge.ok_or(io::ErrorKind::QuotaExceeded)?);
-        let (guest, confinement) = self.admit(&volume.door).await?;
+        let (mut guest, confinement) = self.admit(&volume.door).await?;
         self.confinement = Some(confinement);
         self.send(&Reply::Done)?;
-        let ended = self.converse(volume, &guest).await;
+        let ended = self.converse(volume, &mut guest).await;
         volume.handoffs.withdraw(&guest);
         ended
     }
@@ -170,7 +170,7 @@ impl Connection {
         admitted
     }
 
-    async fn converse(&self, volume: &Volume, guest: &Guest) -> io::Result<()> {
+    async fn converse(&mut self, volume: &Volume, guest: &mut Guest) -> io::Result<()> {
         let mut buffer = vec![0; MESSAGE_BYTES];
         loop {
             // A killed thread's connection stays open if a child has inherited it.
@@ -193,12 +193,18 @@ impl Connection {
         }
     }
 
-    /// Whether the thread's mounts and groups are still those that the kernel went by.
-    async fn is_as_vouched(&self, volume: &Volume, Guest { thread, caller, .. }: &Guest) -> bool {
-        let thread = Thread { id: *thread, uid: caller.uid, gid: caller.gid };
+    /// Whether the thread's groups, and its mounts of this file system, are still those that the kernel
+    /// went by. Other mounts come and go all the time, and only change which names are covered.
+    async fn is_as_vouched(&mut self, volume: &Volume, guest: &mut Guest) -> bool {
+        let thread = Thread { id: guest.thread, uid: guest.caller.uid, gid: guest.caller.gid };
+        if let Some(outdated) = self.confinement.take_if(|mounts| mounts.has_changed()) {
+            let user = volume.users.get(thread.uid);
+            self.confinement = user.run_blocking(move || outdated.refresh()).await;
+        }
+        let Some(confinement) = &self.confinement else { return false };
+        guest.covered = confinement.covered();
         let now = volume.callers.identify(&volume.users, thread).await;
-        now.is_ok_and(|now| now.groups == caller.groups)
-            && self.confinement.as_ref().is_some_and(|mounts| !mounts.has_changed())
+        now.is_ok_and(|now| now.groups == guest.caller.groups)
     }
 }
 

@@ -281,6 +281,20 @@ fn a_connection_does_not_outlast_a_remount_for_reading_only() {
     });
 }
 
+#[test]
+fn a_connection_outlasts_mounts_elsewhere() {
+    let cluster = cluster!(mounts: 1);
+    let (job, elsewhere) = (cluster.mount(0).join("job"), cluster.scratch("elsewhere"));
+    fs::write(users_directory(job.clone(), 0o700).join("file"), "").unwrap();
+    fs::create_dir(&elsewhere).unwrap();
+    on_a_thread(|| {
+        unshare_mounts();
+        let guest = as_user(USER, || Intruder::enter(&job).unwrap());
+        bind(&elsewhere, "bind,ro");
+        assert!(as_user(USER, || guest.unlinks("file")));
+    });
+}
+
 /// There a user may `chroot`, and so hide the mounts that confine them from their table.
 #[test]
 fn the_socket_serves_a_user_namespace_only_on_a_node_of_one_user() {
