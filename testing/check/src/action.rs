@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
-use shoal_bench::door::{Calls, Opening};
+use shoal_bench::door::{Calls, MoreCalls, Opening};
 use shoal_bench::op::{Op, Seen};
 use shoal_bench::pattern::CHUNK_BYTES;
 
@@ -167,7 +167,7 @@ impl Action {
     }
 
     /// Blocks its thread at times, so each caller must have its own.
-    pub async fn perform(&self, calls: &impl Calls, clock: Clock) -> Outcome {
+    pub async fn perform(&self, calls: &impl MoreCalls, clock: Clock) -> Outcome {
         let mut outcome = Outcome::default();
         outcome.seen.error = self.attempt(calls, clock, &mut outcome).await.err();
         outcome.result = outcome.seen.result();
@@ -176,7 +176,7 @@ impl Action {
 
     async fn attempt(
         &self,
-        calls: &impl Calls,
+        calls: &impl MoreCalls,
         clock: Clock,
         got: &mut Outcome,
     ) -> Result<(), Errno> {

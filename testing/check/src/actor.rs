@@ -108,6 +108,7 @@ impl Actor {
         self.journal.record(self.number, &action, || match &self.door {
             Door::Library(library) => self.runtime.block_on(action.perform(library, clock)),
             Door::Mount(mount) => self.runtime.block_on(action.perform(&**mount, clock)),
+            Door::LikeMount(_) => unreachable!("no `Way` leads there"),
         })
     }
 

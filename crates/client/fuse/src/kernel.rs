@@ -16,7 +16,7 @@ use fuser::{
 };
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Errno, Kind, Rights};
+use shoal_proto::{Entry, Errno, Kind, Rights};
 
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
@@ -415,7 +415,15 @@ impl Filesystem for Kernel {
         self.names.run(async move {
             let filled = async {
                 let directory = volume.directories.get(handle)?;
-                directory.lock().await.read(volume.client(), position, &mut page).await
+                let add = |name: &[u8], Entry { file, kind }, next| {
+                    page.add(
+                        INodeNo(file.0),
+                        next,
+                        convert::file_type(kind),
+                        OsStr::from_bytes(name),
+                    )
+                };
+                directory.lock().await.read(volume.client(), position, add).await
             };
             match filled.await {
                 Ok(()) => page.ok(),

@@ -10,6 +10,7 @@
 //! `fence` stops a process that has lost a lock. `queue` works ahead for threads that wait in
 //! the kernel. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
+//! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
 mod bypass;
 mod caller;
@@ -22,11 +23,13 @@ mod kernel;
 mod listing;
 mod locks;
 mod mappings;
+mod model;
 mod names;
 mod page_cache;
 mod permissions;
 mod queue;
 mod removed;
+mod threads;
 mod users;
 mod volume;
 mod walks;
@@ -38,15 +41,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use fuser::MountOption;
+pub use fuser::{FileType, MountOption};
 use fuser::{Session, SessionACL};
 use kernel::Kernel;
+pub use model::{Descriptor, ModelMount};
 use page_cache::PageCache;
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use volume::Volume;
 pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
+
+/// Room for some eight million names.
+const LISTING_BYTES: usize = 256 << 20;
 
 /// How a [`Mount`] is made.
 #[derive(Clone, Debug)]
@@ -66,6 +73,20 @@ pub struct Options {
     /// How many threads take requests from the kernel.
     pub threads: usize,
     pub flags: Vec<MountOption>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            config: PathBuf::new(),
+            allow_other: true,
+            single_user: false,
+            listing_bytes: LISTING_BYTES,
+            kernel_cache: Duration::ZERO,
+            threads: 1,
+            flags: Vec::new(),
+        }
+    }
 }
 
 impl Options {
@@ -101,10 +122,10 @@ impl Mount {
         let mut config = fuser::Config::default();
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        let volume = Arc::new(Volume::new(&options));
+        let volume = Arc::new(Volume::new(&options, Arc::new(threads::Procfs)));
         let is_kernel_guard = volume.is_kernel_guard;
         if is_kernel_guard {
-            permissions::warn_if_blind();
+            threads::warn_if_blind();
         }
         config.mount_options = options.flags;
         config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
@@ -117,7 +138,7 @@ impl Mount {
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
-        volume.page_cache.get_or_init(|| PageCache { notifier: session.notifier(), device });
+        volume.page_cache.get_or_init(|| PageCache { notifier: Some(session.notifier()), device });
         Ok(Self { mountpoint, volume, names, session })
     }
 

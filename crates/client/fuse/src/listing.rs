@@ -1,13 +1,8 @@
 //! An open directory: a snapshot of its names, which the kernel reads by position.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-
-use fuser::{INodeNo, ReplyDirectory};
 use shoal_client::{Attributes, Charge, Client, Listing, ListingMemory};
 use shoal_proto::{Caller, Entry, Errno, FileId, Kind, Rights};
 
-use crate::convert;
 use crate::volume::Volume;
 
 pub struct OpenDirectory {
@@ -30,12 +25,13 @@ impl OpenDirectory {
         }
     }
 
-    /// Fills `page` from `position` on. Going to the start, as `rewinddir` does, takes a new snapshot.
+    /// Offers the names from `position` on, each with the position after it, until `add` says that it
+    /// is full. Going to the start, as `rewinddir` does, takes a new snapshot.
     pub async fn read(
         &mut self,
         client: &Client,
         mut position: u64,
-        page: &mut ReplyDirectory,
+        mut add: impl FnMut(&[u8], Entry, u64) -> bool,
     ) -> Result<(), Errno> {
         let kept = self.listing.take().filter(|_| position > 0);
         let listing = self.listing.insert(match kept {
@@ -49,14 +45,9 @@ impl OpenDirectory {
                 Some(position) => listing.read(position).await?,
                 None => dots[position as usize..].into(),
             };
-            let mut is_full_with = |(name, Entry { file, kind }): &(&[u8], Entry)| {
+            let mut is_full_with = |&(name, entry): &(&[u8], Entry)| {
                 position += 1;
-                page.add(
-                    INodeNo(file.0),
-                    position,
-                    convert::file_type(*kind),
-                    OsStr::from_bytes(name),
-                )
+                add(name, entry, position)
             };
             if names.is_empty() || names.iter().any(&mut is_full_with) {
                 return Ok(());

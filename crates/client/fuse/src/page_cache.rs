@@ -23,9 +23,10 @@ pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 /// How long writes pause at most for the first try at a size. Each further try has this much more.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct PageCache {
-    pub notifier: Notifier,
+    /// Absent under the model of a kernel, which keeps no pages.
+    pub notifier: Option<Notifier>,
     /// The mount's major and minor.
     pub device: (u32, u32),
 }
@@ -34,7 +35,8 @@ impl PageCache {
     /// Returns once the pages of `range` are gone, and those that were dirty written back. It also has
     /// the kernel discard the attributes in every reply that it now awaits for this inode.
     pub async fn invalidate(&self, inode: INodeNo, range: Range<u64>) -> Result<(), Errno> {
-        let (notifier, len) = (self.notifier.clone(), range.end - range.start);
+        let Some(notifier) = self.notifier.clone() else { return Ok(()) };
+        let len = range.end - range.start;
         let sent =
             spawn_blocking(move || notifier.inval_inode(inode, range.start as i64, len as i64));
         sent.await.ok().and_then(Result::ok).ok_or(Errno::Io)

@@ -19,6 +19,7 @@ use crate::listing::OpenDirectory;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
 use crate::page_cache::PageCache;
+use crate::threads::Threads;
 use crate::users::Users;
 use crate::walks::Walks;
 
@@ -32,6 +33,7 @@ pub struct Volume {
     pub is_all_direct: OnceLock<bool>,
     /// Set once it is mounted.
     pub page_cache: OnceLock<PageCache>,
+    pub threads: Arc<dyn Threads>,
     pub users: Users,
     pub callers: Callers,
     pub inodes: Mutex<Inodes>,
@@ -46,13 +48,14 @@ pub struct Volume {
 }
 
 impl Volume {
-    pub fn new(options: &Options) -> Self {
+    pub fn new(options: &Options, threads: Arc<dyn Threads>) -> Self {
         Self {
             client: OnceLock::new(),
             kernel_cache: options.kernel_cache,
             is_kernel_guard: options.is_kernel_guard(),
             is_all_direct: OnceLock::new(),
             page_cache: OnceLock::new(),
+            threads,
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
             callers: Callers::default(),
             inodes: Mutex::default(),

@@ -19,9 +19,10 @@ use tokio::time::sleep_until;
 use crate::batch::{Batch, Files, Verb};
 use crate::crew::Cast;
 use crate::door::Door;
+use crate::generator::Usage;
 use crate::servers::Census;
 use crate::tally::{Percentiles, Tally};
-use crate::{Crew, Error};
+use crate::{Crew, Error, GeneratorLoad};
 
 const ZIPF_EXPONENT: f64 = 0.9;
 const MIX: [(Verb, u32); 3] = [(Verb::Stat, 50), (Verb::Read, 40), (Verb::Miss, 10)];
@@ -98,13 +99,21 @@ pub(crate) struct Running {
 struct State {
     /// When each lap begins, and the operations that fell due in it.
     laps: Vec<(Instant, Tally)>,
+    used_at_lap: Usage,
     stops: Option<Instant>,
+}
+
+impl State {
+    fn end_lap(&mut self) {
+        let (_, last) = self.laps.last_mut().expect("it begins with one");
+        last.generator = std::mem::replace(&mut self.used_at_lap, Usage::now()).load_since();
+    }
 }
 
 impl Analysis {
     pub fn start(self, cast: &Cast) -> Running {
         let laps = vec![(Instant::now(), Tally::default())];
-        let state = Rc::new(RefCell::new(State { laps, stops: None }));
+        let state = Rc::new(RefCell::new(State { laps, used_at_lap: Usage::now(), stops: None }));
         let doors = cast.doors.range(..self.options.clients).map(|(_, door)| door.clone());
         Running { pacer: spawn_local(self.pace(doors.collect(), state.clone())), state }
     }
@@ -143,12 +152,14 @@ impl Analysis {
 
 impl Running {
     pub fn lap(&self, begins: Instant) {
+        self.state.borrow_mut().end_lap();
         self.state.borrow_mut().laps.push((begins, Tally::default()));
     }
 
     /// Waits for all that is due by now.
     pub async fn stop(self) -> Vec<Tally> {
         let stops = Instant::now();
+        self.state.borrow_mut().end_lap();
         self.state.borrow_mut().stops = Some(stops);
         self.pacer.await.expect("the pacer does not panic");
         let mut ends = stops;
@@ -171,6 +182,7 @@ pub struct Report {
     pub latency: Percentiles,
     /// Counted at the servers. Unknown while other work shares them.
     pub server_requests_per_op: Option<f64>,
+    pub generator: GeneratorLoad,
 }
 
 impl Report {
@@ -182,6 +194,7 @@ impl Report {
             errors: lap.errors(),
             latency: lap.ended.percentiles(),
             server_requests_per_op: requests_per_s.into().map(|requests| requests / per_s.max(1.0)),
+            generator: lap.generator,
         }
     }
 }
@@ -193,9 +206,9 @@ impl fmt::Display for Report {
             f,
             "{per_s:.0} operations/s, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, {errors} errors"
         )?;
-        match self.server_requests_per_op {
-            Some(requests) => write!(f, ", {requests:.2} server requests each"),
-            None => Ok(()),
+        if let Some(requests) = self.server_requests_per_op {
+            write!(f, ", {requests:.2} server requests each")?;
         }
+        write!(f, "; generator {}", self.generator)
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Files, Verb};
 use crate::tally::Tally;
-use crate::{Crew, Error};
+use crate::{Crew, Error, GeneratorLoad};
 
 /// What `shoal bench bandwidth` is to do. `bytes` are for each rank.
 #[derive(Clone, Debug)]
@@ -44,6 +44,7 @@ pub struct Phase {
     /// Counts only files that were written without an error, or read with the right bytes.
     pub mib_per_s: f64,
     pub failed: BTreeMap<String, u64>,
+    pub generator: GeneratorLoad,
 }
 
 impl Options {
@@ -70,7 +71,7 @@ impl Options {
     fn phase(&self, tally: Tally) -> Phase {
         let seconds = tally.span.as_secs_f64();
         let mib = (tally.right * self.bytes) as f64 / f64::from(1 << 20);
-        Phase { seconds, mib_per_s: mib / seconds, failed: tally.wrong }
+        Phase { seconds, mib_per_s: mib / seconds, failed: tally.wrong, generator: tally.generator }
     }
 }
 
@@ -78,8 +79,11 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} MiB in {}", self.bytes >> 20, self.directory)?;
         for (name, phase) in [("write", &self.write), ("read", &self.read)] {
-            let Some(Phase { seconds, mib_per_s, failed }) = phase else { continue };
-            writeln!(f, "{name:6}{mib_per_s:10.1} MiB/s over {seconds:.1} s")?;
+            let Some(Phase { seconds, mib_per_s, failed, generator }) = phase else { continue };
+            writeln!(
+                f,
+                "{name:6}{mib_per_s:10.1} MiB/s over {seconds:.1} s; generator {generator}"
+            )?;
             for (what, count) in failed {
                 writeln!(f, "{count:16} files: {what}")?;
             }

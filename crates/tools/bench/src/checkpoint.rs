@@ -121,6 +121,7 @@ impl Options {
             creates_over_time: written.opened.series(SERIES_STEP),
             closes_over_time: written.ended.series(SERIES_STEP),
             requests_per_rank,
+            generator: written.generator,
             server_cpu_us_per_create,
             servers,
             delete_s,

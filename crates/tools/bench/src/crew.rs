@@ -49,11 +49,35 @@ pub struct Plan {
     pub barrier: Option<String>,
     /// Mount points on this machine, each standing in for one of this part's clients.
     pub mounts: Vec<PathBuf>,
+    /// The preload library, with which the ranks of those mounts run.
+    pub preload: Option<PathBuf>,
+    /// What the other clients send the servers.
+    pub like: Like,
     /// How many processes this part's clients live in, if the limit on open files allows.
     pub workers: Option<usize>,
     /// Whether files may be large enough for clients to connect to object servers.
     pub has_objects: bool,
     pub replay: Option<Paths>,
+}
+
+/// Whose requests a client makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Like {
+    Library,
+    /// Those of a mount without the preload library, for the same system calls.
+    Mount,
+}
+
+impl FromStr for Like {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "library" => Ok(Self::Library),
+            "mount" => Ok(Self::Mount),
+            _ => Err("expected `library` or `mount`"),
+        }
+    }
 }
 
 /// How many clients and ranks there are, over all parts.
@@ -212,7 +236,7 @@ impl Crew {
         Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
     }
 
-    /// All that the library clients have sent since the last barrier, for each of their ranks.
+    /// All that the clients other than mounts have sent since the last barrier, for each of their ranks.
     pub(crate) async fn messages_per_rank(&mut self) -> Result<f64, Error> {
         let (mut all_messages, mut all_ranks) = (0, 0);
         for reply in self.ask_all(Order::Count).await? {

@@ -1,6 +1,7 @@
-//! The two ways into the file system: the client library, and system calls on a mount.
+//! The ways into the file system: the client library, and system calls on a mount or a model of one.
 
 mod library;
+mod like_mount;
 mod mount;
 
 use std::ops::Range;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use nix::errno::Errno;
 
 pub use self::library::Library;
+pub use self::like_mount::LikeMount;
 pub use self::mount::Mount;
 use crate::op::{Kind, Op, Seen};
 use crate::pattern::CHUNK_BYTES;
@@ -26,26 +28,13 @@ pub trait Calls {
     async fn link(&self, path: &str, to: &str) -> Result<(), Errno>;
     async fn chmod(&self, path: &str, mode: u16) -> Result<(), Errno>;
     async fn truncate(&self, path: &str, size: u64) -> Result<(), Errno>;
-    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno>;
-    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno>;
     async fn stat(&self, path: &str) -> Result<Status, Errno>;
     async fn list(&self, path: &str) -> Result<Vec<String>, Errno>;
     async fn open(&self, path: &str, opening: Opening) -> Result<Self::File, Errno>;
-    fn inode_number(&self, file: &Self::File) -> Result<u64, Errno>;
+    async fn inode_number(&self, file: &Self::File) -> Result<u64, Errno>;
     /// Fewer than `len` bytes only at the end of the file.
     async fn read(&self, file: &Self::File, offset: u64, len: u32) -> Result<Bytes, Errno>;
     async fn write(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> Result<(), Errno>;
-    async fn append(&self, file: &Self::File, bytes: &[u8]) -> Result<(), Errno>;
-    async fn sync(&self, file: &Self::File) -> Result<(), Errno>;
-    /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
-    async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
-    /// Takes an exclusive lock on these bytes or fails with `EAGAIN`; or else ends it.
-    async fn lock_range(
-        &self,
-        file: &Self::File,
-        range: Range<u64>,
-        takes: bool,
-    ) -> Result<(), Errno>;
     async fn close(&self, file: Self::File) -> Result<(), Errno>;
 
     /// Opens a file, uses it and closes it. The result is the first error.
@@ -69,6 +58,24 @@ pub trait Calls {
         }
         Ok(())
     }
+}
+
+/// Further calls, which no load makes but checks of the promises do.
+#[expect(async_fn_in_trait, reason = "as for `Calls`")]
+pub trait MoreCalls: Calls {
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno>;
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno>;
+    async fn append(&self, file: &Self::File, bytes: &[u8]) -> Result<(), Errno>;
+    async fn sync(&self, file: &Self::File) -> Result<(), Errno>;
+    /// Takes an exclusive `flock` until the close, or fails with `EAGAIN`.
+    async fn try_lock(&self, file: &Self::File) -> Result<(), Errno>;
+    /// Takes an exclusive lock on these bytes or fails with `EAGAIN`; or else ends it.
+    async fn lock_range(
+        &self,
+        file: &Self::File,
+        range: Range<u64>,
+        takes: bool,
+    ) -> Result<(), Errno>;
 }
 
 /// What a file is opened for.
@@ -100,6 +107,7 @@ const DIRECTORY_MODE: u16 = 0o755;
 /// One client of the file system.
 pub enum Door {
     Library(Library),
+    LikeMount(Box<LikeMount>),
     Mount(Arc<Mount>),
 }
 
@@ -108,6 +116,7 @@ impl Door {
     pub async fn perform(&self, op: &Op) -> Seen {
         match self {
             Self::Library(library) => op.perform(library).await,
+            Self::LikeMount(mount) => Box::pin(op.perform(&**mount)).await,
             Self::Mount(mount) => {
                 let (mount, op) = (mount.clone(), op.clone());
                 let perform = move || Mount::block(op.perform(&*mount));
@@ -118,8 +127,14 @@ impl Door {
 
     /// The messages that this client has sent. A mount's daemon does not tell.
     pub fn messages_sent(&self) -> Option<u64> {
+        self.library().map(Library::messages_sent)
+    }
+
+    /// The client, unless it is in a mount's daemon.
+    pub fn library(&self) -> Option<&Library> {
         match self {
-            Self::Library(library) => Some(library.messages_sent()),
+            Self::Library(library) => Some(library),
+            Self::LikeMount(mount) => Some(&mount.library),
             Self::Mount(_) => None,
         }
     }

@@ -10,6 +10,7 @@ mod batch;
 pub mod checkpoint;
 pub mod crew;
 pub mod door;
+mod generator;
 pub mod op;
 pub mod ops;
 pub mod pattern;
@@ -20,6 +21,7 @@ mod tally;
 use std::path::PathBuf;
 
 pub use crate::crew::Crew;
+pub use crate::generator::GeneratorLoad;
 pub use crate::tally::Percentiles;
 
 /// Why a benchmark could not be run. A wrong answer is a result, not one of these.

@@ -150,7 +150,7 @@ impl Op {
         };
         let work = async |file: &_| {
             seen.opened = Some(Instant::now());
-            seen.ino = Some(calls.inode_number(file)?);
+            seen.ino = Some(calls.inode_number(file).await?);
             let Some((seed, offsets)) = written else { return seen.digest(calls, file).await };
             for (offset, chunk) in pattern::chunks(seed, offsets) {
                 calls.write(file, offset, &chunk).await?;

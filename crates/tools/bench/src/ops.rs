@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{Batch, Files, Verb};
 use crate::servers::{Census, Meter, Work};
 use crate::tally::Percentiles;
-use crate::{Crew, Error};
+use crate::{Crew, Error, GeneratorLoad};
 
 /// What `shoal bench ops` is to do.
 #[derive(Clone, Debug)]
@@ -38,6 +38,7 @@ pub struct Phase {
     pub per_s: f64,
     pub latency: Percentiles,
     pub failed: BTreeMap<String, u64>,
+    pub generator: GeneratorLoad,
     pub server_cpu_us_per_op: Option<f64>,
     pub servers: Work,
 }
@@ -72,6 +73,7 @@ impl Options {
                 seconds,
                 per_s: tally.done() as f64 / seconds,
                 latency: tally.ended.percentiles(),
+                generator: tally.generator,
                 server_cpu_us_per_op: cpu.micros_each(tally.done()).await,
                 failed: tally.wrong,
                 servers: before.work_since(&crew.outsider).await,
@@ -85,15 +87,15 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{:10}{:>12}{:>10}{:>10}{:>10}{:>10}",
+            "{:10}{:>12}{:>10}{:>10}{:>10}{:>10}  generator",
             "", "a second", "seconds", "p50 ms", "p99 ms", "errors"
         )?;
-        for Phase { name, seconds, per_s, latency, failed, .. } in &self.phases {
+        for Phase { name, seconds, per_s, latency, failed, generator, .. } in &self.phases {
             let (Percentiles { p50_ms, p99_ms, .. }, errors) =
                 (latency, failed.values().sum::<u64>());
             writeln!(
                 f,
-                "{name:10}{per_s:12.0}{seconds:10.3}{p50_ms:10.1}{p99_ms:10.1}{errors:10}"
+                "{name:10}{per_s:12.0}{seconds:10.3}{p50_ms:10.1}{p99_ms:10.1}{errors:10}  {generator}"
             )?;
         }
         Ok(())

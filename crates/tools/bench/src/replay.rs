@@ -10,16 +10,17 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 
 use crate::crew::{Cast, Gate, Shape, Task};
 use crate::door::Door;
 use crate::op::{Op, Seen};
 use crate::tally::{Expected, Tally};
-use crate::{Crew, Error};
+use crate::{Crew, Error, GeneratorLoad};
 
 /// The files of a replay, on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,9 +51,10 @@ struct Step {
     at_ms: f64,
     #[serde(flatten)]
     op: Op,
-    /// The whole line, which the history carries over.
+    /// The start of its line in the history: the workload's fields, without the closing brace. It is
+    /// made before the barrier, as all that can be.
     #[serde(skip)]
-    fields: Map<String, Value>,
+    opening: String,
 }
 
 impl Workload {
@@ -80,7 +82,8 @@ impl Workload {
     }
 
     fn add(&mut self, line: &str, wanted: impl Fn(u32) -> bool) -> Result<(), String> {
-        let fields: Map<_, _> = serde_json::from_str(line).map_err(|error| error.to_string())?;
+        let mut fields: Map<_, _> =
+            serde_json::from_str(line).map_err(|error| error.to_string())?;
         if let (Some(Value::String(name)), None) = (fields.get("phase"), fields.get("op")) {
             self.phases.push(Phase { name: name.clone(), ..Phase::default() });
             return Ok(());
@@ -93,7 +96,10 @@ impl Workload {
         let phase = self.phases.last_mut().ok_or("an operation before the first phase")?;
         phase.operations += 1;
         if wanted(self.shape.client_of(step.rank)) {
-            phase.steps.entry(step.rank).or_default().push(Step { fields, ..step });
+            fields.retain(|field, _| !ADDED_FIELDS.contains(&field.as_str()));
+            let mut opening = Value::Object(fields).to_string();
+            opening.pop();
+            phase.steps.entry(step.rank).or_default().push(Step { opening, ..step });
         }
         Ok(())
     }
@@ -116,7 +122,8 @@ impl Workload {
             crew.release().await?;
             let tally = crew.finish(name, *operations).await?;
             let (phase, seconds) = (name.clone(), tally.span.as_secs_f64());
-            phases.push(PhaseSummary { phase, seconds, ok: tally.right, failed: tally.wrong });
+            let Tally { right: ok, wrong: failed, generator, .. } = tally;
+            phases.push(PhaseSummary { phase, seconds, ok, failed, generator });
         }
         Ok(Summary { phases })
     }
@@ -133,6 +140,7 @@ pub(crate) struct Script {
     /// Opened to append, and written in whole lines, since the other workers write it too.
     history: File,
     unwritten: Rc<RefCell<Vec<u8>>>,
+    clock: UnixClock,
 }
 
 impl Script {
@@ -140,7 +148,7 @@ impl Script {
         let workload = Workload::open(&paths.workload, |client| cast.doors.contains_key(&client))?;
         let path = paths.history.clone();
         let history = File::options().append(true).open(&path).map_err(about(&path))?;
-        Ok(Self { workload, path, history, unwritten: Rc::default() })
+        Ok(Self { workload, path, history, unwritten: Rc::default(), clock: UnixClock::set() })
     }
 
     pub fn prepare(
@@ -154,19 +162,20 @@ impl Script {
             self.workload.phases.get_mut(number).map(std::mem::take).unwrap_or_default();
         let mut tasks = JoinSet::new();
         for (&client, door) in &cast.doors {
-            let ranks = cast.shape.ranks_of(client).filter_map(|rank| phase.steps.remove(&rank));
-            let ranks: Vec<_> = ranks.collect();
-            let player = Player {
+            let player = Rc::new(Player {
                 phase: phase.name.clone(),
                 client,
                 door: door.clone(),
+                gate: gate.clone(),
+                clock: self.clock,
                 tally: tally.clone(),
                 history: self.unwritten.clone(),
-            };
-            let gate = gate.clone();
+            });
+            let ranks = cast.shape.ranks_of(client).filter_map(|rank| phase.steps.remove(&rank));
+            let ranks = FuturesUnordered::from_iter(ranks.map(|steps| player.clone().play(steps)));
             tasks.spawn_local(async move {
-                let origin = gate.pass().await;
-                join_all(ranks.into_iter().map(|steps| player.play(steps, origin))).await;
+                player.gate.pass().await;
+                unconstrained(ranks.collect::<()>()).await;
             });
         }
         tasks
@@ -177,14 +186,55 @@ impl Script {
     }
 }
 
+/// Tells Unix time by the monotonic clock, so that it never runs backwards.
+#[derive(Clone, Copy)]
+struct UnixClock {
+    instant: Instant,
+    unix: Duration,
+}
+
+impl UnixClock {
+    /// Of several readings it takes the quickest, since we may lose our core in the middle of one.
+    fn set() -> Self {
+        let read = |_| {
+            let (instant, unix) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed());
+            (instant.elapsed(), Self { instant, unix: unix.unwrap_or_default() })
+        };
+        (0..100).map(read).min_by_key(|(took, _)| *took).expect("there was a reading").1
+    }
+
+    fn nanos(self, time: Instant) -> u64 {
+        (self.unix + (time - self.instant)).as_nanos() as u64
+    }
+}
+
 /// One client in one phase.
 struct Player {
     phase: String,
     client: u32,
     door: Rc<Door>,
+    gate: Gate,
+    clock: UnixClock,
     tally: Rc<RefCell<Tally>>,
     history: Rc<RefCell<Vec<u8>>>,
 }
+
+/// The fields of an [`Addition`]. A workload's own by these names are dropped.
+const ADDED_FIELDS: [&str; 13] = [
+    "phase",
+    "client",
+    "start_ns",
+    "opened_ns",
+    "end_ns",
+    "result",
+    "ino",
+    "kind",
+    "got_size",
+    "got_mode",
+    "nlink",
+    "crc32",
+    "names",
+];
 
 /// What a history adds to an operation's line.
 #[derive(Serialize)]
@@ -201,17 +251,14 @@ struct Addition<'a> {
 }
 
 impl Player {
-    async fn play(&self, steps: Vec<Step>, origin: Instant) {
-        let began = Instant::now();
-        for Step { at_ms, op, mut fields, .. } in steps {
+    async fn play(self: Rc<Self>, steps: Vec<Step>) {
+        let (origin, began) = (self.gate.origin(), Instant::now());
+        for Step { at_ms, op, opening, .. } in steps {
             if at_ms > 0.0 {
                 tokio::time::sleep_until((began + Duration::from_secs_f64(at_ms / 1e3)).into())
                     .await;
             }
-            // In this order, so that no later time is given as earlier than it was.
-            let (start, wall) =
-                (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-            let unix_ns = |time: Instant| (wall + (time - start)).as_nanos() as u64;
+            let (start, unix_ns) = (Instant::now(), |time| self.clock.nanos(time));
             let seen = self.door.perform(&op).await;
             let mut tally = self.tally.borrow_mut();
             let end = tally.count(None, start, &seen, Expected::Success);
@@ -226,10 +273,13 @@ impl Player {
                 result: seen.result(),
                 seen: &seen,
             };
-            if let Ok(Value::Object(added)) = serde_json::to_value(addition) {
-                fields.extend(added);
-            }
-            writeln!(self.history.borrow_mut(), "{}", Value::Object(fields)).expect("it is memory");
+            let mut history = self.history.borrow_mut();
+            history.extend(opening.as_bytes());
+            let seam = history.len();
+            serde_json::to_writer(&mut *history, &addition).expect("it is memory");
+            // The addition's opening brace joins the two.
+            history[seam] = b',';
+            history.push(b'\n');
         }
     }
 }
@@ -248,14 +298,15 @@ pub struct PhaseSummary {
     pub ok: u64,
     /// The other operations, by their result.
     pub failed: BTreeMap<String, u64>,
+    pub generator: GeneratorLoad,
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for PhaseSummary { phase, seconds, ok, failed } in &self.phases {
+        for PhaseSummary { phase, seconds, ok, failed, generator } in &self.phases {
             write!(f, "{phase:20} {seconds:8.3} s  {ok} ok")?;
             failed.iter().try_for_each(|(result, count)| write!(f, ", {count} {result}"))?;
-            writeln!(f)?;
+            writeln!(f, "; generator {generator}")?;
         }
         Ok(())
     }

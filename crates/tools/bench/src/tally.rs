@@ -8,7 +8,7 @@ use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::op::Seen;
-use crate::pattern;
+use crate::{GeneratorLoad, pattern};
 
 const MOST_CULPRITS: usize = 1000;
 
@@ -59,6 +59,7 @@ pub struct Tally {
     pub ended: Times,
     /// From the barrier to the end of the last.
     pub span: Duration,
+    pub generator: GeneratorLoad,
 }
 
 impl Tally {
@@ -118,6 +119,7 @@ impl Tally {
             self.culprits.entry(what).or_default().extend(files);
         }
         self.span = self.span.max(other.span);
+        self.generator = self.generator.merge(other.generator);
         self.opened.0 += other.opened.0;
         self.ended.0 += other.ended.0;
         self

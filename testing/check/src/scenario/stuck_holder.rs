@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use nix::errno::Errno;
-use shoal_bench::door::{Calls, Library, Mount, Opening};
+use shoal_bench::door::{Calls, Library, MoreCalls, Mount, Opening};
 use shoal_bench::op::Op;
 use shoal_bench::servers::Census;
 use shoal_local::Shape;
@@ -203,7 +203,7 @@ impl Scene<'_> {
         Ok(())
     }
 
-    fn expect_old(&self, calls: &impl Calls, who: &str) {
+    fn expect_old(&self, calls: &impl MoreCalls, who: &str) {
         let inspect = Action::Inspect { path: DRAFT.into() };
         let got = self.runtime.block_on(inspect.perform(calls, self.rig.journal.clock));
         let is_old = got.runs == [Run { stamp: Some(OLD), first: 0, count: DRAFT_BLOCKS }];

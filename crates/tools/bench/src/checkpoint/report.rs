@@ -5,10 +5,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::analysis;
 use crate::crew::Shape;
 use crate::servers::Work;
 use crate::tally::{Culprits, Percentiles, Tally};
+use crate::{GeneratorLoad, analysis};
 
 /// Each time is that of the round in which it was worst. Counts are over all rounds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,8 +47,9 @@ pub struct Round {
     pub series_step_ms: u64,
     pub creates_over_time: Vec<u64>,
     pub closes_over_time: Vec<u64>,
-    /// All that the library clients sent, for any analysis and deleting too.
+    /// All that the clients other than real mounts sent, for any analysis and deleting too.
     pub requests_per_rank: f64,
+    pub generator: GeneratorLoad,
     pub server_cpu_us_per_create: Option<f64>,
     pub servers: Work,
     /// To the last unlink of the round before's files.
@@ -116,6 +117,7 @@ impl fmt::Display for Round {
         }
         writeln!(f, "  read back  {:.3} s, listed in {:.3} s", self.read_s, self.list_s)?;
         writeln!(f, "  requests   {:.2} a rank", self.requests_per_rank)?;
+        writeln!(f, "  generator  {}", self.generator)?;
         write!(f, "  names     ")?;
         let creates = &self.servers.creates;
         creates.iter().try_for_each(|(server, count)| write!(f, " {server}: {count} "))?;

@@ -1,7 +1,7 @@
 //! Starting this machine's workers, and meeting those of the other parts.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -44,13 +44,15 @@ impl Workers {
         let count = plan.workers.unwrap_or(for_speed).max(for_sockets).max(1).min(clients.len());
 
         let start = |worker| {
-            spawn(Assignment {
+            let assignment = Assignment {
                 config: plan.config.clone(),
                 conductor: conductor.into(),
                 shape: plan.shape,
                 clients: clients.iter().skip(worker).step_by(count).cloned().collect(),
+                like: plan.like,
                 replay: plan.replay.clone(),
-            })
+            };
+            spawn(assignment, plan.preload.as_deref())
         };
         future::try_join_all((0..count).map(start)).await.map(Self).map_err(Error::Spawn)
     }
@@ -74,12 +76,16 @@ impl Workers {
 }
 
 /// Runs this same program as `bench worker`, with the assignment on its standard input.
-async fn spawn(assignment: Assignment) -> io::Result<Child> {
+async fn spawn(assignment: Assignment, preload: Option<&Path>) -> io::Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["bench", "worker"]).stdin(Stdio::piped()).stdout(Stdio::null());
     // A worker has the memory of hundreds of nodes. Giving it back after each batch, and faulting it
     // in again after the next barrier, would be a quarter of its work.
     command.env("MIMALLOC_PURGE_DELAY", "-1");
+    let has_mount = assignment.clients.iter().any(|(_, mount)| mount.is_some());
+    if let Some(library) = preload.filter(|_| has_mount) {
+        command.env("LD_PRELOAD", library.canonicalize()?);
+    }
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut input = child.stdin.take().expect("it was piped");
     input.write_all(&serde_json::to_vec(&assignment)?).await?;

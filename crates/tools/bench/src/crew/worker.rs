@@ -14,10 +14,11 @@ use tokio::time::timeout;
 
 use super::barrier::{Gate, Reading};
 use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
-use super::{Shape, muster};
+use super::{Like, Shape, muster};
 use crate::Error;
 use crate::analysis::Running;
-use crate::door::{Door, Library, Mount};
+use crate::door::{Door, Library, LikeMount, Mount};
+use crate::generator::Usage;
 use crate::replay::{Paths, Script};
 use crate::tally::Tally;
 
@@ -33,6 +34,7 @@ pub struct Assignment {
     pub(super) shape: Shape,
     /// The numbers of its clients, each with its mount point if it is a mount.
     pub(super) clients: Vec<(u32, Option<PathBuf>)>,
+    pub(super) like: Like,
     pub(super) replay: Option<Paths>,
 }
 
@@ -59,17 +61,21 @@ struct Worker {
     gate: Gate,
     unfinished: Vec<(JoinSet<()>, Rc<RefCell<Tally>>)>,
     sent_at_barrier: u64,
+    used_at_barrier: Usage,
     analysis: Option<Running>,
 }
 
 /// Serves the conductor until it dismisses us or goes away.
 pub async fn work(assignment: Assignment) -> Result<(), Error> {
-    let Assignment { config, conductor, shape, clients, replay } = assignment;
+    let Assignment { config, conductor, shape, clients, like, replay } = assignment;
     let mut wire = muster::dial(&conductor).await?;
     let connect = async |(client, mount)| {
-        let door = match mount {
-            Some(mount) => Door::Mount(Arc::new(Mount(mount))),
-            None => Door::Library(Library::connect(&config).await?),
+        let door = match (mount, like) {
+            (Some(mount), _) => Door::Mount(Arc::new(Mount(mount))),
+            (None, Like::Library) => Door::Library(Library::connect(&config).await?),
+            (None, Like::Mount) => {
+                Door::LikeMount(LikeMount::new(Library::connect(&config).await?).into())
+            }
         };
         Ok::<_, Error>((client, Rc::new(door)))
     };
@@ -78,8 +84,9 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     let script = replay.map(|paths| Script::load(&paths, &cast)).transpose()?;
     wire.send(&Hello::Worker).await?;
 
-    let (gate, unfinished) = Default::default();
-    Worker { wire, cast, script, gate, unfinished, sent_at_barrier: 0, analysis: None }
+    let (gate, unfinished, sent_at_barrier, analysis) = Default::default();
+    let used_at_barrier = Usage::now();
+    Worker { wire, cast, script, gate, unfinished, sent_at_barrier, used_at_barrier, analysis }
         .serve()
         .await
 }
@@ -92,6 +99,7 @@ impl Worker {
                 Order::Prepare(task) => self.prepare(task)?,
                 Order::Release(barrier) => {
                     self.sent_at_barrier = self.cast.sent().0;
+                    self.used_at_barrier = Usage::now();
                     self.lap(barrier.release.instant());
                     spawn_local(std::mem::take(&mut self.gate).open(barrier));
                     continue;
@@ -143,17 +151,14 @@ impl Worker {
             self.wire.send(&Reply::Progress(done)).await?;
             self.script.iter().try_for_each(Script::flush)?;
         }
+        let generator = self.used_at_barrier.load_since();
         self.script.iter().try_for_each(Script::flush)?;
-        Ok(Reply::Done(Box::new(tally.take())))
+        Ok(Reply::Done(Box::new(Tally { generator, ..tally.take() })))
     }
 
     async fn dismiss(mut self) -> Result<(), Error> {
-        let close = async |door: &Rc<Door>| {
-            if let Door::Library(library) = &**door {
-                library.disconnect().await;
-            }
-        };
-        stream::iter(self.cast.doors.values()).for_each_concurrent(SESSIONS_AT_ONCE, close).await;
+        let libraries = self.cast.doors.values().filter_map(|door| door.library());
+        stream::iter(libraries).for_each_concurrent(SESSIONS_AT_ONCE, Library::disconnect).await;
         Ok(self.wire.send(&Reply::Ready).await?)
     }
 }

@@ -13,7 +13,7 @@ use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr, XattrMode};
 use shoal_proto::{Caller, Rights};
 
-use super::{Calls, DIRECTORY_MODE, FILE_MODE, Opening, Status};
+use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
 use crate::Error;
 use crate::op::Kind;
 
@@ -21,7 +21,7 @@ use crate::op::Kind;
 #[derive(Clone)]
 pub struct Library {
     pub client: Client,
-    caller: Caller,
+    pub(super) caller: Caller,
 }
 
 impl Library {
@@ -68,16 +68,16 @@ impl Library {
     }
 }
 
-fn errno(errno: shoal_proto::Errno) -> Errno {
+pub(super) fn errno(errno: shoal_proto::Errno) -> Errno {
     Errno::from_raw(errno.code())
 }
 
 /// The library says `EIO` of a change whose session ended before the answer came.
-fn change_errno(refusal: shoal_proto::Errno) -> Errno {
+pub(super) fn change_errno(refusal: shoal_proto::Errno) -> Errno {
     if refusal == shoal_proto::Errno::Io { Errno::ECONNABORTED } else { errno(refusal) }
 }
 
-fn changed<T>(result: Result<T, shoal_proto::Errno>) -> Result<(), Errno> {
+pub(super) fn changed<T>(result: Result<T, shoal_proto::Errno>) -> Result<(), Errno> {
     result.map(drop).map_err(change_errno)
 }
 
@@ -115,17 +115,6 @@ impl Calls for Library {
         )
     }
 
-    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
-        let file = self.paths().resolve(path).await.map_err(errno)?.file;
-        let (name, value) = (name.to_owned().into(), Some(Bytes::copy_from_slice(value)));
-        changed(self.client.set_xattr(&self.caller, file, name, value, XattrMode::Either).await)
-    }
-
-    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
-        let file = self.paths().resolve(path).await.map_err(errno)?.file;
-        Ok(self.client.xattrs(&self.caller, file).await.map_err(errno)?.remove(name.as_bytes()))
-    }
-
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
         let attr = self.paths().lstat(path).await.map_err(errno)?;
         let kind = match attr.kind {
@@ -161,7 +150,7 @@ impl Calls for Library {
         })
     }
 
-    fn inode_number(&self, file: &File) -> Result<u64, Errno> {
+    async fn inode_number(&self, file: &File) -> Result<u64, Errno> {
         Ok(file.id().0)
     }
 
@@ -171,6 +160,23 @@ impl Calls for Library {
 
     async fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         file.write(offset, bytes).await.map_err(errno)
+    }
+
+    async fn close(&self, file: File) -> Result<(), Errno> {
+        changed(file.close().await)
+    }
+}
+
+impl MoreCalls for Library {
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
+        let file = self.paths().resolve(path).await.map_err(errno)?.file;
+        let (name, value) = (name.to_owned().into(), Some(Bytes::copy_from_slice(value)));
+        changed(self.client.set_xattr(&self.caller, file, name, value, XattrMode::Either).await)
+    }
+
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
+        let file = self.paths().resolve(path).await.map_err(errno)?.file;
+        Ok(self.client.xattrs(&self.caller, file).await.map_err(errno)?.remove(name.as_bytes()))
     }
 
     async fn append(&self, file: &File, bytes: &[u8]) -> Result<(), Errno> {
@@ -194,9 +200,5 @@ impl Calls for Library {
         let (family, pid, first, last) =
             (LockFamily::Fcntl, std::process::id(), range.start, range.end - 1);
         changed(file.try_lock(FileLock { family, mode, owner: pid.into(), pid, first, last }).await)
-    }
-
-    async fn close(&self, file: File) -> Result<(), Errno> {
-        changed(file.close().await)
     }
 }

@@ -12,7 +12,7 @@ use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 
-use super::{Calls, DIRECTORY_MODE, FILE_MODE, Opening, Status};
+use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
 use crate::op::Kind;
 
 /// Where the file system's root is mounted.
@@ -64,14 +64,6 @@ impl Calls for Mount {
         nix::unistd::truncate(&self.at(path), size.try_into().or(Err(Errno::EFBIG))?)
     }
 
-    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
-        xattr::set(self.at(path), name, value).map_err(errno)
-    }
-
-    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
-        Ok(xattr::get(self.at(path), name).map_err(errno)?.map(Bytes::from))
-    }
-
     async fn stat(&self, path: &str) -> Result<Status, Errno> {
         let found = fs::symlink_metadata(self.at(path)).map_err(errno)?;
         let kind = match found.file_type() {
@@ -101,7 +93,7 @@ impl Calls for Mount {
         options.open(self.at(path)).map_err(errno)
     }
 
-    fn inode_number(&self, file: &File) -> Result<u64, Errno> {
+    async fn inode_number(&self, file: &File) -> Result<u64, Errno> {
         Ok(file.metadata().map_err(errno)?.ino())
     }
 
@@ -118,6 +110,20 @@ impl Calls for Mount {
 
     async fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         file.write_all_at(bytes, offset).map_err(errno)
+    }
+
+    async fn close(&self, file: File) -> Result<(), Errno> {
+        nix::unistd::close(file)
+    }
+}
+
+impl MoreCalls for Mount {
+    async fn set_xattr(&self, path: &str, name: &str, value: &[u8]) -> Result<(), Errno> {
+        xattr::set(self.at(path), name, value).map_err(errno)
+    }
+
+    async fn xattr(&self, path: &str, name: &str) -> Result<Option<Bytes>, Errno> {
+        Ok(xattr::get(self.at(path), name).map_err(errno)?.map(Bytes::from))
     }
 
     async fn append(&self, mut file: &File, bytes: &[u8]) -> Result<(), Errno> {
@@ -144,9 +150,5 @@ impl Calls for Mount {
             l_pid: 0,
         };
         fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).map(drop)
-    }
-
-    async fn close(&self, file: File) -> Result<(), Errno> {
-        nix::unistd::close(file)
     }
 }

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_bench::bandwidth::Phases;
-use shoal_bench::crew::{self, Part, Plan, Shape};
+use shoal_bench::crew::{self, Like, Part, Plan, Shape};
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
 use shoal_bench::{analysis, bandwidth, checkpoint, ops};
@@ -29,6 +29,7 @@ Examples:
   shoal bench checkpoint --config client.toml --clients 200 --ranks 20000 --bytes 4096
   shoal bench checkpoint --config client.toml --clients 19200 --ranks 403200 --bytes 4096 \\
       --rounds 10 --cleaners 100 --part 7/40 --barrier login1:7099
+  shoal bench checkpoint --config client.toml --clients 200 --ranks 4200 --like mount
   shoal bench ops --config client.toml --clients 200 --ranks 10000 --count 500000
   shoal bench bandwidth --config client.toml --clients 8 --ranks 32 --bytes 1GiB
   shoal bench replay --config client.toml workload.jsonl --history history.jsonl";
@@ -122,6 +123,12 @@ struct Site {
     /// A mount on this machine, to stand in for one of this part's clients. May be repeated.
     #[arg(long = "mount", value_name = "DIR")]
     mounts: Vec<PathBuf>,
+    /// Run the ranks of those mounts with this preload library.
+    #[arg(long, value_name = "LIBRARY", requires = "mounts")]
+    preload: Option<PathBuf>,
+    /// With `mount`, the other clients send the servers just what a plain mount would.
+    #[arg(long, value_name = "library|mount", default_value = "library")]
+    like: Like,
     /// How many processes this part's clients live in [default: by cores and open files]
     #[arg(long)]
     workers: Option<usize>,
@@ -245,6 +252,8 @@ impl Site {
             part: self.part,
             barrier: self.barrier.clone(),
             mounts: self.mounts.clone(),
+            preload: self.preload.clone(),
+            like: self.like,
             workers: self.workers,
             has_objects: false,
             replay: None,

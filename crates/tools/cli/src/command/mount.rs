@@ -35,8 +35,6 @@ Examples:
 
 /// More threads than this only take turns at the client's cache.
 const MOST_THREADS: usize = 4;
-/// Room for some eight million names.
-const LISTING_MIB: u32 = 256;
 
 #[derive(Clone, PartialEq)]
 enum Setting {
@@ -80,11 +78,8 @@ impl Args {
         let mut options = Options {
             config: self.config.clone(),
             allow_other: nix::unistd::geteuid().is_root(),
-            single_user: false,
-            listing_bytes: (LISTING_MIB as usize) << 20,
-            kernel_cache: Duration::ZERO,
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS),
-            flags: Vec::new(),
+            ..Options::default()
         };
         for setting in self.options.iter().cloned() {
             match setting {

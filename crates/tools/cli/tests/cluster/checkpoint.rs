@@ -201,3 +201,20 @@ fn a_replay_writes_down_what_each_operation_got() {
         |op, field| history.iter().find(|it| it["op"] == op).unwrap()[field].as_u64().unwrap();
     assert!(nanos("list", "start_ns") >= nanos("rename", "end_ns") + 200_000_000);
 }
+
+#[test]
+fn a_ranks_times_never_run_backwards() {
+    let cluster = cluster!();
+    let (workload, history) = (cluster.scratch("workload"), cluster.scratch("history"));
+    let stats =
+        (0..200_000).map(|step| json!({"rank": 0, "op": "stat", "path": "/", "step": step}));
+    let lines =
+        [json!({"clients": 1, "ranks": 1}), json!({"phase": "one"})].into_iter().chain(stats);
+    fs::write(&workload, lines.map(|line| format!("{line}\n")).collect::<String>()).unwrap();
+    cluster.json(&format!("bench replay {} --history {}", workload.display(), history.display()));
+
+    let history = fs::read_to_string(history).unwrap();
+    let lines = history.lines().map(|line| line.parse::<Value>().unwrap());
+    let times = lines.flat_map(|line| ["start_ns", "end_ns"].map(|it| line[it].as_u64().unwrap()));
+    assert!(times.is_sorted());
+}

@@ -8,6 +8,7 @@
 mod checkpoint;
 mod data;
 mod library;
+mod like_mount;
 mod local;
 mod mistakes;
 mod objects;

@@ -24,7 +24,7 @@ fn libraries() -> PathBuf {
     std::env::current_exe().unwrap().parent().unwrap().into()
 }
 
-fn library() -> PathBuf {
+pub fn library() -> PathBuf {
     libraries().join("libshoal_preload.so")
 }
 

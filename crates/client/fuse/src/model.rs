@@ -1,0 +1,361 @@
+//! A mount without a kernel, so that one machine can carry thousands of them.
+//!
+//! The daemon's own code answers, and only the kernel's part is modelled: which requests it makes of
+//! a system call, and under which of its locks. That is a Linux of 6.6 or later, and a mount with
+//! the default options. The daemon checks all permissions anyway, and symlinks are not followed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use fuser::{FileAttr, FileHandle, FileType, INodeNo};
+use futures_util::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+use shoal_client::Client;
+use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
+use shoal_proto::{Caller, Errno, HashMap, HashSet, Kind, Name};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+
+use crate::inodes::Place;
+use crate::listing::OpenDirectory;
+use crate::page_cache::PageCache;
+use crate::removed::Walker;
+use crate::threads::{Purpose, Threads};
+use crate::users::User;
+use crate::volume::Volume;
+use crate::{Options, convert};
+
+/// System calls by one user, with paths from the file system's root. Any number may be under way.
+pub struct ModelMount {
+    volume: Volume,
+    caller: Caller,
+    threads: Arc<ModelThreads>,
+    last_thread: AtomicU32,
+    /// The names that the kernel has an inode for. It asks about them again, but without a lock.
+    dentries: Mutex<HashSet<Place>>,
+    /// The kernel's `i_rwsem` of each inode.
+    locks: Mutex<HashMap<INodeNo, Arc<RwLock<()>>>>,
+    /// Held by a rename from one directory to another.
+    renaming: tokio::sync::Mutex<()>,
+}
+
+/// An open file of a [`ModelMount`].
+pub struct Descriptor {
+    inode: INodeNo,
+    handle: FileHandle,
+    flags: i32,
+}
+
+/// What `/proc` would tell of each system call that is under way.
+#[derive(Default)]
+struct ModelThreads(Mutex<HashMap<u32, (Purpose, Option<Name>)>>);
+
+impl Threads for ModelThreads {
+    fn purpose(&self, thread: u32) -> Option<Purpose> {
+        Some(self.0.lock()[&thread].0)
+    }
+
+    fn wanted_names(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<Name>> {
+        let calls = self.0.lock();
+        Box::pin(ready(threads.iter().filter_map(|it| calls.get(it)?.1.clone()).collect()))
+    }
+}
+
+impl ModelMount {
+    pub fn new(client: Client, caller: Caller) -> Self {
+        let threads = Arc::new(ModelThreads::default());
+        let volume = Volume::new(&Options::default(), threads.clone());
+        volume.client.get_or_init(|| client);
+        volume.is_all_direct.get_or_init(|| true);
+        volume.page_cache.get_or_init(PageCache::default);
+        let (last_thread, dentries, locks, renaming) = Default::default();
+        Self { volume, caller, threads, last_thread, dentries, locks, renaming }
+    }
+
+    pub async fn mkdir(&self, path: &str, mode: u16) -> Result<(), Errno> {
+        self.call(async |call| {
+            let (place, _lock) = call.lock_parent(path).await?;
+            call.expect_vacant(&place).await?;
+            call.check(place.0).await?;
+            let node = NewNode::new(Kind::Directory, mode);
+            self.volume.make(&call.walker().caller, place.clone(), node).await?;
+            self.dentries.lock().insert(place);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn rmdir(&self, path: &str) -> Result<(), Errno> {
+        self.call(async |call| {
+            let (place, _lock) = call.lock_parent(path).await?;
+            call.ask(&place).await?;
+            call.check(place.0).await?;
+            self.volume.remove_dir(&call.walker(), place.clone()).await?;
+            self.dentries.lock().remove(&place);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn unlink(&self, path: &str) -> Result<(), Errno> {
+        self.call(async |call| {
+            let (place, _lock) = call.lock_parent(path).await?;
+            call.ask(&place).await?;
+            call.check(place.0).await?;
+            self.volume.unlink(&call.walker().caller, self.volume.file(place.0), &place.1).await?;
+            self.dentries.lock().remove(&place);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn rename(&self, path: &str, to: &str) -> Result<(), Errno> {
+        self.call(async |call| {
+            let (from, to) = (call.walk_to_parent(path).await?, call.walk_to_parent(to).await?);
+            let _across = match from.0 == to.0 {
+                true => None,
+                false => Some((self.renaming.lock().await, self.lock(to.0).write_owned().await)),
+            };
+            let _lock = self.lock(from.0).write_owned().await;
+            call.ask(&from).await?;
+            call.find(&to).await?;
+            call.check(from.0).await?;
+            call.check(to.0).await?;
+            let walker = call.walker();
+            self.volume.rename(&walker, from.clone(), to.clone(), RenameMode::Replace).await?;
+            self.dentries.lock().remove(&from);
+            self.dentries.lock().insert(to);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn link(&self, path: &str, to: &str) -> Result<(), Errno> {
+        self.call(async |call| {
+            let source = call.walk(path).await?;
+            let place = call.walk_to_parent(to).await?;
+            let _lock = self.lock(place.0).write_owned().await;
+            call.expect_vacant(&place).await?;
+            call.check(place.0).await?;
+            if source.kind == FileType::Directory {
+                return Err(Errno::NotPermitted);
+            }
+            let _source_lock = self.lock(source.ino).write_owned().await;
+            let (file, dir) = (self.volume.file(source.ino), self.volume.file(place.0));
+            self.volume.link(&call.walker().caller, file, dir, &place.1).await?;
+            self.dentries.lock().insert(place);
+            Ok(())
+        })
+        .await
+    }
+
+    /// As `chmod`, `truncate` and their like.
+    pub async fn set_attr(&self, path: &str, set: SetAttr) -> Result<(), Errno> {
+        self.call(async |call| {
+            let inode = call.walk(path).await?.ino;
+            if set.size.is_some() {
+                call.check(inode).await?;
+            }
+            let _lock = self.lock(inode).write_owned().await;
+            self.volume.set_attr(&call.walker().caller, inode, None, set.clone()).await.map(drop)
+        })
+        .await
+    }
+
+    pub async fn lstat(&self, path: &str) -> Result<FileAttr, Errno> {
+        self.call(async |call| call.attributes(call.walk(path).await?.ino, Purpose::Stat).await)
+            .await
+    }
+
+    pub async fn fstat(&self, file: &Descriptor) -> Result<FileAttr, Errno> {
+        self.call(async |call| call.attributes(file.inode, Purpose::Stat).await).await
+    }
+
+    /// As `opendir`, which includes an `fstat`, and `readdir` to the end. Leaves out `.` and `..`.
+    pub async fn list(&self, path: &str) -> Result<Vec<Name>, Errno> {
+        self.call(async |call| {
+            let dir = call.walk(path).await.and_then(directory)?;
+            call.check(dir).await?;
+            let (opener, file) = (call.walker().caller, self.volume.file(dir));
+            let mut open = OpenDirectory::open(&self.volume, opener, file).await?;
+            call.attributes(dir, Purpose::Stat).await?;
+            let (_lock, mut names) = (self.lock(dir).read_owned().await, Vec::new());
+            let take = |name: &[u8], _, _| {
+                names.extend(Name::new(name).ok());
+                false
+            };
+            open.read(self.volume.client(), 0, take).await.and(Ok(names))
+        })
+        .await
+    }
+
+    /// As `open(2)` without `O_TRUNC`. `mode` is after the umask.
+    pub async fn open(&self, path: &str, flags: i32, mode: u16) -> Result<Descriptor, Errno> {
+        self.call(async |call| {
+            if flags & libc::O_CREAT == 0 {
+                return call.open_existing(call.walk(path).await?, flags).await;
+            }
+            let (place, lock) = call.lock_parent(path).await?;
+            call.check(place.0).await?;
+            if let Some(found) = call.find(&place).await? {
+                drop(lock);
+                return call.open_existing(found, flags).await;
+            }
+            let (walker, dir) = (call.walker(), self.volume.file(place.0));
+            let (inode, opened) = self.volume.create(&walker, dir, &place.1, mode, flags).await?;
+            self.dentries.lock().insert(place);
+            drop(lock);
+            let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };
+            match call.check(file.inode).await {
+                Ok(()) => Ok(file),
+                Err(errno) => self.volume.release(file.handle).await.and(Err(errno)),
+            }
+        })
+        .await
+    }
+
+    /// One request's worth, as a `pread` that comes back short.
+    pub async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
+        let open = self.volume.files.get(file.handle)?;
+        open.file.read(offset, len.min(convert::IO_BYTES) as usize).await
+    }
+
+    pub async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let (open, step) = (self.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
+        for (offset, piece) in (offset..).step_by(step).zip(bytes.chunks(step)) {
+            open.write(offset, piece, file.flags, true).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {
+        let flushed = self.volume.flush(file.handle, 0).await;
+        let _unheard = self.volume.release(file.handle).await;
+        flushed
+    }
+
+    /// Runs a system call on a thread of its own. The kernel tries once more after `ESTALE`.
+    async fn call<T>(&self, body: impl AsyncFn(&Call) -> Result<T, Errno>) -> Result<T, Errno> {
+        let call = Call { mount: self, thread: self.last_thread.fetch_add(1, Ordering::Relaxed) };
+        self.threads.0.lock().insert(call.thread, (Purpose::Stat, None));
+        let mut is_second_try = false;
+        loop {
+            match body(&call).await {
+                Err(Errno::Stale) if !is_second_try => is_second_try = true,
+                result => return result,
+            }
+        }
+    }
+
+    fn lock(&self, inode: INodeNo) -> Arc<RwLock<()>> {
+        self.locks.lock().entry(inode).or_default().clone()
+    }
+}
+
+/// A system call that is under way.
+struct Call<'a> {
+    mount: &'a ModelMount,
+    thread: u32,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.mount.threads.0.lock().remove(&self.thread);
+        self.mount.volume.walks.take(self.thread);
+    }
+}
+
+impl Call<'_> {
+    /// Begins a request, as `dispatch` does.
+    fn walker(&self) -> Walker {
+        let Self { mount, thread } = *self;
+        Walker { caller: mount.caller.clone(), thread, trail: mount.volume.walks.take(thread) }
+    }
+
+    fn show(&self, change: impl FnOnce(&mut (Purpose, Option<Name>))) {
+        change(self.mount.threads.0.lock().get_mut(&self.thread).expect("it is under way"));
+    }
+
+    /// A `GETATTR`.
+    async fn attributes(&self, inode: INodeNo, purpose: Purpose) -> Result<FileAttr, Errno> {
+        self.show(|shown| shown.0 = purpose);
+        Ok(Box::pin(self.mount.volume.attributes(self.walker(), inode)).await?.attr)
+    }
+
+    /// The kernel's check of a permission.
+    async fn check(&self, inode: INodeNo) -> Result<(), Errno> {
+        self.attributes(inode, Purpose::Step).await.map(drop)
+    }
+
+    /// A `LOOKUP`.
+    async fn ask(&self, place: &Place) -> Result<FileAttr, Errno> {
+        let found = Box::pin(self.mount.volume.lookup(self.walker(), place.clone())).await;
+        let mut dentries = self.mount.dentries.lock();
+        match found {
+            Ok(_) => dentries.insert(place.clone()),
+            Err(_) => dentries.remove(place),
+        };
+        Ok(found?.attr)
+    }
+
+    async fn find(&self, place: &Place) -> Result<Option<FileAttr>, Errno> {
+        match self.ask(place).await {
+            Err(Errno::NotFound) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    async fn expect_vacant(&self, place: &Place) -> Result<(), Errno> {
+        self.find(place).await?.map_or(Ok(()), |_| Err(Errno::Exists))
+    }
+
+    /// One step of a path. A name that is new to the kernel waits for its directory's changes.
+    async fn step(&self, place: &Place) -> Result<FileAttr, Errno> {
+        let is_new = !self.mount.dentries.lock().contains(place);
+        let _lock = if is_new { Some(self.mount.lock(place.0).read_owned().await) } else { None };
+        self.ask(place).await
+    }
+
+    async fn walk_to_parent(&self, path: &str) -> Result<Place, Errno> {
+        let (mut names, mut dir) = (path.split('/').filter(|name| !name.is_empty()), INodeNo::ROOT);
+        let last = Name::new(names.next_back().ok_or(Errno::Exists)?)?;
+        for name in names {
+            self.check(dir).await?;
+            dir = self.step(&(dir, Name::new(name)?)).await.and_then(directory)?;
+        }
+        self.check(dir).await.and(Ok((dir, last)))
+    }
+
+    async fn walk(&self, path: &str) -> Result<FileAttr, Errno> {
+        if path.bytes().all(|byte| byte == b'/') {
+            return Ok(convert::bare_attributes(
+                self.mount.volume.file(INodeNo::ROOT),
+                Kind::Directory,
+            ));
+        }
+        self.step(&self.walk_to_parent(path).await?).await
+    }
+
+    /// Queues for the directory in which `path` is to be made or removed.
+    async fn lock_parent(&self, path: &str) -> Result<(Place, OwnedRwLockWriteGuard<()>), Errno> {
+        let place = self.walk_to_parent(path).await?;
+        self.show(|shown| shown.1 = Some(place.1.clone()));
+        let lock = self.mount.lock(place.0).write_owned().await;
+        Ok((place, lock))
+    }
+
+    async fn open_existing(&self, found: FileAttr, flags: i32) -> Result<Descriptor, Errno> {
+        if flags & libc::O_EXCL != 0 {
+            return Err(Errno::Exists);
+        }
+        self.check(found.ino).await?;
+        let caller = self.walker().caller;
+        let opened =
+            Box::pin(self.mount.volume.open(&caller, self.thread, found.ino, flags)).await?;
+        Ok(Descriptor { inode: found.ino, handle: opened.handle, flags })
+    }
+}
+
+fn directory(found: FileAttr) -> Result<INodeNo, Errno> {
+    (found.kind == FileType::Directory).then_some(found.ino).ok_or(Errno::NotDirectory)
+}

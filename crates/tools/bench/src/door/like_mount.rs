@@ -1,0 +1,108 @@
+//! The system calls of [`super::Mount`], on a mount's own code under a model of the kernel.
+
+use bytes::Bytes;
+use nix::errno::Errno;
+use nix::libc;
+use shoal_fuse::{Descriptor, FileType, ModelMount};
+use shoal_proto::meta::SetAttr;
+
+use super::library::{change_errno, changed, errno};
+use super::{Calls, DIRECTORY_MODE, FILE_MODE, Library, Opening, Status};
+use crate::op::Kind;
+
+/// A client that sends the servers what a plain mount would.
+pub struct LikeMount {
+    pub(super) library: Library,
+    mount: ModelMount,
+}
+
+impl LikeMount {
+    pub fn new(library: Library) -> Self {
+        Self { mount: ModelMount::new(library.client.clone(), library.caller.clone()), library }
+    }
+}
+
+impl Calls for LikeMount {
+    type File = Descriptor;
+
+    async fn mkdir(&self, path: &str) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.mkdir(path, DIRECTORY_MODE)).await)
+    }
+
+    async fn rmdir(&self, path: &str) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.rmdir(path)).await)
+    }
+
+    async fn unlink(&self, path: &str) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.unlink(path)).await)
+    }
+
+    async fn rename(&self, path: &str, to: &str) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.rename(path, to)).await)
+    }
+
+    async fn link(&self, path: &str, to: &str) -> Result<(), Errno> {
+        changed(Box::pin(self.mount.link(path, to)).await)
+    }
+
+    async fn chmod(&self, path: &str, mode: u16) -> Result<(), Errno> {
+        let set = SetAttr { mode: Some(mode & 0o7777), ..SetAttr::default() };
+        changed(Box::pin(self.mount.set_attr(path, set)).await)
+    }
+
+    async fn truncate(&self, path: &str, size: u64) -> Result<(), Errno> {
+        let set = SetAttr { size: Some(size), ..SetAttr::default() };
+        changed(Box::pin(self.mount.set_attr(path, set)).await)
+    }
+
+    async fn stat(&self, path: &str) -> Result<Status, Errno> {
+        let found = self.mount.lstat(path).await.map_err(errno)?;
+        let kind = match found.kind {
+            FileType::RegularFile => Kind::File,
+            FileType::Directory => Kind::Dir,
+            _ => Kind::Other,
+        };
+        let (ino, mode, links) = (found.ino.0, found.perm, found.nlink.into());
+        Ok(Status { ino, kind, size: found.size, mode, links })
+    }
+
+    async fn list(&self, path: &str) -> Result<Vec<String>, Errno> {
+        let names = Box::pin(self.mount.list(path)).await.map_err(errno)?;
+        Ok(names.iter().map(ToString::to_string).collect())
+    }
+
+    async fn open(&self, path: &str, opening: Opening) -> Result<Descriptor, Errno> {
+        let flags = match opening {
+            Opening::Create => libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL,
+            Opening::Append => libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND,
+            Opening::Write => libc::O_WRONLY,
+            Opening::Read => libc::O_RDONLY,
+            Opening::Update => libc::O_RDWR,
+        };
+        let tell = if flags & libc::O_CREAT != 0 { change_errno } else { errno };
+        self.mount.open(path, flags, FILE_MODE).await.map_err(tell)
+    }
+
+    async fn inode_number(&self, file: &Descriptor) -> Result<u64, Errno> {
+        Ok(self.mount.fstat(file).await.map_err(errno)?.ino.0)
+    }
+
+    async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
+        let mut all = Vec::new();
+        while let left @ 1.. = len - all.len() as u32 {
+            match self.mount.read(file, offset + all.len() as u64, left).await.map_err(errno)? {
+                none if none.is_empty() => break,
+                bytes => all.extend_from_slice(&bytes),
+            }
+        }
+        Ok(all.into())
+    }
+
+    async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.mount.write(file, offset, bytes).await.map_err(errno)
+    }
+
+    async fn close(&self, file: Descriptor) -> Result<(), Errno> {
+        changed(self.mount.close(file).await)
+    }
+}

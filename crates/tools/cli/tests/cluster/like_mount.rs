@@ -1,0 +1,126 @@
+//! The load generator's clients are held to what a user's mount does.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::future::join_all;
+use rustix::fs::inotify;
+use serde_json::json;
+use shoal_bench::door::{Door, Library, LikeMount, Mount};
+use shoal_bench::op::Op;
+use shoal_proto::timeouts::LEASE;
+use shoal_testkit::{TestCluster, cluster};
+
+use crate::library::{Counts, ROOT, reports, root, write_new};
+
+async fn like_mount(cluster: &TestCluster) -> Door {
+    Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
+}
+
+/// Short runs of calls that begin with every lease lapsed. `mine` begins the names of one client,
+/// which has been left a file `old`.
+fn scenes(mine: &str) -> Vec<Vec<Op>> {
+    let at = |name| format!("{mine}{name}");
+    let create = |name, size| Op::Create { path: at(name), size, seed: 1 };
+    let stat = |name| Op::Stat { path: at(name) };
+    vec![
+        vec![create("empty", 0), create("small", 4096), create("old", 0)],
+        vec![stat("new"), create("new", 0), stat("new")],
+        vec![Op::Read { path: at("old") }, stat("old"), Op::Stat { path: "/run/split".into() }],
+        vec![Op::Write { path: at("old"), offset: 2, size: 9, seed: 2 }, stat("old")],
+        vec![Op::Chmod { path: at("old"), mode: 0o600 }, Op::Truncate { path: at("old"), size: 1 }],
+        vec![Op::Link { path: at("old"), to: at("link") }, Op::Unlink { path: at("old") }],
+        vec![Op::Rename { path: at("old"), to: at("new") }, Op::Unlink { path: at("old") }],
+        vec![Op::Mkdir { path: at("old") }, Op::Rmdir { path: at("none") }],
+        vec![Op::Mkdir { path: at("dir") }],
+        vec![Op::List { path: "/run/split".into() }],
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
+    let cluster = cluster!(mounts: 1);
+    let observer = cluster.client().await;
+    root(&observer).mkdir("/run", 0o755).await.unwrap();
+    let split = root(&observer).mkdir("/run/split", 0o755).await.unwrap().file;
+    observer.split(&ROOT, split, 0).await.unwrap();
+    let doors = [Door::Mount(Arc::new(Mount(cluster.mount(0)))), like_mount(&cluster).await];
+
+    // `None` if a lease may have lapsed on the way, which costs requests.
+    let cost = async |door: &Door, ops: &[Op]| {
+        let (before, began, mut results) = (Counts::take(&observer).await, Instant::now(), vec![]);
+        for op in ops {
+            results.push(door.perform(op).await.result());
+        }
+        let is_in_time = began.elapsed() < LEASE / 2;
+        let mut counts = Counts::take(&observer).await.since(&before).0;
+        // These are sent when a timer says so, or to other clients.
+        counts.retain(|verb, _| !["recall", "release", "renew"].contains(&verb.as_str()));
+        is_in_time.then_some((results, counts))
+    };
+    let (mut scene, mut trials) = (0, 0..);
+    while scene < scenes("").len() {
+        let trial = trials.next().unwrap();
+        let owners = ["real", "like"].map(|door| format!("/run/{door}{trial}."));
+        for owner in &owners {
+            write_new(&observer, &format!("{owner}old"), b"text").await;
+        }
+        tokio::time::sleep(LEASE).await;
+        let [real, like] = owners.map(|owner| scenes(&owner).swap_remove(scene));
+        if let (Some(of_real), Some(of_like)) =
+            (cost(&doors[0], &real).await, cost(&doors[1], &like).await)
+        {
+            assert_eq!(of_like, of_real, "{real:?}");
+            assert!(!of_real.1.is_empty());
+            scene += 1;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_like_a_mount_has_one_create_in_flight_in_a_directory() {
+    let cluster = cluster!();
+    let (observer, door) = (cluster.client().await, like_mount(&cluster).await);
+    let creates = (0..500).map(|rank| Op::Create { path: format!("/{rank}"), size: 0, seed: 0 });
+    let creates = Vec::from_iter(creates);
+    let watch = async {
+        let mut applied = 0;
+        while applied < 500 {
+            // The second is counted later, so the difference is never too large.
+            let received = Counts::take(&observer).await.0.remove("create").unwrap_or(0);
+            applied = reports(&observer).await.iter().map(|it| it.creates).sum();
+            assert!(received <= applied + 1, "{received} received, {applied} applied");
+        }
+    };
+    tokio::join!(join_all(creates.iter().map(|create| door.perform(create))), watch);
+}
+
+#[test]
+fn a_checkpoint_like_mounts_is_read_back_and_tells_the_generators_load() {
+    let cluster = cluster!();
+    let report = cluster.json("bench checkpoint --clients 20 --ranks 420 --like mount");
+    assert_eq!((&report["errors"], &report["verified"]), (&json!(0), &json!(420)));
+    assert!(report["rounds"][0]["generator"]["busiest_s"].as_f64() > Some(0.0), "{report}");
+}
+
+/// The kernel hears nothing of a create that the preload library makes.
+#[test]
+fn the_ranks_of_a_mount_can_have_the_preload_library() {
+    let cluster = cluster!(mounts: 1);
+    let (workload, history) = (cluster.scratch("workload"), cluster.scratch("history"));
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, cluster.mount(0), inotify::WatchFlags::CREATE).unwrap();
+    let preload = format!("--preload {}", crate::preload::library().display());
+    for (name, option, is_heard) in [("preloaded", &preload[..], false), ("plain", "", true)] {
+        let create = json!({"rank": 0, "op": "create", "path": name, "size": 1, "seed": 1});
+        let lines = [json!({"clients": 1, "ranks": 1}), json!({"phase": "one"}), create];
+        fs::write(&workload, lines.map(|line| format!("{line}\n")).concat()).unwrap();
+        let (workload, history, mount) = (workload.display(), history.display(), cluster.mount(0));
+        let mount = mount.display();
+        let summary = cluster
+            .json(&format!("bench replay {workload} --history {history} --mount {mount} {option}"));
+        assert_eq!(summary["phases"][0]["ok"], 1);
+        assert_eq!(rustix::io::ioctl_fionread(&watcher).unwrap() > 0, is_heard, "{name}");
+    }
+}
