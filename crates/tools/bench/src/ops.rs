@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ pub struct Phase {
     pub operations: u64,
     /// From the barrier to the end of the last.
     pub seconds: f64,
+    pub ended_unix_s: f64,
     pub per_s: f64,
     pub latency: Percentiles,
     pub failed: BTreeMap<String, u64>,
@@ -71,6 +73,7 @@ impl Options {
                 name: name.into(),
                 operations: tally.done(),
                 seconds,
+                ended_unix_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
                 per_s: tally.done() as f64 / seconds,
                 latency: tally.ended.percentiles(),
                 generator: tally.generator,

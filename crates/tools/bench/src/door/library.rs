@@ -30,6 +30,12 @@ impl Library {
         Ok(Self { client, caller: Caller::new(geteuid().as_raw(), getegid().as_raw()) })
     }
 
+    /// Has its load accounted to this job, unless it runs in one of Slurm's.
+    pub fn in_job(mut self, name: String) -> Self {
+        self.caller.job = std::env::var("SLURM_JOB_ID").unwrap_or(name).into();
+        self
+    }
+
     pub async fn disconnect(&self) {
         self.client.close().await;
     }
