@@ -49,6 +49,7 @@ impl Strain {
             wakes_per_turn: [8, shipped.wakes_per_turn][rng.usize(..2)],
             batch_records: [1, 4, shipped.batch_records][rng.usize(..3)],
             bulk_window_bytes: [1, 4000, shipped.bulk_window_bytes][rng.usize(..3)],
+            credit_window_bytes: [1, 20_000, shipped.credit_window_bytes][rng.usize(..3)],
         };
         Self { thresholds }
     }

@@ -7,6 +7,7 @@ mod capability;
 pub mod codec;
 pub mod data;
 mod errno;
+pub mod flow;
 pub mod group;
 mod id;
 pub mod lock;

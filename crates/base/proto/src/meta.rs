@@ -250,6 +250,11 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// The file data that it carries itself.
+    pub fn inline_bytes(&self) -> u64 {
+        self.extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum()
+    }
+
     /// Whether it changes what a read shows, and so must have been made under write locks.
     pub fn writes(&self) -> bool {
         let is_empty = self.holes.is_empty() && self.extents.is_empty() && self.min_size == 0;

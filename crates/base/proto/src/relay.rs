@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::flow::{Demand, Flow};
 use crate::{NodeId, RequestSeq, ShardId};
 
 /// From a session to the metadata server that it is connected to.
@@ -11,40 +12,33 @@ use crate::{NodeId, RequestSeq, ShardId};
 pub enum ToRelay {
     /// Carries a [`Request`](crate::meta::Request). While the connection lasts, the relay sends it
     /// again to each new leader of the shard, until one answers.
-    Request { shard: ShardId, seq: RequestSeq, purpose: Purpose },
+    Request(Envelope),
     /// Carries [`Releases`](crate::lock::Releases).
     Release { shard: ShardId },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
     Heartbeat { epoch: u64 },
-    /// File data is waiting, so much of it to come this way. Answered with an `Invitation`.
-    Offer { bytes: u64 },
-    /// Objects are waiting to be moved. Answered with a `Pass`.
-    AskPass,
-    /// The objects that a `Pass` admitted have been moved.
-    ReturnPass,
+    /// Answered with `Credit`, if any is wanted.
+    Demand(Demand),
 }
 
-/// All that a relay knows of what a request asks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Purpose {
-    #[default]
-    Other,
-    Create,
-    /// Other requests may be waiting for it.
-    Commit,
-    /// Renews a lease that has not yet lapsed. Nobody waits for it.
-    Upkeep,
+/// All that a relay knows of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub shard: ShardId,
+    pub seq: RequestSeq,
+    pub flow: Flow,
+    /// It makes a regular file, so data is likely to follow.
+    pub is_create: bool,
 }
 
 /// From a metadata server to a session that is connected to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromRelay {
-    /// Carries a final [`Reply`](crate::meta::Reply).
-    Reply { leader: NodeId, weather: Weather },
-    /// What was offered may be sent.
-    Invitation,
-    /// Objects may be moved. With `has_line`, others are still waiting for one.
-    Pass { has_line: bool },
+    /// Carries a final [`Reply`](crate::meta::Reply). With `needs_credit`, the session must ask
+    /// before it moves file data.
+    Reply { leader: NodeId, needs_credit: bool },
+    /// So much file data may be moved. Without `needs_credit`, so may all that follows.
+    Credit { bytes: u64, needs_credit: bool },
     /// The request was turned away for now: back off, then send it again.
     Overloaded { seq: RequestSeq },
     /// Carries a [`Recall`](crate::lock::Recall).
@@ -60,14 +54,4 @@ pub enum FromRelay {
     StoodDown,
     /// The session is over.
     Ended,
-}
-
-/// What other sessions were doing while a request was served, and so how file data should follow it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Weather {
-    Calm,
-    /// Many were making files, as this one was. Objects need a pass.
-    Crowded,
-    /// Many had bursts under way, as this one had. All data is offered first, as well.
-    Stormy,
 }

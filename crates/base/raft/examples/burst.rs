@@ -8,8 +8,9 @@ use std::vec::Drain;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use shoal_proto::flow::Flow;
 use shoal_proto::{NodeId, Term, Time};
-use shoal_raft::{GroupId, Message, Native, Owner, Placement, Priority, Replicas};
+use shoal_raft::{GroupId, Message, Native, Owner, Placement, Queue, Replicas};
 use shoal_state_machine::{Context, Machine, Read};
 
 const GROUPS: [GroupId; 3] = [GroupId(0), GroupId(1), GroupId(2)];
@@ -104,7 +105,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut entry = vec![0; creates * RECORD_BYTES];
         entry.chunks_mut(RECORD_BYTES).for_each(|record| fastrand::fill(&mut record[..20]));
         let group = GROUPS[turn % GROUPS.len()];
-        replicas.submit(group, Priority::Normal, entry).expect("the window is small");
+        replicas.submit(group, Queue::Write(Flow::default()), entry).expect("the window is small");
     };
     let mut lone = Vec::new();
     for turn in 0..500 {

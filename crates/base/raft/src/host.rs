@@ -13,7 +13,7 @@ use shoal_rpc::Env;
 use shoal_state_machine::Machine;
 
 use crate::disk::Disk;
-use crate::inputs::{Inputs, Priority};
+use crate::inputs::{Inputs, Queue};
 use crate::understudy::Understudy;
 use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
 
@@ -157,14 +157,14 @@ impl<M: Machine> Replicas<M> {
     pub fn submit(
         &self,
         group: GroupId,
-        priority: Priority,
+        queue: Queue,
         input: M::Input,
     ) -> Result<(), Rejected<M::Input>> {
         let running = self.running.read();
         let Some(handle) = running.get(&group) else {
             return Err(Rejected::Absent(input));
         };
-        let is_first = handle.waiting.lock().push(priority, input).map_err(Rejected::Full)?;
+        let is_first = handle.waiting.lock().push(queue, input).map_err(Rejected::Full)?;
         if is_first {
             handle.waker.wake_by_ref();
         }

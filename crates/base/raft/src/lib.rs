@@ -27,7 +27,7 @@ mod understudy;
 pub use consensus::Limits;
 pub use group::{GroupId, Placement};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
-pub use inputs::Priority;
+pub use inputs::Queue;
 pub use message::{Class, Message, Parcel};
 pub use native::{Native, OpenError};
 pub use replica::{Replica, Setup};

@@ -91,8 +91,6 @@ impl Batch {
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.0.settings.inline_bytes {
             self.send().await;
-        } else if logged > 0 {
-            data.0.objects.await_invitation(logged).await;
         }
         self.settle().await;
         let mut state = self.0.state.lock();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shoal_proto::SessionId;
 use shoal_proto::map::ClusterMap;
 use shoal_rpc::{BoxFuture, Endpoint};
-use shoal_session::{Pass, Session};
+use shoal_session::{Credit, Session};
 
 /// A [`Session`], or in tests a stand-in for one.
 pub trait Cluster: Send + Sync + 'static {
@@ -22,14 +22,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// Resolves once [`map`](Self::map) is of this epoch or later, or else after about a second.
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()>;
 
-    /// See [`Session::await_invitation`].
-    fn await_invitation(&self, inline_bytes: usize) -> BoxFuture<'_, ()>;
+    /// See [`Session::await_credit`].
+    fn await_credit(&self, bytes: u64) -> BoxFuture<'_, Option<Credit>>;
 
-    /// See [`Session::await_pass`].
-    fn await_pass(&self) -> BoxFuture<'_, Option<Pass>>;
-
-    /// See [`Session::suspect_crowd`].
-    fn suspect_crowd(&self);
+    /// See [`Session::suspect_congestion`].
+    fn suspect_congestion(&self);
 }
 
 impl Cluster for Session {
@@ -53,15 +50,11 @@ impl Cluster for Session {
         Box::pin(async move { drop(self.refresh_map(epoch).await) })
     }
 
-    fn await_invitation(&self, inline_bytes: usize) -> BoxFuture<'_, ()> {
-        Box::pin(self.await_invitation(inline_bytes))
+    fn await_credit(&self, bytes: u64) -> BoxFuture<'_, Option<Credit>> {
+        Box::pin(self.await_credit(bytes))
     }
 
-    fn await_pass(&self) -> BoxFuture<'_, Option<Pass>> {
-        Box::pin(self.await_pass())
-    }
-
-    fn suspect_crowd(&self) {
-        self.suspect_crowd();
+    fn suspect_congestion(&self) {
+        self.suspect_congestion();
     }
 }

@@ -14,7 +14,7 @@ use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
 use shoal_proto::timeouts::READ_TIMEOUT;
 use shoal_rpc::{Backoff, Env};
-use shoal_session::Pass;
+use shoal_session::Credit;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -46,7 +46,7 @@ impl Drop for Load<'_> {
     }
 }
 
-/// How long a transfer has been tried. Its time in the line for passes does not count.
+/// How long a transfer has been tried. Its time in the line for credit does not count.
 struct Effort(Instant);
 
 impl Effort {
@@ -59,11 +59,11 @@ impl Effort {
     }
 
     /// For one attempt only, lest a transfer that waits for dead servers keep it from others.
-    async fn await_pass(&mut self, cluster: &dyn Cluster) -> Option<Pass> {
+    async fn await_credit(&mut self, cluster: &dyn Cluster, bytes: u64) -> Option<Credit> {
         let asked = Instant::now();
-        let pass = cluster.await_pass().await;
+        let credit = cluster.await_credit(bytes).await;
         self.0 += asked.elapsed();
-        pass
+        credit
     }
 }
 
@@ -82,8 +82,8 @@ impl Objects {
         self.cluster.endpoint().env()
     }
 
-    pub async fn await_invitation(&self, inline_bytes: usize) {
-        self.cluster.await_invitation(inline_bytes).await;
+    pub async fn await_credit(&self, bytes: u64) -> Option<Credit> {
+        self.cluster.await_credit(bytes).await
     }
 
     /// Above the serial of every object that has been begun.
@@ -110,7 +110,7 @@ impl Objects {
             sleep(backoff.next(self.env())).await;
         };
         if let Err(Failure::Unanswered(_)) = result {
-            self.cluster.suspect_crowd();
+            self.cluster.suspect_congestion();
         }
         let (mut health, now) = (self.health.lock(), Instant::now());
         match result {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use shoal_proto::flow::{Class, Flow, JobId};
 use shoal_proto::lock::Release;
 use shoal_proto::meta::{Body, Change, Query, Request};
-use shoal_proto::relay::Purpose;
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Caller, HashMap, NodeId, RequestSeq, ShardId, Slot, Time, codec};
+use shoal_proto::{Caller, HashMap, Kind, NodeId, RequestSeq, ShardId, Slot, Time, codec};
 use tokio::sync::oneshot;
 
 use crate::Outcome;
@@ -15,6 +15,8 @@ use crate::Outcome;
 /// The slots from here on are for commits alone. Or two sessions could fill theirs with changes
 /// that await each other's commits.
 const COMMITS_ONLY: Slot = Slot(Slot::COUNT - 32);
+/// A call that finds so many others under way is one of a batch.
+const BATCH: usize = 7;
 
 pub type Waiter = oneshot::Sender<Outcome>;
 
@@ -36,7 +38,8 @@ pub struct Call {
     pub shard: ShardId,
     /// Encoded once, so that every copy is the same request.
     pub request: Bytes,
-    pub purpose: Purpose,
+    pub flow: Flow,
+    pub is_create: bool,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -64,8 +67,8 @@ impl Call {
 pub struct Calls {
     last_seq: RequestSeq,
     open: BTreeMap<RequestSeq, Call>,
-    /// How many of those are upkeep.
-    upkeep: usize,
+    /// How many of those are of each class.
+    classes: [usize; Class::ALL.len()],
     /// Only of shards with a change under way.
     slots: HashMap<ShardId, Slots>,
 }
@@ -81,11 +84,11 @@ struct Slots {
 
 impl Slots {
     /// The lowest, since a shard stores a result for every slot that was ever used.
-    fn take(&mut self, purpose: Purpose) -> Option<Slot> {
+    fn take(&mut self, class: Class) -> Option<Slot> {
         let word = self.taken.iter().position(|word| *word != u64::MAX)?;
         let bit = self.taken[word].trailing_ones();
         let slot = Slot(word as u16 * 64 + bit as u16);
-        (slot < COMMITS_ONLY || purpose == Purpose::Commit).then(|| {
+        (slot < COMMITS_ONLY || class == Class::Bulk).then(|| {
             self.taken[word] |= 1 << bit;
             slot
         })
@@ -104,20 +107,17 @@ impl Slots {
 impl Calls {
     /// Returns the call to send now, unless it must wait for a slot.
     pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
-        let purpose = match errand.ask {
-            Ask::Change(Change::Create { .. }) => Purpose::Create,
-            Ask::Change(Change::Commit { .. }) => Purpose::Commit,
-            Ask::Upkeep => Purpose::Upkeep,
-            _ => Purpose::Other,
-        };
+        let class = self.class_of(&errand.ask);
+        let is_create = matches!(&errand.ask,
+            Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
         let may_give_up = !matches!(errand.ask, Ask::Change(Change::Lock { .. }));
         let (slot, body) = match errand.ask {
             Ask::Query(query) => (None, Body::Query(query)),
             Ask::Upkeep => (None, Body::Query(Query::Renew { open: Vec::new() })),
             Ask::Change(change) => {
                 let slots = self.slots.entry(errand.shard).or_default();
-                let Some(slot) = slots.take(purpose) else {
-                    let is_commit = purpose == Purpose::Commit;
+                let Some(slot) = slots.take(class) else {
+                    let is_commit = class == Class::Bulk;
                     let line =
                         if is_commit { &mut slots.parked_commits } else { &mut slots.parked };
                     line.push_back((Errand { ask: Ask::Change(change), ..errand }, waiter));
@@ -129,10 +129,12 @@ impl Calls {
         self.last_seq.0 += 1;
         let Errand { shard, caller, released, .. } = errand;
         let seq = self.last_seq;
+        let flow = Flow { class, job: JobId::of(&caller) };
         let call = Call {
             shard,
             request: codec::encode(&Request { seq, caller, released, body }).into(),
-            purpose,
+            flow,
+            is_create,
             first_sent: now,
             via: None,
             due: now,
@@ -141,7 +143,7 @@ impl Calls {
             slot,
             may_give_up,
         };
-        self.upkeep += usize::from(purpose == Purpose::Upkeep);
+        self.classes[class as usize] += 1;
         self.open.insert(seq, call);
         Some(seq)
     }
@@ -149,7 +151,7 @@ impl Calls {
     /// Returns the call, if it was still open, and another to send if its slot was waited for.
     pub fn finish(&mut self, now: Time, seq: RequestSeq) -> Option<(Call, Option<RequestSeq>)> {
         let call = self.open.remove(&seq)?;
-        self.upkeep -= usize::from(call.purpose == Purpose::Upkeep);
+        self.classes[call.flow.class as usize] -= 1;
         let Some(slot) = call.slot else { return Some((call, None)) };
         let slots = self.slots.get_mut(&call.shard).expect("a change holds a slot");
         let parked = slots.free(slot);
@@ -162,7 +164,16 @@ impl Calls {
 
     /// How many of them somebody waits for.
     pub fn awaited(&self) -> usize {
-        self.open.len() - self.upkeep
+        self.open.len() - self.classes[Class::Background as usize]
+    }
+
+    fn class_of(&self, ask: &Ask) -> Class {
+        match ask {
+            Ask::Change(Change::Commit { .. }) => Class::Bulk,
+            Ask::Upkeep => Class::Background,
+            _ if self.awaited() - self.classes[Class::Bulk as usize] >= BATCH => Class::Batch,
+            _ => Class::Interactive,
+        }
     }
 
     pub fn get_mut(&mut self, seq: RequestSeq) -> Option<&mut Call> {

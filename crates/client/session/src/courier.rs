@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
+use shoal_proto::flow::Class;
 use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
-use shoal_proto::relay::{Purpose, ToRelay, Weather};
-use shoal_proto::timeouts::{LEASE, RETRY_PERIOD};
+use shoal_proto::relay::{Envelope, ToRelay};
+use shoal_proto::timeouts::RETRY_PERIOD;
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
-use tokio::sync::oneshot;
 
 use crate::Outcome;
-use crate::bulk::Bulk;
-use crate::calls::{Calls, Errand, Waiter};
+use crate::calls::{Call, Calls, Errand, Waiter};
+use crate::credit::Account;
 use crate::links::Links;
 use crate::routes::{self, Routes};
-use crate::transfers::Transfers;
 
 /// The pause after a first refusal, and how often it doubles.
 const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
@@ -40,7 +39,7 @@ pub trait Wires {
 
     fn set_expecting(&mut self, server: NodeId, is_expecting: bool);
 
-    /// A call has become due sooner than [`Courier::repeat_due_calls`] said.
+    /// Something has become due sooner than [`Courier::send_due`] said.
     fn reschedule(&mut self);
 }
 
@@ -49,8 +48,7 @@ pub struct Courier<W> {
     session: SessionId,
     map: Arc<ClusterMap>,
     calls: Calls,
-    bulk: Bulk,
-    transfers: Transfers,
+    account: Account,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -74,19 +72,8 @@ impl<W: Wires> Courier<W> {
         let relay = relay.or_else(|| routes::other_relay(&map, None, chance.u64(..)))?;
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
-        let (bulk, skew) = (Bulk::FREE, 0.5 + chance.f64());
-        let mut courier = Self {
-            wires,
-            session,
-            map,
-            calls,
-            bulk,
-            transfers: Transfers::default(),
-            links,
-            routes,
-            chance,
-            skew,
-        };
+        let (account, skew) = (Account::default(), 0.5 + chance.f64());
+        let mut courier = Self { wires, session, map, calls, account, links, routes, chance, skew };
         courier.dial(relay, Duration::ZERO);
         courier.tidy_links(now);
         Some(courier)
@@ -103,19 +90,33 @@ impl<W: Wires> Courier<W> {
         self.wires.send(self.route(shard), ToRelay::Release { shard }, &payload);
     }
 
-    pub fn send_heartbeat(&mut self, now: Time) {
+    pub fn send_heartbeat(&mut self) {
         let head = ToRelay::Heartbeat { epoch: self.map.epoch };
         self.wires.send(self.links.relay, head, &Bytes::new());
-        self.with_transfers(now, Transfers::ask_again);
+        // The last demand or its grant may have been lost, or the transfers under way be stuck.
+        if self.account.is_waiting() {
+            self.send_demand();
+        }
     }
 
-    /// Asks for a pass or returns one, if `act` calls for that.
-    pub fn with_transfers<T>(&mut self, now: Time, act: impl FnOnce(&mut Transfers) -> T) -> T {
-        let result = act(&mut self.transfers);
-        while let Some(head) = self.transfers.poll(now) {
-            self.wires.send(self.links.relay, head, &Bytes::new());
+    /// What the relay must hear of this is left to [`Self::send_due`], so that the transfers of all
+    /// the session's ranks share one demand.
+    pub fn with_account<T>(&mut self, now: Time, act: impl FnOnce(&mut Account) -> T) -> T {
+        let was_waiting = self.account.is_waiting();
+        let result = act(&mut self.account);
+        let step = i32::from(self.account.is_waiting()) - i32::from(was_waiting);
+        self.count_debt(now, self.links.relay, step);
+        if self.account.has_news() {
+            self.wires.reschedule();
         }
         result
+    }
+
+    /// Notes what a relay said of credit, with its reply to `seq`.
+    pub fn heed(&mut self, seq: RequestSeq, needs_credit: bool) {
+        if let Some(call) = self.calls.get_mut(seq) {
+            self.account.heed(call.flow.job, needs_credit);
+        }
     }
 
     /// `may_dial` says whether the process can spare a connection for a shortcut.
@@ -126,44 +127,11 @@ impl<W: Wires> Courier<W> {
             return self.refused(now, reply.seq);
         }
         let is_steady =
-            call.purpose != Purpose::Upkeep && self.routes.answered(now, call, leader, open);
+            call.flow.class != Class::Background && self.routes.answered(now, call, leader, open);
         if is_steady && may_dial {
             self.connect(now, leader, Duration::ZERO);
         }
         self.finish(now, reply);
-    }
-
-    pub fn heed(&mut self, now: Time, weather: Weather) {
-        if weather == Weather::Stormy {
-            self.bulk.hush(now);
-        }
-        if weather != Weather::Calm {
-            self.transfers.note_crowd(now);
-        }
-    }
-
-    /// `None` if the data may be sent now.
-    pub fn hold_bulk(&mut self, now: Time, bytes: usize) -> Option<oneshot::Receiver<()>> {
-        let is_first = self.bulk.deadline().is_none();
-        let released = self.bulk.hold(now, bytes)?;
-        if is_first {
-            self.count_debt(now, self.links.relay, 1);
-            self.wires.reschedule();
-        }
-        Some(released)
-    }
-
-    pub fn release_bulk(&mut self, now: Time) {
-        if self.bulk.deadline().is_some() {
-            self.bulk = Bulk::FREE;
-            self.count_debt(now, self.links.relay, -1);
-        }
-    }
-
-    pub fn hurry_bulk(&mut self, now: Time) {
-        self.release_bulk(now);
-        self.bulk = Bulk::HurriedUntil(now + LEASE);
-        self.with_transfers(now, |transfers| transfers.hurry(now));
     }
 
     pub fn refused(&mut self, now: Time, seq: RequestSeq) {
@@ -216,22 +184,15 @@ impl<W: Wires> Courier<W> {
         }
     }
 
-    /// Also offers the data that has gathered since it was called for. Returns when it is next due.
-    pub fn repeat_due_calls(&mut self, now: Time) -> Option<Time> {
-        if let Some(bytes) = self.bulk.take_offer() {
-            self.wires.send(
-                self.links.relay,
-                ToRelay::Offer { bytes: bytes as u64 },
-                &Bytes::new(),
-            );
-        }
-        if self.bulk.deadline().is_some_and(|deadline| deadline <= now) {
-            self.release_bulk(now);
+    /// Repeats the calls that are due, and asks for credit. Returns when it is next due.
+    pub fn send_due(&mut self, now: Time) -> Option<Time> {
+        if self.account.has_news() {
+            self.send_demand();
         }
         for seq in self.calls.select(|call| call.due <= now) {
             self.send_again(now, seq);
         }
-        self.calls.next_due().into_iter().chain(self.bulk.deadline()).min()
+        self.calls.next_due()
     }
 
     /// Returns whether it was news.
@@ -277,7 +238,7 @@ impl<W: Wires> Courier<W> {
             return self.fail(now, seq, Errno::TooLarge);
         }
         let shard = call.shard;
-        let has_company = call.purpose == Purpose::Upkeep || self.routes.called(now);
+        let has_company = call.flow.class == Class::Background || self.routes.called(now);
         let server = if has_company { self.links.relay } else { self.route(shard) };
         self.send(now, seq, server);
     }
@@ -295,10 +256,15 @@ impl<W: Wires> Courier<W> {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
         call.due = now + RETRY_PERIOD.mul_f64(self.skew);
-        let head = ToRelay::Request { shard: call.shard, seq, purpose: call.purpose };
+        let Call { shard, flow, is_create, .. } = *call;
+        let head = ToRelay::Request(Envelope { shard, seq, flow, is_create });
         if !self.wires.send(server, head, &call.request) {
             self.refused(now, seq);
         }
+    }
+
+    fn send_demand(&mut self) {
+        self.wires.send(self.links.relay, ToRelay::Demand(self.account.demand()), &Bytes::new());
     }
 
     /// Notes which connection, if any, now owes the call an answer.
@@ -334,12 +300,14 @@ impl<W: Wires> Courier<W> {
     }
 
     fn adopt_relay(&mut self, now: Time, relay: NodeId, pause: Duration) {
-        self.release_bulk(now);
+        let demands = i32::from(self.account.is_waiting());
+        self.count_debt(now, self.links.relay, -demands);
         (self.links.relay, self.links.relay_since) = (relay, now);
         self.connect(now, relay, pause);
-        self.send_heartbeat(now);
+        self.count_debt(now, relay, demands);
+        self.send_heartbeat();
         if self.links.finds_no_relay() {
-            self.with_transfers(now, |transfers| transfers.admit(now, false));
+            self.with_account(now, |account| account.receive(0, false));
         }
     }
 

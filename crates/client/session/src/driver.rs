@@ -23,9 +23,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::courier::{Courier, Wires};
+use crate::credit::Account;
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
-use crate::transfers::Transfers;
 use crate::{Managers, Recalls};
 
 /// Recalls beyond this are dropped. Shards repeat them.
@@ -110,8 +110,8 @@ impl Shared {
         Some(result)
     }
 
-    pub fn with_transfers<T>(&self, act: impl FnOnce(&mut Transfers, Time) -> T) -> Option<T> {
-        self.with(|courier, now| courier.with_transfers(now, |transfers| act(transfers, now)))
+    pub fn with_account<T>(&self, act: impl FnOnce(&mut Account, Time) -> T) -> Option<T> {
+        self.with(|courier, now| courier.with_account(now, |account| act(account, now)))
     }
 
     pub fn end(&self) {
@@ -163,21 +163,18 @@ impl Shared {
     fn take(&self, server: NodeId, frame: Frame) -> Result<(), Malformed> {
         let (head, payload) = frame.open()?;
         match head {
-            FromRelay::Reply { leader, weather } => match codec::decode(&payload)? {
+            FromRelay::Reply { leader, needs_credit } => match codec::decode(&payload)? {
                 Reply { result: Err(Refusal::Evicted), .. } => self.end(),
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
                     self.with(|courier, now| {
-                        courier.heed(now, weather);
+                        courier.heed(reply.seq, needs_credit);
                         courier.answered(now, leader, reply, may_dial)
                     });
                 }
             },
-            FromRelay::Invitation => {
-                self.with(Courier::release_bulk);
-            }
-            FromRelay::Pass { has_line } => {
-                self.with_transfers(|transfers, now| transfers.admit(now, has_line));
+            FromRelay::Credit { bytes, needs_credit } => {
+                self.with_account(|account, _| account.receive(bytes, needs_credit));
             }
             FromRelay::Overloaded { seq } => {
                 self.with(|courier, now| courier.refused(now, seq));

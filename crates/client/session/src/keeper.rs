@@ -25,7 +25,7 @@ pub async fn run(shared: Arc<Shared>) {
     tokio::select! {
         biased;
         () = shared.ended.cancelled() => {}
-        () = repeat_calls(&shared) => {}
+        () = send_due(&shared) => {}
         () = tidy_links(&shared) => {}
     }
 }
@@ -37,9 +37,9 @@ async fn tidy_links(shared: &Shared) {
     }
 }
 
-async fn repeat_calls(shared: &Shared) {
+async fn send_due(shared: &Shared) {
     loop {
-        let wait = shared.with(|courier, now| Some(courier.repeat_due_calls(now)? - now));
+        let wait = shared.with(|courier, now| Some(courier.send_due(now)? - now));
         let wait = wait.flatten().map_or(LONGEST_SLEEP, |wait| wait.min(LONGEST_SLEEP));
         let _ = timeout(wait, shared.rescheduled.notified()).await;
     }
@@ -52,7 +52,7 @@ async fn show_life(shared: Arc<Shared>) {
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
         shared.lease.send_modify(|lease| lease.note_heartbeat(shared.endpoint.env().now()));
-        shared.with(Courier::send_heartbeat);
+        shared.with(|courier, _| courier.send_heartbeat());
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
             let managers =

@@ -1,15 +1,15 @@
 //! A client's end of its session: calls to shards that take effect once, heartbeats, recalls and
 //! the cluster map.
 //!
-//! The `courier` decides, with the help of `calls`, `links` and `routes`; `bulk` and `transfers`
-//! hold file data back in a crowd. The `driver` and the `keeper` give it connections and time.
+//! The `courier` decides, with the help of `calls`, `links` and `routes`; file data waits for
+//! `credit`. The `driver` and the `keeper` give it connections and time.
 //!
 //! Servers have the managers' other callers here too: the [`Reporter`], with the [`Prober`] whose
 //! findings it sends, and the [`Deputy`].
 
-mod bulk;
 mod calls;
 mod courier;
+mod credit;
 mod deputy;
 mod driver;
 mod gossip;
@@ -23,7 +23,6 @@ mod probe;
 mod reporter;
 mod routes;
 mod suspicion;
-mod transfers;
 mod uplink;
 
 use std::sync::Arc;
@@ -48,9 +47,8 @@ use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
 
 use crate::calls::{Ask, Errand};
-use crate::courier::Courier;
+use crate::credit::{Account, TransferId};
 use crate::driver::Shared;
-use crate::transfers::{TransferId, Transfers};
 
 /// How long a new session waits for its connections. It works without: calls then wait instead.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -119,12 +117,12 @@ impl Recalls {
     }
 }
 
-/// Leave to move an object. Other sessions may be waiting until it is dropped.
-pub struct Pass(Arc<Shared>, TransferId);
+/// Leave to move some file data. Other sessions may be waiting until it is dropped.
+pub struct Credit(Arc<Shared>, TransferId);
 
-impl Drop for Pass {
+impl Drop for Credit {
     fn drop(&mut self) {
-        self.0.with_transfers(|transfers, _| transfers.end(self.1));
+        self.0.with_account(|account, _| account.end(self.1));
     }
 }
 
@@ -205,32 +203,26 @@ impl Session {
         async move { outcome.await.unwrap_or_else(ended) }
     }
 
-    /// To be awaited before file data is sent, of which `inline_bytes` will be in requests. It waits
-    /// only if this session has just had a part in a storm of creates, which data would hold up.
-    pub async fn await_invitation(&self, inline_bytes: usize) {
-        let held = self.0.shared.with(|courier, now| courier.hold_bulk(now, inline_bytes));
-        if let Some(released) = held.flatten() {
-            let _ = released.await;
-        }
-    }
-
-    /// To be awaited before an object is stored or fetched. No pass is needed unless this session
-    /// has lately seen signs of a crowd.
-    pub async fn await_pass(&self) -> Option<Pass> {
-        let (transfer, admitted) = self.0.shared.with_transfers(Transfers::begin)??;
-        let pass = Pass(self.0.shared.clone(), transfer);
+    /// To be awaited before file data is sent or fetched. `None`, at once, unless many sessions
+    /// have data to move.
+    pub async fn await_credit(&self, bytes: u64) -> Option<Credit> {
+        let shared = &self.0.shared;
+        let (transfer, admitted) =
+            shared.with_account(|account, now| account.begin(now, bytes))??;
+        let credit = Credit(shared.clone(), transfer);
         let _ = admitted.await;
-        Some(pass)
+        Some(credit)
     }
 
-    /// Tells of an object server that did not answer. It may be the network that is full.
-    pub fn suspect_crowd(&self) {
-        self.0.shared.with_transfers(Transfers::note_crowd);
+    /// Tells of an object server that did not answer. It may be the network that is full, so the
+    /// next transfer asks for credit.
+    pub fn suspect_congestion(&self) {
+        self.0.shared.with_account(|account, _| account.suspect_congestion());
     }
 
-    /// Lets file data go at once, storm or not, because a reader waits for it.
+    /// Lets file data go without credit for a while, because a recall waits for it.
     pub fn hurry(&self) {
-        self.0.shared.with(|courier, now| courier.hurry_bulk(now));
+        self.0.shared.with_account(Account::exempt);
     }
 
     /// Gives locks back. If this is lost, the shard calls for them again.
@@ -241,7 +233,7 @@ impl Session {
     /// Sends a heartbeat out of turn. A relay that has died without a sound is found out only by
     /// speaking to it, and until then no recall arrives.
     pub fn check_relay(&self) {
-        self.0.shared.with(Courier::send_heartbeat);
+        self.0.shared.with(|courier, _| courier.send_heartbeat());
     }
 
     pub fn id(&self) -> SessionId {
@@ -287,7 +279,7 @@ impl Session {
         for _ in 0..polls {
             let asking = self.0.refreshing.try_lock();
             if asking.is_ok() && maps.borrow().epoch < epoch {
-                self.0.shared.with(Courier::send_heartbeat);
+                self.0.shared.with(|courier, _| courier.send_heartbeat());
             }
             if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
                 .await

@@ -9,9 +9,10 @@ use metrics::histogram;
 use shoal_config::{Member, NodeConfig};
 use shoal_node::{Error, Peers};
 use shoal_proto::NodeId;
+use shoal_proto::flow::Flow;
 use shoal_proto::manager::{Profile, Refusal, ReplicaState, Reply, Report, Request, Space};
 use shoal_proto::map::Role;
-use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Priority, Replicas};
+use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
 use tokio::sync::oneshot;
@@ -87,12 +88,12 @@ fn ask(
     asker: Identity,
     request: Request,
 ) -> oneshot::Receiver<Reply> {
-    let priority = match request {
-        Request::Heartbeat(_) | Request::KeepAlive => Priority::Urgent,
-        _ => Priority::Normal,
+    let queue = match request {
+        Request::Heartbeat(_) | Request::KeepAlive => Queue::Control,
+        _ => Queue::Write(Flow::default()),
     };
     let (ticket, reply) = oneshot::channel();
-    let _ = replicas.submit(GROUP, priority, Call { ticket, asker, request });
+    let _ = replicas.submit(GROUP, queue, Call { ticket, asker, request });
     reply
 }
 

@@ -1,18 +1,17 @@
 //! The way back from the shards on this server to the sessions that use them.
 
+use shoal_proto::flow::Class;
 use shoal_proto::timeouts::RELAY_HOLD;
 use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
 use shoal_rpc::Lane;
 use smallvec::SmallVec;
-
-use crate::pacer::Haste;
 
 /// How a request came.
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub relay: NodeId,
     pub lane: Lane,
-    pub haste: Haste,
+    pub class: Class,
 }
 
 type Origins = SmallVec<[Origin; 1]>;
@@ -53,7 +52,7 @@ impl Back {
 
     pub fn take(&mut self, session: SessionId, seq: RequestSeq) -> Origins {
         let noted = self.unanswered.remove(&(session, seq)).map(|(origins, ..)| origins);
-        let latest = |relay| Origin { relay, lane: Lane::Forward, haste: Haste::Burst };
+        let latest = |relay| Origin { relay, lane: Lane::Forward, class: Class::Batch };
         noted.unwrap_or_else(|| self.relay_of(session).map(latest).into_iter().collect())
     }
 

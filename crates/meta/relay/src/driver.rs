@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::pacer::Linger;
+use crate::linger::Linger;
 use crate::router::{Emitted, Router, Sender, TICK, Wire};
 use crate::wiring::{Port, Wiring};
 use crate::{Inbound, Shards};
@@ -42,14 +42,14 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(endpoint: &Endpoint, shards: Arc<dyn Shards>) -> Arc<Self> {
+    pub fn new(endpoint: &Endpoint, shards: Arc<dyn Shards>, credit_window: u64) -> Arc<Self> {
         let Identity::Server(me) = endpoint.identity() else { panic!("only a server can relay") };
         Arc::new(Self {
             me,
             endpoint: endpoint.clone(),
             runtime: Handle::current(),
             shards,
-            router: Mutex::new(Router::new(me, Wiring::default())),
+            router: Mutex::new(Router::new(me, Wiring::default(), credit_window)),
             linger_begun: Default::default(),
             reminder_wanted: Notify::new(),
         })
@@ -125,8 +125,8 @@ impl Driver {
 
     fn deliver(&self, shard: ShardId, sender: Sender, payload: Bytes) -> Result<(), Refusal> {
         let input = match sender {
-            Sender::Requester(session, _, haste) => {
-                codec::decode(&payload).map(|request| Inbound::Request(session, request, haste))
+            Sender::Requester(session, _, flow) => {
+                codec::decode(&payload).map(|request| Inbound::Request(session, request, flow))
             }
             Sender::Releaser(session) => {
                 codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
@@ -202,7 +202,7 @@ impl Driver {
         loop {
             self.reminder_wanted.notified().await;
             sleep(REMINDER).await;
-            self.turn(Router::invite);
+            self.turn(Router::grant_credit);
         }
     }
 

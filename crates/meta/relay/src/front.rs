@@ -5,63 +5,43 @@
 
 use bytes::Bytes;
 use metrics::{Histogram, histogram};
-use shoal_proto::relay::Purpose;
+use shoal_proto::flow::{Class, Flow};
+use shoal_proto::relay::Envelope;
 use shoal_proto::timeouts::RELAY_HOLD;
-use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, ShardId, Time};
+use shoal_proto::{HashMap, NodeId, RequestSeq, SessionId, Time};
 use shoal_rpc::Lane;
 
-use crate::pacer::{Haste, Linger};
-use crate::storm::{self, Storm};
+use crate::linger::Linger;
 
-/// The most that is held, for one session and for all. Anything more is refused as an overload.
-const SESSION_REQUESTS: usize = 4096;
-/// Beyond those. Or two sessions could fill their room with requests that await each other's commits.
-const COMMITS: usize = 1024;
-const SESSION_BYTES: usize = 64 << 20;
-const ALL_REQUESTS: usize = 1 << 18;
-const ALL_BYTES: usize = 512 << 20;
-/// A request longer than this is *large*, and travels apart so that it holds up no create.
-const SMALL_BYTES: usize = 1024;
-/// A session with so many small requests under way is not held up by waiting for any one.
+/// The most that is held of each class, for one session and for all. More is refused as an overload.
+/// Each class has its own room, or requests that await commits could leave none for those.
+const SESSION_ROOM: Tally = Tally { requests: 4096, bytes: 64 << 20 };
+const ALL_ROOM: Tally = Tally { requests: 1 << 18, bytes: 256 << 20 };
+/// A session may have so much held even then, so that others' floods do not shut it out.
+const SESSION_RESERVE: Tally = Tally { requests: 32, bytes: 128 << 10 };
+/// A session with so large a batch under way is not held up by waiting for any one reply.
 const DEEP: usize = 8;
 
 pub type Key = (SessionId, RequestSeq);
 
-pub struct Arrival {
-    pub seq: RequestSeq,
-    pub shard: ShardId,
-    pub purpose: Purpose,
-    pub request: Bytes,
-}
-
-/// Requests that come together are a burst only if they are of one class.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Class {
-    Small,
-    Large,
-    Upkeep,
-}
-
-impl Arrival {
-    pub fn class(&self) -> Class {
-        match self.purpose {
-            _ if self.request.len() > SMALL_BYTES => Class::Large,
-            Purpose::Upkeep => Class::Upkeep,
-            Purpose::Create | Purpose::Commit | Purpose::Other => Class::Small,
-        }
-    }
-}
-
 pub struct Held {
-    pub shard: ShardId,
+    pub envelope: Envelope,
     pub request: Bytes,
-    pub lane: Lane,
     pub place: Place,
-    pub haste: Haste,
-    class: Class,
-    is_create: bool,
+    /// Requests of one class that came in one read are a burst. Their replies go back together.
     burst: u64,
     since: Time,
+}
+
+impl Held {
+    /// Commits travel apart, so that their data holds up no other request.
+    pub fn lane(&self) -> Lane {
+        if self.class() == Class::Bulk { Lane::Bulk } else { Lane::Forward }
+    }
+
+    fn class(&self) -> Class {
+        self.envelope.flow.class
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,106 +50,77 @@ pub enum Place {
     With(NodeId),
 }
 
-/// Requests of one class that came in one read. Their replies should go back in one packet.
-#[derive(Clone, Copy)]
-struct Burst {
-    unanswered: usize,
-    is_stormy: bool,
-}
-
-/// A request that has left, and what its reply might wait for.
-#[derive(Default)]
-pub struct Answered {
-    pub bytes: usize,
-    pub is_create: bool,
-    pub is_of_stormy_burst: bool,
-    pub company: Option<Linger>,
-}
-
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Tally {
     requests: usize,
-    small_requests: usize,
     bytes: usize,
+}
+
+impl Tally {
+    fn with(self, request: &Bytes) -> Self {
+        Self { requests: self.requests + 1, bytes: self.bytes + request.len() }
+    }
+
+    fn without(self, request: &Bytes) -> Self {
+        Self { requests: self.requests - 1, bytes: self.bytes - request.len() }
+    }
+
+    fn fits(self, room: Self) -> bool {
+        self.requests <= room.requests && self.bytes <= room.bytes
+    }
 }
 
 pub struct Front {
-    pub storm: Storm,
     held: HashMap<Key, Held>,
-    clients: HashMap<SessionId, Tally>,
-    bytes: usize,
-    /// How many of those held are upkeep.
-    upkeep: usize,
-    bursts: HashMap<u64, Burst>,
+    sessions: HashMap<(SessionId, Class), Tally>,
+    classes: [Tally; Class::ALL.len()],
+    /// How many requests of each burst are unanswered.
+    bursts: HashMap<u64, usize>,
     last_burst: u64,
     latency: Histogram,
 }
 
 impl Front {
     pub fn new() -> Self {
-        Self {
-            held: HashMap::default(),
-            clients: HashMap::default(),
-            bytes: 0,
-            upkeep: 0,
-            bursts: HashMap::default(),
-            last_burst: 0,
-            storm: Storm::default(),
-            latency: histogram!("shoal_request_seconds", "kind" => "metadata"),
-        }
+        let (held, sessions, classes, bursts, last_burst) = Default::default();
+        let latency = histogram!("shoal_request_seconds", "kind" => "metadata");
+        Self { held, sessions, classes, bursts, last_burst, latency }
     }
 
     /// How many requests somebody waits for.
     pub fn awaited(&self) -> usize {
-        self.held.len() - self.upkeep
+        self.held.len() - self.classes[Class::Background as usize].requests
     }
 
-    /// Returns the requests that it now holds, and those for which there was no room.
+    /// Takes all the requests of one read. Returns those that it now holds, and those for which
+    /// there was no room.
     pub fn hold(
         &mut self,
         now: Time,
         session: SessionId,
-        burst: Vec<Arrival>,
+        arrivals: Vec<(Envelope, Bytes)>,
     ) -> (Vec<RequestSeq>, Vec<RequestSeq>) {
-        let size = burst.len();
-        let (mut taken, mut refused) = (Vec::with_capacity(size), Vec::new());
-        self.last_burst += 1;
-        for arrival in burst {
-            let (key, class) = ((session, arrival.seq), arrival.class());
-            self.remove(key);
-            if !self.take_room(session, &arrival) {
-                refused.push(arrival.seq);
-                continue;
+        // The sender of a burst's first requests could not know that the others would follow.
+        let may_batch = |(it, _): &&(Envelope, _)| it.flow.class <= Class::Batch;
+        let is_batch = arrivals.iter().filter(may_batch).count() > 1;
+        let (mut taken, mut refused) = (Vec::with_capacity(arrivals.len()), Vec::new());
+        self.last_burst += Class::ALL.len() as u64;
+        for (mut envelope, request) in arrivals {
+            let Envelope { seq, flow: Flow { class, .. }, .. } = &mut envelope;
+            if is_batch {
+                *class = Class::Batch.max(*class);
             }
-            let is_stormy = class == Class::Small && size >= storm::BURST_SIZE;
-            let burst =
-                self.bursts.entry(self.last_burst).or_insert(Burst { unanswered: 0, is_stormy });
-            if burst.is_stormy {
-                self.storm.note_arrival(burst.unanswered == 0);
+            let (seq, burst) = (*seq, self.last_burst + *class as u64);
+            self.remove((session, seq));
+            if self.take_room(session, *class, &request) {
+                *self.bursts.entry(burst).or_default() += 1;
+                let place = Place::AwaitingLeader;
+                let held = Held { envelope, request, place, burst, since: now };
+                self.held.insert((session, seq), held);
+                taken.push(seq);
+            } else {
+                refused.push(seq);
             }
-            burst.unanswered += 1;
-            taken.push(arrival.seq);
-            let is_create = arrival.purpose == Purpose::Create;
-            if is_create {
-                self.storm.note_create(now, session);
-            }
-            let haste = match class {
-                Class::Upkeep => Haste::Upkeep,
-                _ if size == 1 && !self.is_deep(session) => Haste::Lone,
-                _ => Haste::Burst,
-            };
-            let held = Held {
-                shard: arrival.shard,
-                request: arrival.request,
-                lane: if class == Class::Large { Lane::Bulk } else { Lane::Forward },
-                place: Place::AwaitingLeader,
-                haste,
-                class,
-                is_create,
-                burst: self.last_burst,
-                since: now,
-            };
-            self.held.insert(key, held);
         }
         (taken, refused)
     }
@@ -178,25 +129,20 @@ impl Front {
         self.held.get_mut(&key)
     }
 
-    pub fn answered(&mut self, now: Time, key @ (session, _): Key) -> Option<Answered> {
-        self.storm.pass_time(now);
-        if self.held.get(&key)?.is_create {
-            self.storm.note_creation(now);
-        }
-        let (held, burst) = self.remove(key)?;
-        if burst.is_stormy {
-            self.storm.note_headway(now);
-        }
-        if held.haste != Haste::Upkeep {
+    /// Also says how its reply might wait for others to the same session.
+    pub fn answered(&mut self, now: Time, key: Key) -> Option<(Held, Option<Linger>)> {
+        let held = self.remove(key)?;
+        if held.class() != Class::Background {
             self.latency.record(now - held.since);
         }
-        let company = match (burst.unanswered, held.haste) {
-            (0, _) => self.is_deep(session).then_some(Linger::Company),
-            (_, Haste::Upkeep) => Some(Linger::Leisure),
-            _ => Some(Linger::Gather),
+        let batch = || self.sessions.get(&(key.0, Class::Batch)).map_or(0, |it| it.requests);
+        let linger = match (self.bursts.contains_key(&held.burst), held.class()) {
+            (false, Class::Interactive) => None,
+            (false, _) => (batch() >= DEEP).then_some(Linger::Company),
+            (true, Class::Background) => Some(Linger::Leisure),
+            (true, _) => Some(Linger::Gather),
         };
-        let (bytes, is_create) = (held.request.len(), held.is_create);
-        Some(Answered { bytes, is_create, is_of_stormy_burst: burst.is_stormy, company })
+        Some((held, linger))
     }
 
     /// Oldest first.
@@ -216,54 +162,31 @@ impl Front {
         }
     }
 
-    fn is_deep(&self, session: SessionId) -> bool {
-        self.clients.get(&session).is_some_and(|tally| tally.small_requests >= DEEP)
+    fn take_room(&mut self, session: SessionId, class: Class, request: &Bytes) -> bool {
+        let own = self.sessions.get(&(session, class)).copied().unwrap_or_default().with(request);
+        let all = self.classes[class as usize].with(request);
+        let has_room = own.fits(if all.fits(ALL_ROOM) { SESSION_ROOM } else { SESSION_RESERVE });
+        if has_room {
+            self.sessions.insert((session, class), own);
+            self.classes[class as usize] = all;
+        }
+        has_room
     }
 
-    fn take_room(&mut self, session: SessionId, arrival: &Arrival) -> bool {
-        // The last of the room is kept for small requests.
-        let class = arrival.class();
-        let all_bytes = if class == Class::Large { ALL_BYTES / 2 } else { ALL_BYTES };
-        if self.held.len() >= ALL_REQUESTS || self.bytes >= all_bytes {
-            return false;
-        }
-        let tally = self.clients.entry(session).or_default();
-        let most = SESSION_REQUESTS + if arrival.purpose == Purpose::Commit { COMMITS } else { 0 };
-        if tally.requests >= most || tally.bytes >= SESSION_BYTES {
-            return false;
-        }
-        tally.requests += 1;
-        tally.small_requests += usize::from(class == Class::Small);
-        tally.bytes += arrival.request.len();
-        self.bytes += arrival.request.len();
-        self.upkeep += usize::from(class == Class::Upkeep);
-        true
-    }
-
-    /// Also returns what is left of its burst.
-    fn remove(&mut self, key @ (session, _): Key) -> Option<(Held, Burst)> {
+    fn remove(&mut self, key @ (session, _): Key) -> Option<Held> {
         let held = self.held.remove(&key)?;
-        let tally = self.clients.get_mut(&session).expect("every held request is counted");
-        tally.requests -= 1;
-        tally.small_requests -= usize::from(held.class == Class::Small);
-        tally.bytes -= held.request.len();
-        self.bytes -= held.request.len();
-        self.upkeep -= usize::from(held.class == Class::Upkeep);
-        if tally.requests == 0 {
-            self.clients.remove(&session);
+        let (class, request) = (held.class(), &held.request);
+        self.classes[class as usize] = self.classes[class as usize].without(request);
+        let own = self.sessions.get_mut(&(session, class)).expect("every held request is counted");
+        *own = own.without(request);
+        if own.requests == 0 {
+            self.sessions.remove(&(session, class));
         }
         let burst = self.bursts.get_mut(&held.burst).expect("every held request is of a burst");
-        burst.unanswered -= 1;
-        let burst = *burst;
-        if burst.is_stormy {
-            self.storm.note_departure(burst.unanswered == 0);
-        }
-        if held.is_create {
-            self.storm.forget_create();
-        }
-        if burst.unanswered == 0 {
+        *burst -= 1;
+        if *burst == 0 {
             self.bursts.remove(&held.burst);
         }
-        Some((held, burst))
+        Some(held)
     }
 }

@@ -1,9 +1,8 @@
 //! What one metadata server's relay says to another's.
 
 use serde::{Deserialize, Serialize};
+use shoal_proto::flow::Flow;
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
-
-use crate::pacer::Haste;
 
 /// The head of a frame. The payload is as the client or the shard encoded it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +11,7 @@ pub enum Hop {
         session: SessionId,
         shard: ShardId,
         seq: RequestSeq,
-        haste: Haste,
+        flow: Flow,
     },
     /// Goes back over the connection that the request came by, so that the relay knows when a
     /// reply may have been lost.

@@ -4,25 +4,25 @@
 //! holds their requests, passes them to the shards' leaders in batches, and passes them again when
 //! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
 //! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
+//! A relay also grants its sessions `credit` for their file data.
 //!
 //! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
 mod back;
+mod credit;
 mod driver;
 mod front;
-mod gate;
 mod hop;
 mod leaders;
-mod pacer;
-mod passes;
+mod linger;
 mod router;
-mod storm;
 mod touch;
 mod wiring;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shoal_proto::flow::Flow;
 use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Request};
@@ -31,7 +31,6 @@ use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::driver::Driver;
-pub use crate::pacer::Haste;
 use crate::router::Emitted;
 
 /// The replicas on this server.
@@ -44,7 +43,7 @@ pub trait Shards: Send + Sync + 'static {
 /// What a relay has for a shard on this server.
 #[derive(Debug)]
 pub enum Inbound {
-    Request(SessionId, Request, Haste),
+    Request(SessionId, Request, Flow),
     Release(SessionId, Releases),
     /// From this other shard.
     Peer(ShardId, Bytes),
@@ -72,11 +71,18 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// The window of credit for file data never shrinks below `credit_window` bytes.
+    ///
     /// # Panics
     ///
     /// If `endpoint` is not a server's.
-    pub fn start(endpoint: &Endpoint, listener: &Listener, shards: Arc<dyn Shards>) -> Self {
-        let driver = Driver::new(endpoint, shards);
+    pub fn start(
+        endpoint: &Endpoint,
+        listener: &Listener,
+        shards: Arc<dyn Shards>,
+        credit_window: u64,
+    ) -> Self {
+        let driver = Driver::new(endpoint, shards, credit_window);
         let task = AbortOnDropHandle::new(tokio::spawn(driver.clone().run(listener)));
         Self { driver, _task: Arc::new(task) }
     }

@@ -5,21 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shoal_proto::flow::{Class, Flow};
 use shoal_proto::map::{ClusterMap, Fences, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
-use shoal_proto::relay::{FromRelay, ToRelay, Weather};
+use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
 use shoal_proto::timeouts::ANNOUNCEMENT_PERIOD;
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
 use crate::Outbound;
 use crate::back::{Back, Origin};
-use crate::front::{Answered, Arrival, Front, Held, Key, Place};
-use crate::gate::Gate;
+use crate::credit::{Credit, Grant};
+use crate::front::{Front, Held, Key, Place};
 use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
-use crate::pacer::{Haste, Linger, Urgency};
-use crate::passes::Passes;
+use crate::linger::Linger;
 use crate::touch::Touch;
 
 /// How often [`Router::tick`] is due.
@@ -33,6 +33,7 @@ pub enum Wire {
 }
 
 /// Where a router's messages go. None of these may wait, and any may drop the message.
+/// A message without a [`Linger`] is sent at once.
 pub trait Wires {
     fn is_connected(&self, session: SessionId) -> bool;
 
@@ -41,27 +42,27 @@ pub trait Wires {
         session: SessionId,
         head: FromRelay,
         payload: &Bytes,
-        urgency: Urgency,
+        linger: Option<Linger>,
     );
 
     /// To all connected sessions that are `chosen`.
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay);
 
-    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency);
+    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, linger: Option<Linger>);
 
     /// To all other metadata servers, at once.
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes);
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
-    /// Has [`Router::invite`] called again within milliseconds.
+    /// Has [`Router::grant_credit`] called again within milliseconds.
     fn remind(&mut self);
 }
 
 /// Who sent a shard a payload, which also says what the payload is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
-    Requester(SessionId, RequestSeq, Haste),
+    Requester(SessionId, RequestSeq, Flow),
     Releaser(SessionId),
     Shard(ShardId),
 }
@@ -108,8 +109,7 @@ pub struct Router<W> {
     pub wires: W,
     me: NodeId,
     front: Front,
-    gate: Gate,
-    passes: Passes,
+    credit: Credit,
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
@@ -127,13 +127,12 @@ pub struct Router<W> {
 }
 
 impl<W: Wires> Router<W> {
-    pub fn new(me: NodeId, wires: W) -> Self {
+    pub fn new(me: NodeId, wires: W, credit_window: u64) -> Self {
         Self {
             wires,
             me,
             front: Front::new(),
-            gate: Gate::new(),
-            passes: Passes::new(),
+            credit: Credit::new(credit_window),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
@@ -164,70 +163,52 @@ impl<W: Wires> Router<W> {
             return self.tell(session, FromRelay::Ended);
         }
         self.heard.insert(session);
-        let mut bursts: [Vec<Arrival>; 3] = Default::default();
+        let mut arrivals = Vec::new();
         for (head, payload) in messages {
             match head {
-                ToRelay::Request { shard, seq, purpose } => {
-                    let arrival = Arrival { seq, shard, purpose, request: payload };
-                    bursts[arrival.class() as usize].push(arrival);
+                ToRelay::Request(envelope) => {
+                    if envelope.is_create {
+                        self.credit.note_create(now, envelope.flow.job, session);
+                    }
+                    arrivals.push((envelope, payload));
                 }
                 ToRelay::Release { shard } => {
                     self.releases += 1;
-                    let urgency = Linger::Brief.urgency(self.releases);
+                    let linger = Linger::Brief.under(self.releases);
                     self.pass_to_leader(
                         now,
                         shard,
                         Hop::Release { session, shard },
                         payload,
-                        urgency,
+                        linger,
                     );
                 }
-                ToRelay::Offer { bytes } => {
-                    self.gate.offer(now, session, bytes as usize);
-                    self.invite(now);
-                }
-                ToRelay::AskPass => {
-                    self.passes.ask(session);
-                    self.admit(now);
-                }
-                ToRelay::ReturnPass => {
-                    self.passes.take_back(now, session);
-                    self.admit(now);
+                ToRelay::Demand(demand) => {
+                    self.credit.demand(now, session, demand);
+                    self.grant_credit(now);
                 }
                 ToRelay::Heartbeat { epoch } => {
                     if let Some(update) = self.map.as_mut().and_then(|map| map.since(epoch)) {
                         let update = codec::encode(&update).into();
-                        self.wires.send_client(session, FromRelay::Map, &update, Urgency::Now);
+                        self.wires.send_client(session, FromRelay::Map, &update, None);
                     }
                     self.tell(session, FromRelay::Heartbeat { is_safe: self.touch.is_safe(now) });
                 }
             }
         }
-        for burst in bursts {
-            let (taken, refused) = self.front.hold(now, session, burst);
-            taken.into_iter().for_each(|seq| self.forward(now, (session, seq)));
-            refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
-        }
+        let (taken, refused) = self.front.hold(now, session, arrivals);
+        taken.into_iter().for_each(|seq| self.forward(now, (session, seq)));
+        refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
     }
 
-    /// Lets in the data whose turn has come.
-    pub fn invite(&mut self, now: Time) {
-        while let Some(session) = self.gate.next_to_invite(now, self.front.storm.is_on(now)) {
-            self.tell(session, FromRelay::Invitation);
+    /// Lets in the file data whose turn has come.
+    pub fn grant_credit(&mut self, now: Time) {
+        for Grant { session, bytes } in self.credit.grant(now) {
+            self.tell(session, FromRelay::Credit { bytes, needs_credit: self.credit.is_scarce() });
         }
-        if self.gate.has_line() {
+        // Those that wait though there is room wait out a head start.
+        if self.credit.has_waiters() && !self.credit.is_scarce() {
             self.wires.remind();
-        }
-        self.admit(now);
-    }
-
-    /// Objects would fill the network ahead of the creates that are still to come.
-    fn admit(&mut self, now: Time) {
-        if self.passes.has_line() && self.front.storm.is_gathering(now) {
-            return self.wires.remind();
-        }
-        while let Some(session) = self.passes.next_to_admit(now) {
-            self.tell(session, FromRelay::Pass { has_line: self.passes.has_line() });
         }
     }
 
@@ -241,9 +222,10 @@ impl<W: Wires> Router<W> {
         payload: Bytes,
     ) {
         match hop {
-            Hop::Request { session, shard, seq, haste } => {
-                self.back.note(now, session, seq, shard, Origin { relay: server, lane, haste });
-                self.wires.deliver(shard, Sender::Requester(session, seq, haste), payload);
+            Hop::Request { session, shard, seq, flow } => {
+                let origin = Origin { relay: server, lane, class: flow.class };
+                self.back.note(now, session, seq, shard, origin);
+                self.wires.deliver(shard, Sender::Requester(session, seq, flow), payload);
             }
             Hop::Reply { session, seq, fate } => {
                 self.settle(now, server, (session, seq), fate, &payload)
@@ -253,12 +235,7 @@ impl<W: Wires> Router<W> {
                 self.wires.deliver(shard, Sender::Releaser(session), payload);
             }
             Hop::Recall { session, shard } => {
-                self.wires.send_client(
-                    session,
-                    FromRelay::Recall { shard },
-                    &payload,
-                    Urgency::Now,
-                );
+                self.wires.send_client(session, FromRelay::Recall { shard }, &payload, None);
             }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
@@ -273,22 +250,22 @@ impl<W: Wires> Router<W> {
     pub fn emit(&mut self, now: Time, shard: ShardId, output: Emitted) {
         match output {
             Emitted::Reply(session, seq, fate, payload) => {
-                for Origin { relay, lane, haste } in self.back.take(session, seq) {
-                    let urgency = haste.to_relay(self.load());
+                for Origin { relay, lane, class } in self.back.take(session, seq) {
+                    let linger = Linger::of_reply(class, self.load());
                     let hop = Hop::Reply { session, seq, fate };
-                    self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), urgency);
+                    self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), linger);
                 }
             }
             Emitted::Recall(session, payload) if let Some(relay) = self.back.relay_of(session) => {
                 let (wire, hop) =
                     (Wire::Dialled(relay, Lane::Control), Hop::Recall { session, shard });
-                self.pass(now, wire, hop, payload, Urgency::Now);
+                self.pass(now, wire, hop, payload, None);
             }
             Emitted::Recall(session, payload) | Emitted::Broadcast(session, payload) => {
                 self.tell_all(now, Hop::Recall { session, shard }, payload);
             }
             Emitted::Peer(to, payload) => {
-                self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, Urgency::Now);
+                self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, None);
             }
             Emitted::Leading(term) => {
                 self.leading.insert(shard, term);
@@ -306,19 +283,18 @@ impl<W: Wires> Router<W> {
     pub fn reconnected(&mut self, now: Time, server: NodeId, lane: Lane) {
         if lane == Lane::Control {
             let wire = Wire::Dialled(server, lane);
-            self.wires.send_server(wire, &self.announcement(), &Bytes::new(), Urgency::Now);
+            self.wires.send_server(wire, &self.announcement(), &Bytes::new(), None);
         } else {
-            self.forward_all(now, |held| held.place == Place::With(server) && held.lane == lane);
+            self.forward_all(now, |held| held.place == Place::With(server) && held.lane() == lane);
         }
     }
 
     pub fn tick(&mut self, now: Time) {
         self.releases = 0;
-        self.front.storm.tick();
         self.front.expire(now, |session| self.wires.is_connected(session));
         self.back.expire(now);
-        self.passes.expire(now, |session| self.wires.is_connected(session));
-        self.admit(now);
+        self.credit.expire(now, |session| self.wires.is_connected(session));
+        self.grant_credit(now);
         self.forward_all(now, |held| held.place == Place::AwaitingLeader);
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
@@ -327,7 +303,8 @@ impl<W: Wires> Router<W> {
             self.tell_all(now, Hop::OutOfTouch, Bytes::new());
         }
         self.shed_clients(now);
-        let stranded = self.front.select(|_, held| !self.leaders.is_heard(now, held.shard));
+        let stranded =
+            self.front.select(|_, held| !self.leaders.is_heard(now, held.envelope.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
             self.tell(session, FromRelay::Stranded);
         }
@@ -337,7 +314,7 @@ impl<W: Wires> Router<W> {
     fn shed_clients(&mut self, now: Time) {
         for server in self.stood_down.clone() {
             let hop = Hop::StoodDown { epoch: self.epoch() };
-            self.pass(now, Wire::Dialled(server, Lane::Control), hop, Bytes::new(), Urgency::Now);
+            self.pass(now, Wire::Dialled(server, Lane::Control), hop, Bytes::new(), None);
         }
         if std::mem::take(&mut self.is_stood_down) {
             self.wires.tell_clients(|_| true, FromRelay::StoodDown);
@@ -388,7 +365,7 @@ impl<W: Wires> Router<W> {
 
     fn claim(&mut self, now: Time, shard: ShardId, leader: NodeId, term: Term) {
         if self.leaders.claim(now, shard, leader, term) {
-            self.forward_all(now, |held| held.shard == shard);
+            self.forward_all(now, |held| held.envelope.shard == shard);
         }
     }
 
@@ -401,12 +378,12 @@ impl<W: Wires> Router<W> {
     fn forward(&mut self, now: Time, key @ (session, seq): Key) {
         let load = self.load();
         let Some(held) = self.front.get_mut(key) else { return };
-        let Held { shard, lane, haste, .. } = *held;
+        let (Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane());
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
-        let (hop, request) = (Hop::Request { session, shard, seq, haste }, held.request.clone());
-        let urgency = haste.to_leader(load);
-        self.pass(now, Wire::Dialled(leader, lane), hop, request, urgency);
+        let (hop, request) = (Hop::Request { session, shard, seq, flow }, held.request.clone());
+        let linger = Linger::of_request(flow.class, load);
+        self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
     }
 
     /// Acts on what `server` made of a request.
@@ -422,26 +399,25 @@ impl<W: Wires> Router<W> {
             // It has since been answered, or sent elsewhere.
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         }
-        let Answered { bytes, is_create, is_of_stormy_burst, company } =
-            self.front.answered(now, key).unwrap_or_default();
-        let storm = &self.front.storm;
-        let weather = if is_of_stormy_burst && (storm.is_on(now) || self.gate.has_line()) {
-            Weather::Stormy
-        } else if is_create && storm.has_crowd() {
-            Weather::Crowded
-        } else {
-            Weather::Calm
-        };
+        let (mut needs_credit, mut linger) = (false, None);
+        if let Some((Held { envelope, request, .. }, company)) = self.front.answered(now, key) {
+            let Envelope { flow: Flow { class, job }, is_create, .. } = envelope;
+            if is_create {
+                self.credit.note_create(now, job, session);
+            }
+            // Not left to the session's next demand, which one dead shard would hold back.
+            if class == Class::Bulk {
+                self.credit.repay(now, session, request.len() as u64);
+                self.grant_credit(now);
+            }
+            needs_credit = self.credit.is_needed(now, job);
+            linger = company.and_then(|linger| linger.under(self.load()));
+        }
         let head = match fate {
-            Fate::Answered => FromRelay::Reply { leader: server, weather },
+            Fate::Answered => FromRelay::Reply { leader: server, needs_credit },
             _ => FromRelay::Overloaded { seq },
         };
-        let urgency = company.map_or(Urgency::Now, |linger| linger.urgency(self.load()));
-        self.wires.send_client(session, head, payload, urgency);
-        if !is_create {
-            self.gate.answered(session, bytes);
-            self.invite(now);
-        }
+        self.wires.send_client(session, head, payload, linger);
     }
 
     fn pass_to_leader(
@@ -450,23 +426,23 @@ impl<W: Wires> Router<W> {
         shard: ShardId,
         hop: Hop,
         payload: Bytes,
-        urgency: Urgency,
+        linger: Option<Linger>,
     ) {
         if let Some(leader) = self.leaders.of(shard) {
-            self.pass(now, Wire::Dialled(leader, Lane::Control), hop, payload, urgency);
+            self.pass(now, Wire::Dialled(leader, Lane::Control), hop, payload, linger);
         }
     }
 
-    fn pass(&mut self, now: Time, wire: Wire, hop: Hop, payload: Bytes, urgency: Urgency) {
+    fn pass(&mut self, now: Time, wire: Wire, hop: Hop, payload: Bytes, linger: Option<Linger>) {
         let (Wire::Dialled(server, lane) | Wire::Accepted(server, lane)) = wire;
         if server == self.me {
             self.handle_server(now, server, lane, hop, payload);
         } else {
-            self.wires.send_server(wire, &hop, &payload, urgency);
+            self.wires.send_server(wire, &hop, &payload, linger);
         }
     }
 
     fn tell(&mut self, session: SessionId, head: FromRelay) {
-        self.wires.send_client(session, head, &Bytes::new(), Urgency::Now);
+        self.wires.send_client(session, head, &Bytes::new(), None);
     }
 }

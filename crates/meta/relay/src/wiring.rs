@@ -10,7 +10,7 @@ use shoal_proto::{HashMap, HashSet, NodeId, SessionId, ShardId};
 use shoal_rpc::{Lane, Link, Outbox};
 
 use crate::hop::Hop;
-use crate::pacer::{Linger, Urgency};
+use crate::linger::Linger;
 use crate::router::{Sender, Wire, Wires};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -91,15 +91,21 @@ impl Wiring {
         mem::take(&mut self.leftovers)
     }
 
-    fn queue(&mut self, port: Port, head: &impl Serialize, payload: &Bytes, urgency: Urgency) {
+    fn queue(
+        &mut self,
+        port: Port,
+        head: &impl Serialize,
+        payload: &Bytes,
+        linger: Option<Linger>,
+    ) {
         let Some(outbox) = self.outboxes.get(&port) else { return };
         // A peer so far behind is as good as gone. Whoever waits for the message will ask again.
         if outbox.hold(head, payload).is_err() {
             return;
         }
-        let ports = match urgency {
-            Urgency::Now => &mut self.due,
-            Urgency::After(linger) => {
+        let ports = match linger {
+            None => &mut self.due,
+            Some(linger) => {
                 if self.lingering[linger as usize].is_empty() {
                     self.leftovers.begun.push(linger);
                 }
@@ -111,7 +117,7 @@ impl Wiring {
 
     fn queue_all(&mut self, chosen: impl Fn(Port) -> bool, head: &impl Serialize, payload: &Bytes) {
         let ports: Vec<_> = self.outboxes.keys().copied().filter(|port| chosen(*port)).collect();
-        ports.into_iter().for_each(|port| self.queue(port, head, payload, Urgency::Now));
+        ports.into_iter().for_each(|port| self.queue(port, head, payload, None));
     }
 }
 
@@ -125,9 +131,9 @@ impl Wires for Wiring {
         session: SessionId,
         head: FromRelay,
         payload: &Bytes,
-        urgency: Urgency,
+        linger: Option<Linger>,
     ) {
-        self.queue(Port::Client(session), &head, payload, urgency);
+        self.queue(Port::Client(session), &head, payload, linger);
     }
 
     fn tell_clients(&mut self, chosen: impl Fn(SessionId) -> bool, head: FromRelay) {
@@ -138,8 +144,8 @@ impl Wires for Wiring {
         );
     }
 
-    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, urgency: Urgency) {
-        self.queue(Port::Server(wire), head, payload, urgency);
+    fn send_server(&mut self, wire: Wire, head: &Hop, payload: &Bytes, linger: Option<Linger>) {
+        self.queue(Port::Server(wire), head, payload, linger);
     }
 
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes) {

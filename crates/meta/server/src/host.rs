@@ -10,8 +10,8 @@ use shoal_config::NodeConfig;
 use shoal_node::Peers;
 use shoal_proto::meta::{Body, Refusal, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
-use shoal_raft::{GroupId, Message, Owner, Priority, Rejected, Replicas};
-use shoal_relay::{Haste, Inbound, Outbound, Relay, Shards};
+use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas};
+use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Env};
 use shoal_shard::{Config, Input, Output, Shard, Thresholds};
 
@@ -36,25 +36,24 @@ impl Intake {
 impl Shards for Intake {
     fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
         // Requests that are already taken wait for releases and for peers, so those go first.
-        let (priority, input) = match inbound {
-            Inbound::Request(session, request, haste) => {
-                let priority = match (&request.body, haste) {
-                    (Body::Query(_), _) => Priority::Read,
-                    (Body::Change(..), Haste::Lone) => Priority::Lone,
-                    (Body::Change(..), _) => Priority::Normal,
+        let (queue, input) = match inbound {
+            Inbound::Request(session, request, flow) => {
+                let queue = match request.body {
+                    Body::Query(_) => Queue::Read(flow),
+                    Body::Change(..) => Queue::Write(flow),
                 };
-                (priority, Input::Client(session, ToShard::Request(request)))
+                (queue, Input::Client(session, ToShard::Request(request)))
             }
             Inbound::Release(session, locks) => {
-                (Priority::Urgent, Input::Client(session, ToShard::Release(locks)))
+                (Queue::Control, Input::Client(session, ToShard::Release(locks)))
             }
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
-                (Priority::Urgent, Input::Peer(from, message))
+                (Queue::Control, Input::Peer(from, message))
             }
         };
         let replicas = self.0.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
-        replicas.submit(group_of(shard), priority, input).map_err(|rejected| match rejected {
+        replicas.submit(group_of(shard), queue, input).map_err(|rejected| match rejected {
             Rejected::Absent(_) => Refusal::NotLeader,
             Rejected::Full(_) => Refusal::Overloaded,
         })

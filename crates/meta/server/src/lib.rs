@@ -43,7 +43,8 @@ pub async fn serve(
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let intake = Arc::new(Intake::default());
-    let relay = Relay::start(&endpoint, &listener, intake.clone());
+    let relay =
+        Relay::start(&endpoint, &listener, intake.clone(), home.thresholds().credit_window_bytes);
     let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), home.thresholds());
     let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));
     intake.connect(&replicas);

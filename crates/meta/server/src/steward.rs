@@ -7,7 +7,7 @@ use shoal_config::NodeConfig;
 use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Space};
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
-use shoal_raft::{Placement, Priority, Replicas, Status, Wait};
+use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
 use shoal_rpc::{Endpoint, Listener};
 use shoal_session::{Edition, Gossip, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
@@ -181,14 +181,14 @@ impl<'a, H: Home> Steward<'a, H> {
 
     fn tell_of_unheard_sessions(&self) {
         for Status { group, .. } in self.replicas.statuses() {
-            let _repeated = self.replicas.submit(group, Priority::Urgent, Input::UnheardSessions);
+            let _repeated = self.replicas.submit(group, Queue::Control, Input::UnheardSessions);
         }
     }
 
     /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
     fn brief_replicas(&self) {
         for status in self.replicas.statuses() {
-            let brief = |input| drop(self.replicas.submit(status.group, Priority::Urgent, input));
+            let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::Shards(self.shards));
             if self.host.fenced(shard_of(status.group)) < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));

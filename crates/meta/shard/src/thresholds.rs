@@ -1,4 +1,4 @@
-//! The sizes at which a leader changes its ways.
+//! The sizes at which a metadata server changes its ways.
 
 /// Servers run with [`Thresholds::SHIPPED`]. A simulation shrinks them, to reach with dozens of
 /// clients what a server reaches with thousands. No answer may depend on them.
@@ -22,6 +22,9 @@ pub struct Thresholds {
     /// at the leader, where creates pass them, and not in the log, where nothing can. With less, a
     /// server that is often kept from running spends a checkpoint waiting for round trips.
     pub bulk_window_bytes: u64,
+    /// The least window of credit that a relay has for its sessions' file data. It is enough to keep
+    /// disks and links busy, and more than any one session takes.
+    pub credit_window_bytes: u64,
 }
 
 impl Thresholds {
@@ -33,6 +36,7 @@ impl Thresholds {
         wakes_per_turn: 8192,
         batch_records: 1024,
         bulk_window_bytes: 4 << 20,
+        credit_window_bytes: 8 * shoal_proto::flow::CREDIT_QUANTUM,
     };
 
     /// If a shard that is down delays a split, the directory may grow to this many names.

@@ -11,9 +11,10 @@ use std::vec::Drain;
 use bytes::Bytes;
 use shoal_datadir::{ClaimError, Obstacle};
 use shoal_proto::NodeId;
+use shoal_proto::flow::Flow;
 use shoal_raft::disk::{Applied, Position};
 use shoal_raft::{
-    GroupId, Message, Native, OpenError, Owner, Placement, Platform, Priority, Replicas,
+    GroupId, Message, Native, OpenError, Owner, Placement, Platform, Queue, Replicas,
 };
 use shoal_state_machine::{BULK, MemoryStore, Read, Store};
 use tempfile::TempDir;
@@ -127,7 +128,7 @@ impl Rig {
     fn append(&self, leader: usize) -> u64 {
         for line in 0..3000u64 {
             let input = Input::Append(line.to_le_bytes().repeat(128));
-            self.with(leader, |it| it.submit(GROUP, Priority::Normal, input)).unwrap();
+            self.with(leader, |it| it.submit(GROUP, Queue::Write(Flow::default()), input)).unwrap();
         }
         let acknowledged = || self.acknowledgments.1.recv_timeout(Duration::from_secs(120)).ok();
         std::iter::from_fn(acknowledged).take(3000).count() as u64
@@ -137,7 +138,7 @@ impl Rig {
     fn length_at(&self, node: usize) -> u64 {
         self.lead_from(node, false);
         eventually(|| {
-            self.with(node, |it| it.submit(GROUP, Priority::Urgent, Input::Length)).unwrap();
+            self.with(node, |it| it.submit(GROUP, Queue::Control, Input::Length)).unwrap();
             Some(self.trio.lengths[node].load(Relaxed)).filter(|length| *length > 0)
         })
     }
@@ -178,7 +179,7 @@ fn a_node_whose_table_is_damaged_keeps_its_log_and_borrows_a_table() {
 fn a_leader_whose_row_has_rotted_gets_the_others_table() {
     let rig = Rig::found();
     assert_eq!(rig.append(0), 3000);
-    rig.with(0, |it| it.submit(GROUP, Priority::Urgent, Input::Rot(1500))).unwrap();
+    rig.with(0, |it| it.submit(GROUP, Queue::Control, Input::Rot(1500))).unwrap();
     let differing = |node| rig.with(node, Replicas::statuses).pop().unwrap().differing;
     eventually(|| (differing(1) == ids(&[0])).then_some(()));
     eventually(|| differing(1).is_empty().then_some(()));

@@ -240,10 +240,10 @@ impl OpenInode {
     /// Answers a recall of the write lock in the background, and each repeat of it at once.
     pub(super) fn answer(self: Arc<Self>, tenure: &Arc<Tenure>, recall: WriteLock) {
         let shard = self.file.shard();
+        tenure.session.hurry();
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
             return tenure.session.release(shard, Releases::Pending);
         }
-        tenure.session.hurry();
         let tenure = tenure.clone();
         tenure.runtime.clone().spawn(async move {
             // A grant whose reply was lost does not come, and its request may be waiting for us.

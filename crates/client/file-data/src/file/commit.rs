@@ -74,7 +74,7 @@ impl FileData {
     async fn insist(&self, link: &impl Link, commit: &mut Commit) -> Result<Committed, Errno> {
         let mut crowded_version = None;
         loop {
-            match link.commit(commit.clone()).await {
+            match self.commit_on_credit(link, commit).await {
                 Err(Errno::Busy) => {}
                 result => return result,
             }
@@ -89,6 +89,18 @@ impl FileData {
                 return Err(Errno::NoSpace);
             }
         }
+    }
+
+    async fn commit_on_credit(
+        &self,
+        link: &impl Link,
+        commit: &Commit,
+    ) -> Result<Committed, Errno> {
+        let _credit = match commit.inline_bytes() {
+            0 => None,
+            bytes => self.data.0.objects.await_credit(bytes).await,
+        };
+        link.commit(commit.clone()).await
     }
 
     /// Moves a commit's inline bytes into an object.

@@ -74,10 +74,10 @@ impl Objects {
         let (mut effort, mut backoff) = (Effort::begin(), BACKOFF);
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
         loop {
-            let pass = effort.await_pass(&*self.cluster).await;
+            let credit = effort.await_credit(&*self.cluster, row.bytes()).await;
             let map = self.map();
             self.ask_around(&map, capability, row, &mut progress).await?;
-            drop(pass);
+            drop(credit);
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
             let is_too_late = effort.spent() > READ_TIMEOUT || self.cluster.has_ended();
@@ -213,6 +213,12 @@ impl Row {
             }
         }
         rows
+    }
+
+    /// About how many bytes it takes to fetch.
+    fn bytes(&self) -> u64 {
+        let bytes = self.wanted.len() as u64 * self.blocks.len() as u64 * u64::from(BLOCK_BYTES);
+        bytes.min(self.object.len.into())
     }
 
     fn first_byte(&self) -> u32 {

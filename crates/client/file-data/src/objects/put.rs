@@ -34,13 +34,12 @@ impl Objects {
         layout: Layout,
         bytes: Bytes,
     ) -> Result<Object, Errno> {
-        self.await_invitation(0).await;
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
         let (mut backoff, mut was_refused) = (BACKOFF, false);
         let mut effort = Effort::begin();
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
-            let pass = effort.await_pass(&*self.cluster).await;
+            let credit = effort.await_credit(&*self.cluster, len as u64).await;
             let map = self.map();
             let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
@@ -62,7 +61,7 @@ impl Objects {
                 Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
                 Err(Unplaceable::TooFewServers) => {}
             }
-            drop(pass);
+            drop(credit);
             if self.cluster.has_ended() {
                 return Err(Errno::Io);
             }
@@ -146,7 +145,7 @@ impl Objects {
                 _ if silent.len() <= 2.min(all - 1)
                     && self.goes_around(map, wish, &silent, asked) =>
                 {
-                    self.cluster.suspect_crowd();
+                    self.cluster.suspect_congestion();
                     return Err(Trouble::Slow);
                 }
                 _ => {}

@@ -198,15 +198,11 @@ impl Cluster for Session {
         self.map.borrow().clone()
     }
 
-    fn await_invitation(&self, _: usize) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    fn await_pass(&self) -> BoxFuture<'_, Option<shoal_session::Pass>> {
+    fn await_credit(&self, _: u64) -> BoxFuture<'_, Option<shoal_session::Credit>> {
         Box::pin(async { None })
     }
 
-    fn suspect_crowd(&self) {}
+    fn suspect_congestion(&self) {}
 
     fn await_map(&self, epoch: u64) -> BoxFuture<'_, ()> {
         let mut map = self.map.clone();

@@ -1,6 +1,6 @@
 //! The way of requests, replies and recalls between sessions and shards, on simulated time.
 
-mod crowds;
+mod credit;
 mod managers;
 mod world;
 
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
+use shoal_proto::data::Extent;
+use shoal_proto::flow::Class;
 use shoal_proto::lock::{
     FileLock, Generation, LockFamily, LockKey, LockMode, Recall, Release, Releases, Stamp,
 };
@@ -19,7 +21,7 @@ use shoal_proto::timeouts::{CONNECTION_TIMEOUT, EVICTION_TIMEOUT, HEARTBEAT_PERI
 use shoal_proto::{
     Caller, CapabilityKey, Errno, FileId, Kind, Name, NodeId, Rights, ShardId, Slot, Term,
 };
-use shoal_relay::{Haste, Inbound, Outbound};
+use shoal_relay::{Inbound, Outbound};
 use shoal_session::{Outcome, Session};
 use tokio::time::{Instant, sleep};
 use world::{CLIENTS, Delivery, SERVERS, World, ip};
@@ -35,6 +37,19 @@ fn change_of(bytes: usize) -> Change {
 
 fn change(session: &Session, shard: ShardId) -> impl Future<Output = Outcome> + use<> {
     session.change(shard, Caller::root(), Vec::new(), change_of(0))
+}
+
+fn commit(
+    session: &Session,
+    shard: ShardId,
+    extents: Vec<Extent>,
+) -> impl Future<Output = Outcome> + use<> {
+    let capability = CapabilityKey([0; 32]).issue(session.id(), FileId::ROOT, Rights::WRITE);
+    let (mode, holes) = (CommitMode::Write, Vec::new());
+    let commit = Commit { mode, holes, extents, min_size: 0, abandon_below: 0 };
+    let change =
+        Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false };
+    session.change(shard, Caller::root(), Vec::new(), change)
 }
 
 fn slot(delivery: &Delivery) -> Slot {
@@ -56,11 +71,11 @@ async fn start() -> (World, Session) {
 #[tokio::test(start_paused = true)]
 async fn a_shard_is_told_whether_a_request_came_alone() {
     let (mut world, session) = start().await;
-    for (count, haste) in [(1, Haste::Lone), (3, Haste::Burst)] {
+    for (count, class) in [(1, Class::Interactive), (3, Class::Batch)] {
         let _calls = Vec::from_iter((0..count).map(|_| change(&session, SHARD)));
         for _ in 0..count {
             let Inbound::Request(.., told) = world.next().await.input else { panic!() };
-            assert_eq!(told, haste);
+            assert_eq!(told.class, class);
         }
     }
 }
@@ -284,14 +299,7 @@ async fn an_abandoned_change_keeps_its_slot_until_it_is_answered() {
 #[tokio::test(start_paused = true)]
 async fn a_change_waits_for_a_slot_and_holds_up_no_other_shard() {
     let (mut world, session) = start().await;
-    let capability = CapabilityKey([0; 32]).issue(session.id(), FileId::ROOT, Rights::WRITE);
-    let commit = |_| {
-        let (mode, (holes, extents)) = (CommitMode::Write, Default::default());
-        let commit = Commit { mode, holes, extents, min_size: 0, abandon_below: 0 };
-        let change =
-            Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false };
-        session.change(SHARD, Caller::root(), Vec::new(), change)
-    };
+    let commit = |_| commit(&session, SHARD, Vec::new());
     let is_commit =
         |it: &Delivery| matches!(it.request().1.body, Body::Change(_, Change::Commit { .. }));
 

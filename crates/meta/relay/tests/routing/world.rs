@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::{ClusterId, RoutePolicy, ServerKeys};
-use shoal_proto::manager::{self};
+use shoal_proto::flow::CREDIT_QUANTUM;
+use shoal_proto::manager;
 use shoal_proto::map::{ClusterMap, Fences, Node, Role};
 use shoal_proto::meta::{Answer, FromShard, Refusal, Reply, Request};
 use shoal_proto::timeouts::REPORT_PERIOD;
@@ -23,6 +24,8 @@ pub const SERVERS: u8 = 4;
 pub const MANAGER: u8 = 100;
 const LINE: u8 = 101;
 pub const CLIENTS: u8 = 200;
+/// Each relay's least window of credit.
+pub const WINDOW: u64 = 8 * CREDIT_QUANTUM;
 const CLUSTER: ClusterId = ClusterId([1; 16]);
 
 pub fn ip(host: u8) -> IpAddr {
@@ -92,7 +95,7 @@ impl World {
         for host in 0..SERVERS {
             let (endpoint, shards) = (server(host), Arc::new(Recorder(host, delivered.clone())));
             let listener = endpoint.listen(address(host)).unwrap();
-            let relay = Relay::start(&endpoint, &listener, shards);
+            let relay = Relay::start(&endpoint, &listener, shards, WINDOW);
             relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
             let maps = Gossip::new(&endpoint);
             let uplink = Uplink::new(&endpoint, &[address(MANAGER).to_string()]);

@@ -23,7 +23,6 @@ pub use coordinator::Deliveries;
 pub use lines::Lines;
 use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
-use shoal_proto::data::Extent;
 use shoal_proto::meta::{Change, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
 use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
@@ -98,7 +97,7 @@ impl Task {
     /// The bytes of file data that it would put in the log.
     fn bulk_bytes(&self) -> u64 {
         let Self::Request { change: Change::Commit { commit, .. }, .. } = self else { return 0 };
-        commit.extents.iter().filter(|extent| extent.is_inline()).map(Extent::bytes).sum()
+        commit.inline_bytes()
     }
 }
 

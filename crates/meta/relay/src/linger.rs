@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use shoal_proto::flow::Class;
 
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
@@ -17,43 +17,10 @@ const LONGEST: Duration = Duration::from_millis(10);
 const COMPANY_FACTOR: u32 = 6;
 /// How much longer a part of a client's replies waits for the rest.
 const GATHER_FACTOR: u32 = 16;
-/// Well within what is left of a lease when its upkeep is sent.
+/// Well within what is left of a lease when it is renewed in the background.
 const LEISURE: Duration = Duration::from_millis(100);
 
-/// How badly a request's client wants the answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Haste {
-    /// It came by itself, so its client probably does nothing but wait for it.
-    Lone,
-    Burst,
-    /// Nobody waits for it, so it lingers even on an idle server.
-    Upkeep,
-}
-
-impl Haste {
-    pub fn to_leader(self, load: usize) -> Urgency {
-        match self {
-            Self::Lone => Linger::Brief.urgency(load),
-            Self::Burst => Linger::Batch.urgency(load),
-            Self::Upkeep => Linger::Leisure.urgency(load),
-        }
-    }
-
-    pub fn to_relay(self, load: usize) -> Urgency {
-        match self {
-            // They came together, and are answered together.
-            Self::Upkeep => Urgency::After(Linger::Brief),
-            _ => self.to_leader(load),
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Now,
-    After(Linger),
-}
-
+/// Each of these has one timer, for all messages that wait so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Linger {
     /// Somebody waits for this alone.
@@ -64,7 +31,7 @@ pub enum Linger {
     Company,
     /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
-    /// Upkeep, which goes along with anything else.
+    /// Nobody waits for it, so it lingers even on an idle server.
     Leisure,
 }
 
@@ -72,8 +39,27 @@ impl Linger {
     pub const ALL: [Self; 5] =
         [Self::Brief, Self::Batch, Self::Company, Self::Gather, Self::Leisure];
 
-    pub fn urgency(self, load: usize) -> Urgency {
-        if load < BUSY && self != Self::Leisure { Urgency::Now } else { Urgency::After(self) }
+    /// For a request on its way to a leader.
+    pub fn of_request(class: Class, load: usize) -> Option<Self> {
+        match class {
+            Class::Interactive => Self::Brief.under(load),
+            Class::Batch | Class::Bulk => Self::Batch.under(load),
+            Class::Background => Some(Self::Leisure),
+        }
+    }
+
+    /// For its reply, on the way back to the relay.
+    pub fn of_reply(class: Class, load: usize) -> Option<Self> {
+        match class {
+            // They came together, and are answered together.
+            Class::Background => Some(Self::Brief),
+            _ => Self::of_request(class, load),
+        }
+    }
+
+    /// `None` if the server is so idle that the message goes at once.
+    pub fn under(self, load: usize) -> Option<Self> {
+        (load >= BUSY || self == Self::Leisure).then_some(self)
     }
 
     pub fn span(self, load: usize) -> Duration {

@@ -1,0 +1,327 @@
+//! How file data is held back while many sessions have some.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use shoal_proto::data::{Extent, Source};
+use shoal_proto::flow::CREDIT_QUANTUM;
+use shoal_session::Credit;
+
+use crate::*;
+
+/// Led by server 2. Only commits go there.
+const DATA_SHARD: ShardId = ShardId(2);
+
+/// Sessions that all have server 0 for their relay.
+async fn neighbours(world: &World, count: usize) -> Vec<Session> {
+    let mut sessions = Vec::new();
+    for _ in 0..count {
+        sessions.push(world.open(RoutePolicy::Relay).await.0);
+        for _ in 1..SERVERS {
+            world.open(RoutePolicy::Relay).await;
+        }
+    }
+    sessions
+}
+
+fn create_as(caller: Caller, session: &Session) -> impl Future<Output = Outcome> + use<> {
+    let (name, node) = (Name::new(b"restart").unwrap(), NewNode::new(Kind::File, 0o644));
+    let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
+    session.change(SHARD, caller, Vec::new(), create)
+}
+
+fn create(session: &Session) -> impl Future<Output = Outcome> + use<> {
+    create_as(Caller::root(), session)
+}
+
+fn other_job() -> Caller {
+    Caller { job: "other".into(), ..Caller::root() }
+}
+
+/// 200 sessions of one relay, so a head start of 597 ms, each with a burst of creates under way. The
+/// first twenty have had theirs answered. Also returns the other creates.
+async fn checkpoint() -> (World, Vec<Session>, Vec<Delivery>) {
+    let mut world = World::start().await;
+    let sessions = neighbours(&world, 201).await;
+    sessions[..200].iter().for_each(|session| (0..8).for_each(|_| drop(create(session))));
+    let mut creates = arrivals(&mut world, 2 * MOMENT).await;
+    assert_eq!(creates.len(), 200 * 8);
+    let early = creates.extract_if(.., |create| create.request().0 < sessions[20].id());
+    early.for_each(|create| world.reply(&create, Ok(Answer::Done)));
+    sleep(2 * MOMENT).await;
+    (world, sessions, creates)
+}
+
+/// Has each session commit a mebibyte, on credit.
+fn write(sessions: &[Session]) {
+    for session in sessions {
+        let session = session.clone();
+        let extent = Extent { offset: 0, source: Source::Inline(vec![0; 1 << 20].into()) };
+        tokio::spawn(async move {
+            let _credit = session.await_credit(1 << 20).await;
+            commit(&session, DATA_SHARD, vec![extent]).await
+        });
+    }
+}
+
+/// Makes one file after another, as a mount does, and says for how long until data came.
+async fn create_until_data_comes(world: &mut World, session: &Session) -> Duration {
+    let began = Instant::now();
+    loop {
+        let create = create(session);
+        sleep(MOMENT).await;
+        if world.answer_next().await.shard == DATA_SHARD {
+            return began.elapsed();
+        }
+        create.await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_follows_its_jobs_creates_a_window_at_a_time() {
+    let (mut world, sessions, creates) = checkpoint().await;
+    write(&sessions[..20]);
+    assert_eq!(arrivals(&mut world, 4 * MOMENT).await.len(), 0);
+
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    assert_eq!(arrivals(&mut world, 7 * MOMENT).await.len(), 0);
+    let window = arrivals(&mut world, 30 * MOMENT).await;
+    assert_eq!(window.len(), 16);
+    world.reply(&window[0], Ok(Answer::Done));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_whose_other_transfer_is_stuck_gives_back_the_credit_of_its_commits() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    for session in &sessions[..16] {
+        let session = session.clone();
+        tokio::spawn(async move { std::mem::forget(session.await_credit(1).await) });
+    }
+    write(&sessions[..20]);
+    let window = arrivals(&mut world, 50 * MOMENT).await;
+    window[..4].iter().for_each(|commit| world.reply(commit, Ok(Answer::Done)));
+    assert_eq!((window.len(), arrivals(&mut world, 5 * MOMENT).await.len()), (16, 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_creates_one_file_after_another_has_the_whole_head_start_and_no_more() {
+    let (mut world, sessions, creates) = checkpoint().await;
+    write(&sessions[..1]);
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    let held = create_until_data_comes(&mut world, &sessions[199]).await;
+    assert!((55 * MOMENT..60 * MOMENT).contains(&held), "{held:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_waits_for_the_last_creates_of_a_slow_server() {
+    let (mut world, sessions, creates) = checkpoint().await;
+    write(&sessions[..1]);
+    creates[5..].iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    for create in &creates[..5] {
+        assert_eq!(arrivals(&mut world, 7 * MOMENT).await.len(), 0);
+        world.reply(create, Ok(Answer::Done));
+    }
+    assert_eq!(arrivals(&mut world, 11 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_does_not_wait_for_the_creates_that_a_dead_server_holds_up() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[..1]);
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 0);
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_holds_back_no_other_jobs_data() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[..20]);
+    for pause in [Duration::ZERO, 20 * MOMENT] {
+        arrivals(&mut world, pause).await;
+        tokio::join!(create_as(other_job(), &sessions[200]), world.answer_next());
+        assert!(sessions[200].await_credit(1 << 20).await.is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_holds_back_no_data_of_its_own_job_however_it_tries() {
+    let mut world = World::start().await;
+    let [busy, writer] = &neighbours(&world, 2).await[..] else { panic!() };
+    busy.suspect_congestion();
+    for _ in 0..100 {
+        (0..8).for_each(|_| drop(busy.query(SHARD, Caller::root(), Vec::new(), Query::Report)));
+        drop(create(busy));
+        let busy = busy.clone();
+        tokio::spawn(async move {
+            busy.suspect_congestion();
+            std::mem::forget(busy.await_credit(1 << 30).await);
+        });
+        arrivals(&mut world, MOMENT / 10).await;
+    }
+    arrivals(&mut world, MOMENT).await;
+    let created = create(writer);
+    let own = arrivals(&mut world, MOMENT).await;
+    own.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    created.await;
+    let began = Instant::now();
+    writer.suspect_congestion();
+    writer.await_credit(4096).await;
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_makes_files_all_the_time_has_one_head_start() {
+    let mut world = World::start().await;
+    let sessions = neighbours(&world, 40).await;
+    let mut waits = Vec::new();
+    for pause in [20, 20, 200, 20] {
+        let creates = Vec::from_iter(sessions.iter().map(create));
+        for _ in &sessions {
+            world.answer_next().await;
+        }
+        futures_util::future::join_all(creates).await;
+        let began = Instant::now();
+        sessions[0].await_credit(4096).await;
+        waits.push(began.elapsed() > Duration::ZERO);
+        sleep(pause * MOMENT).await;
+    }
+    assert_eq!(waits, [true, false, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_a_recall_waits_for_goes_at_once_however_the_creates_go_on() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[..1]);
+    sleep(MOMENT).await;
+    sessions[0].hurry();
+    assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 1);
+    tokio::join!(create(&sessions[0]), world.answer_next());
+    write(&sessions[..1]);
+    assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_waits_for_a_dead_relay_goes_by_another() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    write(&sessions[..1]);
+    sleep(MOMENT).await;
+    world.net.cut(ip(0), None);
+    let is_data = |delivery: &Delivery| delivery.shard == DATA_SHARD;
+    assert!(arrivals(&mut world, Duration::from_millis(2500)).await.iter().any(is_data));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_has_filled_its_room_with_other_requests_can_still_commit() {
+    let (mut world, session) = start().await;
+    let query = || drop(session.query(SHARD, Caller::root(), Vec::new(), Query::Report));
+    (0..5000).for_each(|_| query());
+    assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 4096);
+    write(&[session]);
+    assert!(arrivals(&mut world, 2 * MOMENT).await.iter().any(|it| it.shard == DATA_SHARD));
+}
+
+/// The credit that has been granted, and whose each is.
+type Admitted = Arc<Mutex<Vec<(usize, Credit, Session)>>>;
+
+/// Has each session, which suspects congestion, wait to move a quantum.
+async fn stand_in_line(sessions: &[Session]) -> Admitted {
+    let admitted = Admitted::default();
+    for (number, session) in sessions.iter().cloned().enumerate() {
+        let admitted = admitted.clone();
+        session.suspect_congestion();
+        tokio::spawn(async move {
+            let credit = session.await_credit(CREDIT_QUANTUM).await;
+            admitted.lock().extend(credit.map(|credit| (number, credit, session)));
+        });
+        sleep(MOMENT / 10).await;
+    }
+    admitted
+}
+
+/// Ends the transfers after `span`, and says whose they were.
+async fn move_objects(admitted: &Admitted, span: Duration) -> BTreeSet<usize> {
+    sleep(span).await;
+    admitted.lock().drain(..).map(|(number, ..)| number).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_window_grows_while_credit_comes_back_promptly_and_shrinks_while_it_does_not() {
+    let world = World::start().await;
+    let sessions = neighbours(&world, 100).await;
+    let admitted = stand_in_line(&sessions).await;
+    let mut waves = Vec::new();
+    for span in [MOMENT, MOMENT, 200 * MOMENT, 200 * MOMENT, 200 * MOMENT] {
+        waves.push(move_objects(&admitted, span).await.len());
+    }
+    assert_eq!(waves, [8, 16, 32, 8, 8]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_asks_again_only_while_credit_is_scarce() {
+    let world = World::start().await;
+    let sessions = neighbours(&world, 8).await;
+    let _admitted = stand_in_line(&sessions).await;
+    let asks = async |session| {
+        tokio::time::timeout(MOMENT, Session::await_credit(session, 1)).await.is_err()
+    };
+    assert_eq!([asks(&sessions[0]).await, asks(&sessions[7]).await], [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_line_keeps_its_order_through_heartbeats() {
+    let world = World::start().await;
+    let sessions = neighbours(&world, 30).await;
+    let admitted = stand_in_line(&sessions).await;
+    assert_eq!(move_objects(&admitted, Duration::from_secs(8)).await, (0..8).collect());
+    assert_eq!(move_objects(&admitted, Duration::from_secs(8)).await, (8..16).collect());
+    assert_eq!(move_objects(&admitted, MOMENT).await, (16..24).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_take_turns_however_long_the_line_of_one() {
+    let mut world = World::start().await;
+    let sessions = neighbours(&world, 40).await;
+    for session in &sessions[36..] {
+        tokio::join!(create_as(other_job(), session), world.answer_next());
+    }
+    let admitted = stand_in_line(&sessions).await;
+    assert_eq!(move_objects(&admitted, Duration::from_secs(1)).await, (0..8).collect());
+    assert_eq!(move_objects(&admitted, MOMENT).await, (8..12).chain(36..40).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_that_never_comes_back_stops_nobody_for_good() {
+    let world = World::start().await;
+    let admitted = stand_in_line(&neighbours(&world, 12).await).await;
+    assert_eq!(move_objects(&admitted, Duration::from_secs(11)).await.len(), 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_wait_neither_for_a_dead_relay_nor_for_want_of_any() {
+    for (dead, limit) in [(0..1, 2), (0..SERVERS, 60)] {
+        let (world, session) = start().await;
+        dead.for_each(|server| world.net.cut(ip(server), None));
+        let admitted = stand_in_line(&[session]).await;
+        assert_eq!(move_objects(&admitted, Duration::from_secs(limit)).await.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_waits_for_dead_servers_holds_up_no_other_of_its_session() {
+    let (_world, session) = start().await;
+    session.suspect_congestion();
+    let _stuck = session.await_credit(CREDIT_QUANTUM).await.unwrap();
+    session.suspect_congestion();
+    let next = tokio::time::timeout(HEARTBEAT_PERIOD + MOMENT, session.await_credit(1));
+    assert!(next.await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_a_recall_waits_for_go_at_once_however_full_the_window() {
+    let world = World::start().await;
+    let sessions = neighbours(&world, 9).await;
+    let admitted = stand_in_line(&sessions).await;
+    sessions[8].hurry();
+    assert!(move_objects(&admitted, MOMENT).await.contains(&8));
+}
