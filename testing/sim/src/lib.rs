@@ -19,6 +19,8 @@ mod job;
 mod linearize;
 mod model;
 #[cfg(test)]
+mod neighbours;
+#[cfg(test)]
 mod outages;
 mod panics;
 mod partial;
