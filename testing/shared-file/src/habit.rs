@@ -36,7 +36,8 @@ impl Habit {
     pub fn new(seed: u64) -> Self {
         use Kind::*;
         let rng = &mut Rng::with_seed(seed);
-        let (cell_bytes, len) = ([11, 11, 331, 4099][rng.usize(..4)], [12, 40, 200][rng.usize(..3)]);
+        let (cell_bytes, len) =
+            ([11, 11, 331, 4099][rng.usize(..4)], [12, 40, 200][rng.usize(..3)]);
         // Only in a log does the size alone show that an append is missing.
         if rng.u8(..5) == 0 {
             let mix = vec![Append, Append, Append, Read, Read, Size, Sync];
@@ -54,7 +55,8 @@ impl Habit {
     pub fn draw(&self, rng: &mut Rng, writes: bool, size: u64) -> Op {
         let (first, len) = (self.first + rng.u64(..self.len), rng.u64(1..=LONGEST_WRITE));
         let stamp = rng.u64(1..1 << 48) * LONGEST_WRITE;
-        let mix = if writes { &self.mix[..] } else { &[Kind::Read, Kind::Read, Kind::Size, Kind::Sync] };
+        let mix =
+            if writes { &self.mix[..] } else { &[Kind::Read, Kind::Read, Kind::Size, Kind::Sync] };
         match mix[rng.usize(..mix.len())] {
             Kind::Write => Op::Write { first, len, stamp },
             Kind::Append => Op::Append { len, stamp },

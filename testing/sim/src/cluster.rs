@@ -13,6 +13,7 @@ use shoal_session::Managers;
 
 use crate::job::Job;
 use crate::server::{self, Drive, Strain};
+use crate::shared_files::SharedFiles;
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
 use crate::world::{Host, Millis, World};
 
@@ -23,6 +24,7 @@ pub struct Cluster {
     /// The job's are among them.
     pub clients: Vec<Host>,
     pub job: Option<Job>,
+    shared_files: Option<SharedFiles>,
     /// How long a healthy disk takes to sync.
     pub sync_time: Millis,
     strain: Option<Strain>,
@@ -55,6 +57,7 @@ impl Cluster {
             workload: Workload::new(rng, world.stopwatch()),
             clients: (0..3).map(|number| world.add_host(format!("client{number}"))).collect(),
             job: None,
+            shared_files: None,
             world,
             servers,
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
@@ -63,6 +66,9 @@ impl Cluster {
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
             strain: match seed {
                 _ if crate::JOB_SEEDS.contains(&seed) => Some(Strain::draw_for_job(rng)),
+                _ if crate::SHARED_FILE_SEEDS.contains(&seed) => {
+                    rng.bool().then(|| Strain::draw_for_job(rng))
+                }
                 crate::FIRST_STRAINED_SEED..crate::FIRST_PARTIAL_SEED => Some(Strain::draw(rng)),
                 _ => None,
             },
@@ -78,6 +84,13 @@ impl Cluster {
         tracing::info!(clients = job.hosts.len(), ranks = job.ranks(), ?self.strain, "the job");
         self.clients.extend(job.hosts.iter());
         self.job.insert(job).clone()
+    }
+
+    /// Adds the clients that share files, and starts none of them.
+    pub fn add_shared_files(&mut self) -> SharedFiles {
+        let files = SharedFiles::new(&mut self.world, self.workload.clone());
+        self.clients.extend(files.hosts.iter());
+        self.shared_files.insert(files).clone()
     }
 
     /// Starts a server that the managers have not heard of.
@@ -113,6 +126,10 @@ impl Cluster {
         }
         if let Some(job) = self.job.clone().filter(|job| job.hosts.contains(&host)) {
             return self.start_client(host, move |client| job.run(host, client));
+        }
+        if let Some(files) = self.shared_files.clone().filter(|it| it.hosts.contains(&host)) {
+            let rng = self.world.rng.fork();
+            return self.start_client(host, move |client| files.run(host, client, rng));
         }
         let Some(Server { drive, .. }) = self.servers.get(&host) else {
             let (workload, rng) = (self.workload.clone(), self.world.rng.fork());

@@ -4,6 +4,7 @@
 //! at most one for each role, which is what the redundancy covers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
@@ -77,6 +78,13 @@ impl Fault {
     };
 }
 
+/// A fault that has been dealt.
+pub struct Blow {
+    pub fault: Fault,
+    pub victim: Host,
+    pub during: Range<Millis>,
+}
+
 enum Undo {
     Start(Host),
     Resume(Host),
@@ -92,7 +100,7 @@ pub struct Nemesis {
     undos: Vec<(Millis, Undo)>,
     old_drives: BTreeMap<Host, Drive>,
     damaged: Vec<Role>,
-    pub counts: BTreeMap<Fault, u64>,
+    pub blows: Vec<Blow>,
 }
 
 impl Nemesis {
@@ -105,8 +113,14 @@ impl Nemesis {
         if loses_tables {
             repertoire.extend([Fault::LostTable; 2]);
         }
-        let (old_drives, counts) = (BTreeMap::new(), BTreeMap::new());
-        Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), counts }
+        let (old_drives, blows) = (BTreeMap::new(), Vec::new());
+        Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), blows }
+    }
+
+    pub fn counts(&self) -> BTreeMap<Fault, u64> {
+        let mut counts = BTreeMap::new();
+        self.blows.iter().for_each(|blow| *counts.entry(blow.fault).or_default() += 1);
+        counts
     }
 
     /// Strikes for `span`, and returns when every fault has been undone.
@@ -158,7 +172,7 @@ impl Nemesis {
         if is_long {
             cluster.workload.long_outage.set(Some((now, until)));
         }
-        let hosts: Vec<_> = cluster.world.hosts().collect();
+        let (hosts, undos) = (Vec::from_iter(cluster.world.hosts()), self.undos.len());
         let (outward, inward) =
             (hosts.iter().map(|&it| (victim, it)), hosts.iter().map(|&it| (it, victim)));
 
@@ -224,7 +238,8 @@ impl Nemesis {
             Fault::WallClockJump => cluster.world.step_wall_clock(victim, rng.i64(-86_400..86_400)),
         }
         tracing::warn!(now, ?fault, victim = cluster.world.name(victim), until, "striking");
-        *self.counts.entry(fault).or_default() += 1;
+        let end = self.undos[undos..].iter().map(|(due, _)| *due).max().unwrap_or(now);
+        self.blows.push(Blow { fault, victim, during: now..end });
     }
 
     /// Says whether it did. The first try at an old disk only takes the copies.

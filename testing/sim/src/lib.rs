@@ -28,6 +28,7 @@ mod partial;
 mod patience;
 mod perform;
 mod server;
+mod shared_files;
 #[cfg(test)]
 mod starving;
 #[cfg(test)]
@@ -57,6 +58,8 @@ pub const FIRST_SEED_TO_LOSE_TABLES: u64 = 1_000_000;
 pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 /// These also run the main job, on servers whose thresholds are shrunk to its size.
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
+/// In these, clients also work on the same bytes of files that they keep open.
+pub const SHARED_FILE_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
 pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
@@ -79,6 +82,8 @@ pub enum Failure {
     LockRefused(String),
     #[error("the job got a wrong answer {0}")]
     Checkpoint(String),
+    #[error("a shared file gave a wrong answer: {0}")]
+    SharedFile(String),
     #[error("stalled, though the faults are over: {0}")]
     Stalled(String),
     #[error("work did not go on under {fault}: {call}")]
@@ -104,6 +109,8 @@ pub struct Summary {
     pub changes: u64,
     /// The files that the job wrote and closed.
     pub checkpointed: u64,
+    /// The reads of a shared file that showed another client's writes before they were synced.
+    pub reads_of_unsynced: u64,
     /// The calls whose client died or was evicted.
     pub unknown: u64,
     pub faults: BTreeMap<Fault, u64>,
@@ -119,6 +126,7 @@ impl Summary {
         self.calls += other.calls;
         self.changes += other.changes;
         self.checkpointed += other.checkpointed;
+        self.reads_of_unsynced += other.reads_of_unsynced;
         self.unknown += other.unknown;
         other
             .faults
@@ -162,15 +170,20 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     // Evictions, replacements and collection take minutes, so only some runs wait for them.
     let is_patient = seed.is_multiple_of(4);
     let job = JOB_SEEDS.contains(&seed).then(|| cluster.add_job());
+    let shared_files = SHARED_FILE_SEEDS.contains(&seed).then(|| cluster.add_shared_files());
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
+    let mut shared = Ok(0);
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         nemesis.run(&mut cluster, STORM);
-        Ok(nemesis.counts)
+        if let Some(files) = shared_files {
+            shared = files.conclude(&mut cluster, &mut nemesis.blows);
+        }
+        Ok(nemesis.counts())
     };
     let aftermath = wind_down(&mut cluster, is_patient);
 
@@ -183,7 +196,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         return Err(Failure::LockRefused(call.to_string()));
     }
     let checkpointed = job.map_or(Ok(0), |job| job.verdict())?;
-    let faults = faults?;
+    let (reads_of_unsynced, faults) = (shared?, faults?);
     aftermath?;
     let count = |test: fn(&history::Call) -> bool| {
         history.calls.iter().filter(|it| test(it)).count() as u64
@@ -193,6 +206,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         calls: history.calls.len() as u64,
         changes: count(history::Call::has_changed),
         checkpointed,
+        reads_of_unsynced,
         unknown: count(|call| call.outcome.is_none()),
         marks: BTreeMap::new(),
         faults,

@@ -93,6 +93,10 @@ impl Workload {
         self.pace.set(if is_lull { Pace::Lull } else { Pace::Busy });
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.pace.get() == Pace::Busy
+    }
+
     pub fn stop(&self) {
         self.pace.set(Pace::Stopped);
     }

@@ -94,7 +94,9 @@ pub fn gather(calls: &[Call], cell_bytes: u64) -> Result<(Vec<Change>, Tally), B
             }
         }
     };
-    for call in calls.iter().filter(|it| matches!(it.op, Op::Sync | Op::Close | Op::Truncate { .. })) {
+    for call in
+        calls.iter().filter(|it| matches!(it.op, Op::Sync | Op::Close | Op::Truncate { .. }))
+    {
         commit_earlier(&mut changes, call, call.end);
     }
 
@@ -125,7 +127,10 @@ fn find_in_reads(
         let mut has_unsynced = false;
         for (cell, stamp) in (first..).zip(&answer.cells).filter(|(_, stamp)| **stamp != HOLE) {
             let Some(&(place, offset)) = authors.get(stamp) else {
-                return Err(Breach { why: "a read has bytes that nobody wrote", calls: vec![index] });
+                return Err(Breach {
+                    why: "a read has bytes that nobody wrote",
+                    calls: vec![index],
+                });
             };
             let change = &mut changes[place];
             let is_in_place = cell.checked_sub(offset).is_some_and(|first| change.locate(first));

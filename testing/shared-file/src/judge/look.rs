@@ -54,7 +54,9 @@ impl Look<'_> {
             let last_write = due.filter(|it| !it.stamps().is_empty()).next_back();
             let mut clearers = self.begun().filter(covers).filter(|it| it.stamps().is_empty());
             return match last_write.filter(|write| !clearers.any(|it| it.may_follow(write))) {
-                Some(write) => Err(self.breach("a read has zeros in place of a write", Some(write))),
+                Some(write) => {
+                    Err(self.breach("a read has zeros in place of a write", Some(write)))
+                }
                 None => Ok(()),
             };
         }
@@ -63,7 +65,10 @@ impl Look<'_> {
         for hidden in due.filter(|it| it.index != shown.index) {
             if !shown.may_follow(hidden) {
                 let calls = vec![self.index, shown.index, hidden.index];
-                return Err(Breach { why: "a read has a write that a later change replaced", calls });
+                return Err(Breach {
+                    why: "a read has a write that a later change replaced",
+                    calls,
+                });
             }
             if hidden.may_follow(shown) {
                 precedences.insert((hidden.index, shown.index));
@@ -79,7 +84,8 @@ impl Look<'_> {
             cuts.iter().any(|cut| cut.reach() <= to && cut.may_follow(change))
         };
         let most = *sizes.end();
-        if let Some(longer) = self.due.iter().find(|it| it.reach() > most && !may_be_cut(it, most)) {
+        if let Some(longer) = self.due.iter().find(|it| it.reach() > most && !may_be_cut(it, most))
+        {
             return Err(self.breach("the file ends short of a change", Some(longer)));
         }
         let appends = self.due.iter().filter(|it| matches!(it.op, Op::Append { .. }));

@@ -98,7 +98,8 @@ fn a_truncation_and_a_punch_stay_done() {
     assert_eq!(cut().read(C, &[HOLE, 10], 3).verdict(), REPLACED);
     assert_eq!(cut().size(C, 2, 3..4).verdict(), "no change has left the file that size");
 
-    let punched = || Story::new().write(A, 0, 10, 1..2).call(B, Op::Punch { first: 0, len: 5 }, 2..3);
+    let punched =
+        || Story::new().write(A, 0, 10, 1..2).call(B, Op::Punch { first: 0, len: 5 }, 2..3);
     assert_eq!(punched().read(C, &[HOLE], 3).verdict(), KEPT);
     assert_eq!(punched().read(C, &[10], 3).verdict(), REPLACED);
 }

@@ -1,0 +1,281 @@
+//! Several clients work on the same bytes of files that they keep open, with no lock between them.
+//!
+//! Every few seconds new threads start on a new file. So a dead writer, for whose eviction all others
+//! on its file must wait, does not bring the run to a halt.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_client::Client;
+use shoal_proto::map::Role;
+use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::{Caller, Errno};
+use shoal_session::Session;
+use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, judge};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::faults::{Blow, Fault};
+use crate::workload::Workload;
+use crate::world::{Host, Millis, World};
+use crate::{Failure, STALL_LIMIT, job};
+
+const BETWEEN_FILES: Millis = 3000;
+/// So many clients have no file open for writing.
+const READERS: usize = 2;
+/// How long after a fault a writer may still be finding its way back to the shard.
+const RECONNECTION: Millis = 3000;
+const MILLISECOND: Nanos = 1_000_000;
+
+/// What the clients of the shared files have in common.
+#[derive(Clone)]
+pub struct SharedFiles {
+    /// Those that only read come first.
+    pub hosts: Rc<[Host]>,
+    seed: u64,
+    longest_pause: Millis,
+    record: Rc<RefCell<Record>>,
+    workload: Workload,
+}
+
+#[derive(Default)]
+struct Record {
+    /// By the number of the file.
+    calls: BTreeMap<u64, Vec<Call>>,
+    /// Each thread holds a clone until it ends, or is killed.
+    threads: Rc<()>,
+    descriptors: u64,
+    last_time: Nanos,
+    failure: Option<String>,
+}
+
+/// One thread's descriptor, whose calls are recorded.
+struct Descriptor<'a> {
+    files: &'a SharedFiles,
+    host: Host,
+    file: u64,
+    number: u64,
+    opened_in: Session,
+    inner: LibraryDescriptor<'a>,
+}
+
+impl SharedFiles {
+    /// Adds the clients' hosts to the world, and starts nothing.
+    pub fn new(world: &mut World, workload: Workload) -> Self {
+        let rng = &mut world.rng.fork();
+        let hosts = (0..READERS + rng.usize(4..=5)).map(|it| world.add_host(format!("sharer{it}")));
+        Self {
+            hosts: hosts.collect(),
+            seed: rng.u64(..1 << 48),
+            longest_pause: [20, 100, 600][rng.usize(..3)],
+            record: Rc::default(),
+            workload,
+        }
+    }
+
+    /// One client's part.
+    pub async fn run(self, host: Host, client: Client, mut rng: Rng) {
+        let may_write = self.hosts[READERS..].contains(&host);
+        loop {
+            let file = self.workload.now() / BETWEEN_FILES;
+            for _ in (0..rng.u8(1..=3)).filter(|_| self.workload.is_busy()) {
+                let (this, client, rng) = (self.clone(), client.clone(), rng.fork());
+                let at_work = self.record.borrow().threads.clone();
+                spawn_local(async move {
+                    this.work(host, &client, file, may_write, rng).await;
+                    drop(at_work);
+                });
+            }
+            let rest = BETWEEN_FILES - self.workload.now() % BETWEEN_FILES;
+            sleep(Duration::from_millis(rest + rest / 10)).await;
+        }
+    }
+
+    /// Silences a writer until it has been evicted, and lets it find that out amid the others' work.
+    fn evict_a_writer(&self, cluster: &mut Cluster) -> Blow {
+        self.workload.set_lull(false);
+        let world = &mut cluster.world;
+        let (lead_in, is_paused) =
+            (BETWEEN_FILES + world.rng.u64(..BETWEEN_FILES), world.rng.bool());
+        world.run_for(lead_in);
+        let victim = self.hosts[world.rng.usize(READERS..self.hosts.len())];
+        let during = world.now()..world.now() + EVICTION_TIMEOUT.as_millis() as Millis * 3 / 2;
+        self.workload.long_outage.set(Some((during.start, during.end)));
+        let silence = |world: &mut World, is_silent| match is_paused {
+            true => world.set_paused(victim, is_silent),
+            false => {
+                world.hosts().for_each(|other| world.network.set_cut(victim, other, is_silent))
+            }
+        };
+        silence(world, true);
+        self.workload.set_lull(true);
+        world.run_for(during.end - during.start);
+        silence(world, false);
+        self.workload.set_lull(false);
+        world.run_for(BETWEEN_FILES);
+        Blow {
+            fault: if is_paused { Fault::Pause } else { Fault::OneWayIsolation },
+            victim,
+            during,
+        }
+    }
+
+    /// Lets the threads end, has a new client read every file, and judges all that. Returns how many
+    /// reads showed another client's writes before they were synced.
+    pub fn conclude(&self, cluster: &mut Cluster, blows: &mut Vec<Blow>) -> Result<u64, Failure> {
+        if self.workload.long_outage.get().is_none() && cluster.world.rng.bool() {
+            blows.push(self.evict_a_writer(cluster));
+        }
+        self.workload.stop();
+        let is_idle = cluster.world.run_until(STALL_LIMIT, || self.threads() == 0);
+        let has_audited = is_idle && self.audit(cluster);
+        let silences = Vec::from_iter(blows.iter().filter_map(|blow| silence(cluster, blow)));
+
+        let Record { calls, failure, .. } = &*self.record.borrow();
+        let mut reads_of_unsynced = 0;
+        for (file, calls) in calls {
+            let tally =
+                judge(calls, self.habit(*file).cell_bytes, &silences).map_err(|breach| {
+                    let calls = Vec::from_iter(breach.calls.iter().map(|index| &calls[*index]));
+                    Failure::SharedFile(format!("file {file}: {}: {calls:?}", breach.why))
+                })?;
+            reads_of_unsynced += tally.reads_of_unsynced;
+        }
+        match failure {
+            Some(why) => Err(Failure::SharedFile(why.clone())),
+            None if has_audited => Ok(reads_of_unsynced),
+            None => Err(Failure::Stalled("a call on a shared file".into())),
+        }
+    }
+
+    fn threads(&self) -> usize {
+        Rc::strong_count(&self.record.borrow().threads) - 1
+    }
+
+    /// False if it has stalled.
+    fn audit(&self, cluster: &mut Cluster) -> bool {
+        let (host, is_done) = (cluster.world.add_host("sharer".into()), Rc::new(Cell::new(false)));
+        let (this, done) = (self.clone(), is_done.clone());
+        cluster.start_client(host, async move |client| {
+            let files = Vec::from_iter(this.record.borrow().calls.keys().copied());
+            for file in files {
+                let (path, habit) = (path(file), this.habit(file));
+                let mut descriptor = this.descriptor(host, &client, file, &path);
+                for op in [Op::Open { writes: true }, Op::Size, habit.audit(), Op::Close] {
+                    descriptor.call(op).await;
+                }
+            }
+            client.close().await;
+            done.set(true);
+        });
+        cluster.world.run_until(STALL_LIMIT, || is_done.get())
+    }
+
+    fn habit(&self, file: u64) -> Habit {
+        Habit::new(self.seed + file)
+    }
+
+    /// One thread's part.
+    async fn work(&self, host: Host, client: &Client, file: u64, may_write: bool, mut rng: Rng) {
+        let (path, habit) = (path(file), self.habit(file));
+        let directory = path.rsplit_once('/').expect("it is in a directory").0;
+        let made = client.paths(&Caller::root()).mkdir(directory, 0o755).await;
+        let until = self.workload.now() + rng.u64(BETWEEN_FILES / 2..2 * BETWEEN_FILES);
+        let goes_on = || self.workload.now() < until && matches!(made, Ok(_) | Err(Errno::Exists));
+        let pause = async |rng: &mut Rng| {
+            let longest = if rng.u8(..30) == 0 { BETWEEN_FILES } else { self.longest_pause };
+            sleep(Duration::from_millis(rng.u64(..longest) * rng.u64(..2))).await;
+        };
+        while goes_on() {
+            pause(&mut rng).await;
+            let mut descriptor = self.descriptor(host, client, file, &path);
+            let writes = may_write && rng.u8(..5) > 0;
+            if descriptor.call(Op::Open { writes }).await.is_none() {
+                continue;
+            }
+            let (mut size, calls) = (0, [3, 30, usize::MAX][rng.usize(..3)]);
+            for _ in (0..calls).take_while(|_| goes_on()) {
+                let op = habit.draw(&mut rng, writes, size);
+                // A caller may give up on these, and lose nothing by it.
+                let is_cancelled =
+                    !matches!(op, Op::Sync | Op::Truncate { .. }) && rng.u8(..30) == 0;
+                let limit =
+                    Duration::from_millis(if is_cancelled { rng.u64(..20) } else { 1 << 30 });
+                let answer = timeout(limit, descriptor.call(op)).await.ok().flatten();
+                size = answer.and_then(|answer| answer.bytes).unwrap_or(size);
+                pause(&mut rng).await;
+            }
+            descriptor.call(Op::Close).await;
+        }
+    }
+
+    fn descriptor<'a>(
+        &'a self,
+        host: Host,
+        client: &'a Client,
+        file: u64,
+        path: &'a str,
+    ) -> Descriptor<'a> {
+        let record = &mut *self.record.borrow_mut();
+        record.descriptors += 1;
+        let inner = LibraryDescriptor::new(client, path, self.habit(file).cell_bytes);
+        let (number, opened_in) = (record.descriptors, client.session());
+        Descriptor { files: self, host, file, number, opened_in, inner }
+    }
+
+    /// No two are the same, so the calls of one millisecond keep their order.
+    fn now(&self) -> Nanos {
+        let last = &mut self.record.borrow_mut().last_time;
+        *last = (*last + 1).max(self.workload.now() as Nanos * MILLISECOND);
+        *last
+    }
+}
+
+impl Descriptor<'_> {
+    async fn call(&mut self, op: Op) -> Option<Answer> {
+        let Self { files, host, file, number: descriptor, .. } = *self;
+        let (client, start, began) = (host.0 as u32, files.now(), files.workload.now());
+        let index = {
+            let mut record = files.record.borrow_mut();
+            let calls = record.calls.entry(file).or_default();
+            calls.push(Call { client, descriptor, op, start, end: NEVER, answer: None });
+            calls.len() - 1
+        };
+        let result = self.inner.call(op).await;
+        tracing::debug!(file, descriptor, began, ?op, ?result, "a call on a shared file");
+        let (end, record) = (files.now(), &mut *files.record.borrow_mut());
+        let call = &mut record.calls.get_mut(&file).expect("it has this call")[index];
+        match result {
+            Ok(answer) => (call.end, call.answer) = (end, Some(answer)),
+            Err(Errno::NotFound) if op == (Op::Open { writes: false }) => {}
+            Err(errno) if files.workload.excuses(errno, &self.opened_in, began) => {}
+            Err(errno) => {
+                record.failure.get_or_insert(format!("file {file}: {errno:?} at {end}: {call:?}"));
+            }
+        }
+        call.answer.clone()
+    }
+}
+
+/// Each has a directory of its own, which puts it on some shard. They are no part of the model of names.
+fn path(file: u64) -> String {
+    format!("/{}shared-{file}/file", job::PREFIX)
+}
+
+/// Whom a fault may have kept from answering a shard. Any metadata server may be a writer's relay.
+fn silence(cluster: &Cluster, Blow { fault, victim, during }: &Blow) -> Option<Silence> {
+    let client = match (fault, cluster.servers.get(victim).map(|server| server.role)) {
+        (Fault::Partition | Fault::Island | Fault::PowerLossOfAllServers, _) => None,
+        (Fault::SlowDisk | Fault::WallClockJump | Fault::FlippedBit, _) => return None,
+        (Fault::AllManagersDown | Fault::Growth | Fault::Drain, _) => return None,
+        (_, Some(Role::Meta)) => None,
+        (_, Some(_)) => return None,
+        (_, None) => Some(victim.0 as u32),
+    };
+    let (start, end) = (during.start as Nanos, (during.end + RECONNECTION) as Nanos);
+    Some(Silence { client, during: start * MILLISECOND..end * MILLISECOND })
+}
