@@ -13,6 +13,7 @@ use crate::blocks::{self, BLOCK_BYTES, Run, Stamp};
 use crate::cells::{self, Call};
 use crate::clock::{Clock, Nanos};
 use crate::syscall::Syscall;
+use crate::topic::overlapping_writes::habit;
 
 /// A writer dawdles, so that faults find it with unflushed writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(15);
@@ -54,6 +55,10 @@ pub enum Action {
     Inspect {
         path: String,
     },
+    /// Reads all of a file through a descriptor that is open for writing.
+    Proofread {
+        path: String,
+    },
     /// Lists a directory, keeping the names with this prefix and counting the rest.
     Survey {
         path: String,
@@ -85,6 +90,12 @@ pub enum Action {
         path: String,
         cell_bytes: u64,
         call: Call,
+    },
+    /// One call on a descriptor of a file whose bytes all clients share. The audit's read has none.
+    Shared {
+        path: String,
+        descriptor: u64,
+        op: shoal_shared_file::Op,
     },
 }
 
@@ -123,7 +134,7 @@ pub struct Outcome {
     /// From the return of a lock to the call that frees it, or from the last open to the first close.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held: Option<(Nanos, Nanos)>,
-    /// The label or count that was read.
+    /// The label, count or size that was read, or where an append went.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub number: Option<u64>,
 }
@@ -147,6 +158,8 @@ impl Action {
             | Self::Append { path, .. }
             | Self::Dictate { path, .. }
             | Self::Inspect { path }
+            | Self::Proofread { path }
+            | Self::Shared { path, .. }
             | Self::Survey { path, .. }
             | Self::Walk { path }
             | Self::Hold { path }
@@ -238,11 +251,13 @@ impl Action {
                 }
                 Ok(())
             }
-            Self::Inspect { path } => {
+            Self::Inspect { path } | Self::Proofread { path } => {
                 let inspect = async |file: &_| {
                     calls.read_all(file, |chunk| blocks::identify(chunk, &mut got.runs)).await
                 };
-                calls.with_file(path, Opening::Read, inspect).await
+                let opening =
+                    if let Self::Inspect { .. } = self { Opening::Read } else { Opening::Update };
+                calls.with_file(path, opening, inspect).await
             }
             Self::Survey { path, prefix } => {
                 let names = calls.list(path).await?.into_iter();
@@ -285,15 +300,32 @@ impl Action {
             }
             &Self::Cells { ref path, cell_bytes, call } => {
                 let Call::Read { first, len, .. } = call else { return Err(Errno::EBADF) };
-                let read = async |file: &_| {
-                    let bytes = calls.read(file, first * cell_bytes, (len * cell_bytes) as u32);
-                    got.cells = cells::identify(&bytes.await?, cell_bytes);
-                    Ok(())
+                read_cells(calls, path, first, len, cell_bytes, got).await
+            }
+            &Self::Shared { ref path, op, .. } => {
+                let shoal_shared_file::Op::Read { first, len } = op else {
+                    return Err(Errno::EBADF);
                 };
-                calls.with_file(path, Opening::Read, read).await
+                read_cells(calls, path, first, len, habit(path).cell_bytes, got).await
             }
         }
     }
+}
+
+async fn read_cells(
+    calls: &impl Calls,
+    path: &str,
+    first: u64,
+    len: u64,
+    cell_bytes: u64,
+    got: &mut Outcome,
+) -> Result<(), Errno> {
+    let read = async |file: &_| {
+        let bytes = calls.read(file, first * cell_bytes, (len * cell_bytes) as u32);
+        got.cells = cells::identify(&bytes.await?, cell_bytes);
+        Ok(())
+    };
+    calls.with_file(path, Opening::Read, read).await
 }
 
 /// Zero, if there are too few bytes.

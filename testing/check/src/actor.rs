@@ -119,9 +119,18 @@ impl Actor {
         attempt: impl FnOnce(&Path, &mut Outcome) -> Result<(), Errno>,
     ) -> Outcome {
         let Door::Mount(mount) = &self.door else { panic!("this part needs a mount") };
+        self.record(action, |got| attempt(&mount.0, got))
+    }
+
+    /// Records `action`, which `attempt` carries out.
+    pub fn record(
+        &self,
+        action: Action,
+        attempt: impl FnOnce(&mut Outcome) -> Result<(), Errno>,
+    ) -> Outcome {
         self.journal.record(self.number, &action, || {
             let mut outcome = Outcome::default();
-            outcome.seen.error = attempt(&mount.0, &mut outcome).err();
+            outcome.seen.error = attempt(&mut outcome).err();
             outcome.result = outcome.seen.result();
             outcome
         })

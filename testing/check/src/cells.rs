@@ -8,25 +8,20 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::LazyLock;
 
-use bytes::Bytes;
 use memmap2::MmapMut;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, fallocate, fcntl};
 use procfs::KernelVersion;
 use serde::{Deserialize, Serialize};
-use shoal_bench::pattern;
+use shoal_shared_file::cells::fill;
+pub use shoal_shared_file::cells::{HOLE, TORN, identify};
 
 use crate::action::{Action, Outcome};
 use crate::actor::Actor;
 use crate::blocks::Stamp;
 
-/// What a cell of zeros is taken to name.
-pub const HOLE: Stamp = 0;
-/// What a cell is taken to name that no one write has filled.
-pub const TORN: Stamp = 1;
-
 /// Before Linux 6.6 a descriptor that could be mapped must go through the page cache.
-static IS_OLD_KERNEL: LazyLock<bool> =
+pub static IS_OLD_KERNEL: LazyLock<bool> =
     LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it < KernelVersion::new(6, 6, 0)));
 
 /// Offsets and lengths are in cells.
@@ -69,20 +64,6 @@ pub enum Call {
 /// A stamp that no other write has.
 pub fn stamp() -> Stamp {
     rand::random::<Stamp>().max(TORN + 1)
-}
-
-fn fill(stamp: Stamp, cell_bytes: u64) -> Bytes {
-    [&stamp.to_le_bytes(), &pattern::bytes(stamp, 8..cell_bytes)[..]].concat().into()
-}
-
-pub fn identify(bytes: &[u8], cell_bytes: u64) -> Vec<Stamp> {
-    let name = |cell: &[u8]| match cell.first_chunk().copied().map(Stamp::from_le_bytes) {
-        _ if cell.len() as u64 != cell_bytes => TORN,
-        Some(HOLE) if cell.iter().all(|byte| *byte == 0) => HOLE,
-        Some(stamp) if stamp != HOLE && fill(stamp, cell_bytes) == cell => stamp,
-        _ => TORN,
-    };
-    bytes.chunks(cell_bytes as usize).map(name).collect()
 }
 
 /// One thread's descriptor.
@@ -139,14 +120,14 @@ impl<'a> Descriptor<'a> {
             }
             (Call::Write { cell, stamp }, Some(mapping)) => {
                 let cell = (cell * bytes) as usize..((cell + 1) * bytes) as usize;
-                mapping[cell].copy_from_slice(&fill(stamp, bytes));
+                mapping[cell].copy_from_slice(&fill(stamp, 1, bytes));
             }
             (Call::Write { cell, stamp }, None) => {
-                open.write_all_at(&fill(stamp, bytes), cell * bytes)?;
+                open.write_all_at(&fill(stamp, 1, bytes), cell * bytes)?;
             }
             (Call::Append { stamp }, _) => {
                 fcntl(open, FcntlArg::F_SETFL(OFlag::O_APPEND))?;
-                open.write_all(&fill(stamp, bytes))?;
+                open.write_all(&fill(stamp, 1, bytes))?;
                 fcntl(open, FcntlArg::F_SETFL(OFlag::empty()))?;
             }
             (Call::Punch { cell }, _) => {

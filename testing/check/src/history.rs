@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
+use shoal_shared_file::Silence;
 
 use crate::action::{Action, Outcome};
 use crate::clock::{Clock, Nanos, SECOND};
@@ -65,6 +66,11 @@ pub enum Excuse {
     Nothing,
     /// This client was itself the victim: it may wait as long as the fault lasts, and be evicted.
     Client(u32),
+    /// This client was paused, though not for long enough to be evicted.
+    SilentClient(u32),
+    /// A metadata server stopped without a sound. Writers whose relay it was are silent until they
+    /// have found another.
+    SilentRelay,
     /// Changes may fail with `ENOSPC`.
     NoSpace,
     /// The fault is beyond what the redundancy bears: all may wait as long as it lasts.
@@ -161,6 +167,20 @@ impl History {
         let blows = self.excusing(Excuse::Client(record.client)).filter(|it| it.end > record.start);
         let last = self.records.last().map_or(record.start, |last| last.start);
         blows.map(|blow| blow.end).min().unwrap_or(last)
+    }
+
+    /// When a client that only reads may have passed over which writers.
+    pub fn silences(&self) -> Vec<Silence> {
+        const WAKING: Nanos = SECOND;
+        let silence = |fault: &Disturbance| {
+            let client = match fault.excuse {
+                Excuse::Client(client) | Excuse::SilentClient(client) => Some(client),
+                Excuse::SilentRelay => None,
+                Excuse::Nothing | Excuse::NoSpace | Excuse::Outage => return None,
+            };
+            Some(Silence { client, during: fault.start..fault.end + WAKING })
+        };
+        self.disturbances.iter().filter_map(silence).collect()
     }
 
     pub fn excusing(&self, excuse: Excuse) -> impl Iterator<Item = &Disturbance> {

@@ -101,6 +101,19 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Six clients work on the same bytes of open files, while servers stop and clients are evicted.
+    OverlappingWrites {
+        #[command(flatten)]
+        stage: Stage,
+        /// How many faults follow a time with none.
+        #[arg(long, default_value_t = 18)]
+        count: usize,
+        /// Have this library preloaded on two of the mounts.
+        #[arg(long, value_name = "LIBRARY")]
+        preload: Option<PathBuf>,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Links are cut, lose large packets or lose 30% of all, and disks fail: each for 25 s.
     PartialFaults {
         #[command(flatten)]
@@ -293,6 +306,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))
+        }
+        Check::OverlappingWrites { stage, count, preload, seed } => {
+            stage.play(|dir| scenario::overlapping_writes(dir, count, preload.as_deref(), seed))
         }
         Check::RecoveryStorm { stage, clients, ranks, limits } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }, limits.slack))

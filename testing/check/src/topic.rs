@@ -10,6 +10,7 @@ mod locks;
 mod logs;
 mod names;
 pub mod one_mount_threads;
+pub mod overlapping_writes;
 pub mod permissions;
 pub mod range_locks;
 mod rename_cycles;
@@ -56,6 +57,8 @@ pub enum Topic {
     OneMountThreads,
     /// Each file is written by all clients at once.
     DisjointWrites,
+    /// The same bytes of each file are written and read by all clients at once.
+    OverlappingWrites,
 }
 
 /// Which topics are played.
@@ -70,6 +73,8 @@ pub enum Repertoire {
     Unflushed,
     /// Also the threads of one mount and disjoint writes, which need mounts that are never struck.
     Shared,
+    /// Also overlapping writes, which a dead client holds up until it is evicted.
+    Overlapping,
 }
 
 impl Repertoire {
@@ -81,6 +86,7 @@ impl Repertoire {
             }
             Topic::LiveWriters => self == Self::Unflushed,
             Topic::OneMountThreads | Topic::DisjointWrites => self == Self::Shared,
+            Topic::OverlappingWrites => self == Self::Overlapping,
             _ => true,
         })
     }
@@ -114,6 +120,7 @@ impl Subject<'_> {
             let is_by_name = match call.action {
                 Action::Cells { call: Call::Open { .. }, .. } => true,
                 Action::Cells { .. } => call.client == OUTSIDER,
+                Action::Shared { op, .. } => op == shoal_shared_file::Op::Open { writes: false },
                 _ => true,
             };
             let may_be_gone =
@@ -126,7 +133,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 15] = [
         Self::Names,
         Self::LargeListings,
         Self::RenameCycles,
@@ -141,6 +148,7 @@ impl Topic {
         Self::LiveWriters,
         Self::OneMountThreads,
         Self::DisjointWrites,
+        Self::OverlappingWrites,
     ];
 
     pub fn directory(self) -> &'static str {
@@ -159,6 +167,7 @@ impl Topic {
             Self::LiveWriters => "/check-live-writers",
             Self::OneMountThreads => "/check-one-mount-threads",
             Self::DisjointWrites => "/check-disjoint-writes",
+            Self::OverlappingWrites => "/check-overlapping-writes",
         }
     }
 
@@ -224,6 +233,8 @@ impl Topic {
                 |player| live_writers::NOTES.read(player),
                 |player| live_writers::NEWS.write(player),
                 |player| live_writers::NEWS.read(player),
+                |player| live_writers::DRAFTS.write(player),
+                |player| live_writers::DRAFTS.read(player),
             ],
             Self::OneMountThreads => &[
                 one_mount_threads::play,
@@ -238,6 +249,7 @@ impl Topic {
                 |player| disjoint_writes::PAGES.play(player),
                 |player| disjoint_writes::ORPHAN.play(player),
             ],
+            Self::OverlappingWrites => &[overlapping_writes::play],
         }
     }
 
@@ -257,6 +269,7 @@ impl Topic {
             Self::LiveWriters => vec![Action::Inspect { path: format!("{path}/0") }],
             Self::OneMountThreads => one_mount_threads::audit(subject),
             Self::DisjointWrites => disjoint_writes::audit(subject),
+            Self::OverlappingWrites => overlapping_writes::audit(subject),
         }
     }
 
@@ -270,7 +283,7 @@ impl Topic {
             | Self::Logs
             | Self::TruncateXattr
             | Self::LiveWriters => &["ENOENT"],
-            Self::OneMountThreads | Self::DisjointWrites => &["ENOENT"],
+            Self::OneMountThreads | Self::DisjointWrites | Self::OverlappingWrites => &["ENOENT"],
             Self::Locks | Self::RangeLocks => &["EAGAIN"],
             Self::Permissions => &["ENOENT", "EACCES"],
             Self::ReplacedNames => &["ENOTEMPTY"],
@@ -297,6 +310,7 @@ impl Topic {
             Self::LiveWriters => live_writers::judge(subject, verdict),
             Self::OneMountThreads => one_mount_threads::judge(subject, verdict),
             Self::DisjointWrites => disjoint_writes::judge(subject, verdict),
+            Self::OverlappingWrites => overlapping_writes::judge(subject, verdict),
         }
     }
 }

@@ -28,8 +28,11 @@ pub enum Promise {
     Linearizable,
     /// After fsync or close, whoever opens the file reads those bytes.
     CloseToOpen,
-    /// So does whoever opens or stats it while its writer is live and has not closed it.
+    /// So does whoever opens or stats it before that. Only a client that does not write it may pass
+    /// over a writer, and only over one that is silent for the deadline.
     LiveWriter,
+    /// Descriptors that are open for writing share a file as they would on one machine.
+    SharedFile,
     /// To the threads of one mount, a file that no other client changes is as a local one.
     OneMount,
     ExactlyOnce,

@@ -149,6 +149,24 @@ impl Member<'_> {
         Ok(())
     }
 
+    /// Kills the client. The daemon first: a program's death alone would close its files, and flush them.
+    pub fn crash(&self, rig: &Rig) -> Result<(), Error> {
+        self.mount.map(|mount| rig.cluster.kill(&mount.name)).transpose()?;
+        self.kill()
+    }
+
+    /// Stops the client, which on a mount is the daemon, for this long.
+    pub fn pause(&self, rig: &Rig, span: Duration) -> Result<(), Error> {
+        let Some(Node { name, .. }) = self.mount else {
+            self.signal(Signal::SIGSTOP)?;
+            sleep(span);
+            return self.signal(Signal::SIGCONT);
+        };
+        rig.cluster.pause(name)?;
+        sleep(span);
+        Ok(rig.cluster.resume(name)?)
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<(), Error> {
         let process = self.process.lock();
         Ok(process.iter().try_for_each(|child| kill(Pid::from_raw(child.id() as i32), signal))?)

@@ -1,6 +1,6 @@
 //! Beside the usual load, clients read files that others have written and not closed: first with no
 //! fault, and then while one metadata server after another stops. Nobody is cut off from a server that
-//! runs, since such a writer does not count as live.
+//! runs, so a writer is silent only while its relay is.
 
 use std::path::Path;
 use std::thread::sleep;
@@ -12,21 +12,21 @@ use crate::history::Excuse;
 use crate::rig::Rig;
 use crate::rig::company::{Cast, Company, Preload};
 use crate::rig::network::{Cut, Direction};
-use crate::topic::live_writers::LOOKS;
+use crate::topic::live_writers::{LOOKS, WRITERS_LOOKS};
 use crate::{Error, Repertoire, Verdict};
 
 /// Servers and blows have no common factor, so each server gets each blow.
 const SHAPE: Shape = Shape { meta: 5, object: 3, mounts: 2 };
 const BLOWS: [Blow; 4] = [Blow::SilentDeath, Blow::Kill, Blow::BriefPause, Blow::Pause];
-const UNDISTURBED: Duration = Duration::from_secs(20);
-const BETWEEN_BLOWS: Duration = Duration::from_secs(4);
+pub(super) const UNDISTURBED: Duration = Duration::from_secs(20);
+pub(super) const BETWEEN_BLOWS: Duration = Duration::from_secs(4);
 /// Longer than a reader waits for anybody.
 const ABSENCE: Duration = Duration::from_secs(5);
 /// Longer than a lease, and too short for clients to give their relay up.
 const BRIEF_ABSENCE: Duration = Duration::from_millis(1200);
 
 #[derive(Clone, Copy)]
-enum Blow {
+pub(super) enum Blow {
     SilentDeath,
     Kill,
     BriefPause,
@@ -46,6 +46,7 @@ pub fn live_writers(
     stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), count)?;
     rig.judge(company)?;
     rig.require_some(LOOKS);
+    rig.require_some(WRITERS_LOOKS);
     rig.finish()
 }
 
@@ -53,8 +54,7 @@ pub fn live_writers(
 pub(super) fn stop_in_turn(rig: &Rig, servers: &[&Node], count: usize) -> Result<(), Error> {
     sleep(UNDISTURBED);
     for (blow, victim) in BLOWS.iter().cycle().zip(servers.iter().cycle()).take(count) {
-        let what = format!("{}: {}", victim.role.name(), blow.label());
-        rig.disturb(&what, &victim.name, Excuse::Nothing, || blow.strike(rig, victim))?;
+        blow.deal(rig, victim)?;
         rig.heal()?;
         sleep(BETWEEN_BLOWS);
     }
@@ -62,6 +62,15 @@ pub(super) fn stop_in_turn(rig: &Rig, servers: &[&Node], count: usize) -> Result
 }
 
 impl Blow {
+    pub(super) fn deal(self, rig: &Rig, victim: &Node) -> Result<(), Error> {
+        let excuse = match (victim.role, self) {
+            (Role::Meta, Self::SilentDeath | Self::Pause) => Excuse::SilentRelay,
+            _ => Excuse::Nothing,
+        };
+        let what = format!("{}: {}", victim.role.name(), self.label());
+        rig.disturb(&what, &victim.name, excuse, || self.strike(rig, victim))
+    }
+
     fn label(self) -> &'static str {
         match self {
             Self::SilentDeath => "silent death",

@@ -1,5 +1,6 @@
 //! A live writer's bytes. Each client keeps files open and never syncs them, while others read along.
-//! Whatever a `write` has returned from, a later `stat` or open must show.
+//! Whatever a `write` has returned from, a later `stat` or open must show. The one exception is for a
+//! client that only reads, and a writer that may have been silent for the deadline.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -9,10 +10,13 @@ use shoal_bench::op::Op;
 use super::{Subject, Topic};
 use crate::action::Action;
 use crate::actor::Player;
-use crate::blocks::{BLOCK_BYTES, Run};
+use crate::blocks::{BLOCK_BYTES, Run, Stamp};
+use crate::history::Record;
 use crate::verdict::{Promise, Verdict};
 
 pub const LOOKS: &str = "looks at files that a writer had open";
+pub const WRITERS_LOOKS: &str = "of those looks, through a descriptor that was open for writing";
+const PASSED_OVER: &str = "of those looks, which passed over a silent writer";
 const FOLDER_LIFE: Duration = Duration::from_secs(7);
 const GLANCE_PERIOD: Duration = Duration::from_millis(50);
 
@@ -24,6 +28,8 @@ pub struct Habit {
     between_looks: Duration,
     /// Whose folder a client reads, given its own number and the era. It wraps around the company.
     followed: fn(u64, u64) -> u64,
+    /// Whether its reader opens the files for writing.
+    is_proofread: bool,
 }
 
 /// As under `tail -f`: one file is written while another is being asked for.
@@ -33,10 +39,17 @@ pub const LOGS: Habit = Habit {
     lines: 80,
     between_looks: Duration::from_millis(4),
     followed: next,
+    is_proofread: false,
 };
 /// As under `ls -l`: the writer is asked for one file after another, with no rest.
-pub const SHELF: Habit =
-    Habit { name: "shelf", files: 400, lines: 1, between_looks: Duration::ZERO, followed: next };
+pub const SHELF: Habit = Habit {
+    name: "shelf",
+    files: 400,
+    lines: 1,
+    between_looks: Duration::ZERO,
+    followed: next,
+    is_proofread: false,
+};
 /// So slowly that, whenever a fault strikes, some have not been asked for yet.
 pub const NOTES: Habit = Habit {
     name: "notes",
@@ -44,6 +57,7 @@ pub const NOTES: Habit = Habit {
     lines: 1,
     between_looks: Duration::from_millis(50),
     followed: next,
+    is_proofread: false,
 };
 /// All follow one file, so that its writer is asked again as soon as it has answered.
 pub const NEWS: Habit = Habit {
@@ -52,7 +66,10 @@ pub const NEWS: Habit = Habit {
     lines: 1500,
     between_looks: Duration::ZERO,
     followed: |_, era| era,
+    is_proofread: false,
 };
+/// As [`NOTES`], for a reader that may pass over nobody.
+pub const DRAFTS: Habit = Habit { name: "drafts", is_proofread: true, ..NOTES };
 
 fn next(reader: u64, _era: u64) -> u64 {
     reader + 1
@@ -87,6 +104,7 @@ impl Habit {
                 }
                 let path = format!("{folder}/{file}");
                 actor.act(match player.chance(0.7) {
+                    _ if self.is_proofread => Action::Proofread { path },
                     true => Action::Name(Op::Stat { path }),
                     false => Action::Inspect { path },
                 });
@@ -103,29 +121,48 @@ pub fn judge(folder: &Subject, verdict: &mut Verdict) {
     });
     let Some((writer, stamp, files)) = dictation else { return };
     let (written, closing) = (&writer.outcome.written, writer.outcome.held.map(|held| held.1));
+    let silences = folder.history.silences();
     for &look in folder.records.iter().filter(|it| it.is_ok() || it.outcome.result == "ENOENT") {
         let file = look.action.path()[folder.path.len()..].trim_start_matches('/');
         let Ok(file) = file.parse::<u64>() else { continue };
-        let runs = &look.outcome.runs[..];
-        let lines = match runs {
-            [] => look.outcome.seen.got_size.unwrap_or(0) / BLOCK_BYTES,
-            &[Run { stamp: found, first: 0, count }] if found == Some(stamp ^ file) => count,
-            _ => {
-                verdict.contradicted(Promise::CloseToOpen, "not what was written", [look]);
-                continue;
-            }
+        let Some(lines) = lines_found(look, stamp ^ file) else {
+            verdict.contradicted(Promise::CloseToOpen, "not what was written", [look]);
+            continue;
         };
         // The writer goes round its files, and begins each write when the last has returned.
         let own = |writes: usize| (writes as u64).saturating_sub(file).div_ceil(files);
-        let due = own(written.partition_point(|&at| at < look.start));
+        let mut due = own(written.partition_point(|&at| at < look.start));
         let begun = own(written.len().min(written.partition_point(|&at| at <= look.end) + 1));
-        verdict.count(LOOKS, (Some(look.end) < closing && due > 0).into());
+        let (is_live, is_closed) = (Some(look.end) < closing && due > 0, writer.end < look.start);
+        let writes = matches!(look.action, Action::Proofread { .. });
+        verdict.count(LOOKS, is_live.into());
+        verdict.count(WRITERS_LOOKS, (is_live && writes).into());
+
+        let only_reads = look.is_ok() && !writes && look.client != writer.client;
+        let was_silent =
+            || silences.iter().any(|it| it.excuses(writer.client, &(look.start..look.end)));
+        if lines < due && !is_closed && only_reads && was_silent() {
+            // What another client has once been shown is committed.
+            let earlier = folder.records.iter().filter(|it| it.end < look.start);
+            let earlier = earlier
+                .filter(|it| it.client != writer.client && it.action.path() == look.action.path());
+            due = earlier.filter_map(|it| lines_found(it, stamp ^ file)).max().unwrap_or(0);
+            verdict.count(PASSED_OVER, 1);
+        }
         if !(due..=begun).contains(&lines) {
-            let is_closed = writer.end < look.start;
             let promise = if is_closed { Promise::CloseToOpen } else { Promise::LiveWriter };
             let why =
                 format!("from {due} to {begun} blocks had been written, and it found {lines}");
             verdict.contradicted(promise, &why, [look]);
         }
+    }
+}
+
+/// `None` if it found anything but the first lines of the file with this stamp.
+fn lines_found(look: &Record, stamp: Stamp) -> Option<u64> {
+    match look.outcome.runs[..] {
+        [] => Some(look.outcome.seen.got_size.unwrap_or(0) / BLOCK_BYTES),
+        [Run { stamp: found, first: 0, count }] if found == Some(stamp) => Some(count),
+        _ => None,
     }
 }

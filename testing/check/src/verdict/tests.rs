@@ -228,6 +228,34 @@ fn a_stat_must_count_every_write_that_has_returned_though_the_file_is_open() {
 }
 
 #[test]
+fn only_a_client_that_reads_may_pass_over_a_writer_and_only_after_a_silence_of_the_deadline() {
+    let path = || String::from("/check-live-writers/x/0");
+    let (stat, proofread) =
+        (Action::Name(Op::Stat { path: path() }), Action::Proofread { path: path() });
+    for (action, client, excuse, waits, was_seen, is_excused) in [
+        (&stat, 1, Excuse::SilentRelay, 2 * SECOND, false, true),
+        (&stat, 1, Excuse::SilentRelay, SECOND, false, false),
+        (&stat, 1, Excuse::SilentRelay, 2 * SECOND, true, false),
+        (&stat, 1, Excuse::Nothing, 2 * SECOND, false, false),
+        (&stat, 0, Excuse::SilentRelay, 2 * SECOND, false, false),
+        (&proofread, 1, Excuse::SilentRelay, 2 * SECOND, false, false),
+    ] {
+        let (mut story, folder) = (Story::default(), "/check-live-writers/x".into());
+        let writer =
+            story.call(Action::Dictate { path: folder, stamp: 1, files: 1, lines: 1 }, "ok");
+        (writer.outcome.written, writer.end) = (vec![2 * SECOND / 3], 9 * SECOND);
+        let earlier = story.call(stat.clone(), "ok");
+        earlier.outcome.seen.got_size = Some(512);
+        earlier.client = if was_seen { 2 } else { 0 };
+        let look = story.call(action.clone(), "ok");
+        (look.client, look.end) = (client, look.end + waits);
+        let (start, end, (what, victim)) = (look.start, 7 * SECOND, Default::default());
+        story.0.disturbances.push(Disturbance { what, victim, start, end, excuse });
+        assert_eq!(story.broken(), Vec::from_iter((!is_excused).then_some(Promise::LiveWriter)));
+    }
+}
+
+#[test]
 fn a_dictation_stalls_if_its_opens_or_a_write_or_its_closes_do() {
     for (seconds, is_stalled) in
         [([59, 59, 59], false), ([65, 0, 0], true), ([0, 65, 0], true), ([0, 0, 65], true)]

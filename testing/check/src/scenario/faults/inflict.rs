@@ -4,7 +4,6 @@ use std::net::IpAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
-use nix::sys::signal::Signal;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -132,19 +131,10 @@ impl Ordeal<'_> {
         random: &mut SmallRng,
     ) -> Result<(), Error> {
         match (fault.kind, member.mount) {
-            (Kind::Kill, mount) => {
-                // The daemon first: a program's death alone would close its files, and flush them.
-                mount.map(|mount| self.rig.cluster.kill(&mount.name)).transpose()?;
-                member.kill()?;
-                // It is started again when the episode is over and the managers are sure to be up.
-                Ok(())
-            }
+            // It is started again when the episode is over and the managers are sure to be up.
+            (Kind::Kill, _) => member.crash(self.rig),
+            (Kind::Pause, _) => member.pause(self.rig, fault.lasts),
             (_, Some(mount)) => self.strike_node(mount, fault, random),
-            (Kind::Pause, None) => {
-                member.signal(Signal::SIGSTOP)?;
-                sleep(fault.lasts);
-                member.signal(Signal::SIGCONT)
-            }
             (_, None) => self.cut_off(member.address, fault, random),
         }
     }

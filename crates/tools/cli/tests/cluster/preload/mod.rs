@@ -239,6 +239,15 @@ fn the_example_builds_with_pkg_config_and_saves_a_file() {
 }
 
 #[test]
+fn mounts_preloaded_processes_and_library_clients_share_files_through_failovers_and_an_eviction() {
+    let library = library();
+    crate::promises::check(&format!(
+        "overlapping-writes --count 4 --preload {}",
+        library.display()
+    ));
+}
+
+#[test]
 fn histories_of_preloaded_and_plain_processes_together_are_linearizable() {
     crate::promises::check(&format!("contention --seconds 16 --preload {}", library().display()));
 }

@@ -1,0 +1,177 @@
+//! All clients write, append, punch, truncate and read the same bytes of a file that they keep open.
+//! The calls and their judge are the simulator's too.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use fastrand::Rng;
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, fallocate, fcntl};
+use rand::RngExt;
+use shoal_bench::door::Door;
+use shoal_shared_file::cells::{fill, identify};
+use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, Op};
+
+use super::{Subject, Topic};
+use crate::action::{Action, Outcome};
+use crate::actor::{Actor, OUTSIDER, Player};
+use crate::cells::IS_OLD_KERNEL;
+use crate::history::Record;
+use crate::syscall::errno;
+use crate::verdict::{Promise, Verdict};
+
+pub const READS_OF_UNSYNCED: &str = "reads of what another client had written and not synced";
+const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
+const BETWEEN_FILES: Duration = Duration::from_secs(4);
+
+/// Starts threads on each new file, even while those on the last wait for somebody's eviction.
+pub fn play(player: &mut Player) {
+    let actor = player.actor;
+    actor.split(Topic::OverlappingWrites.directory());
+    thread::scope(|scope| {
+        while player.tick(BETWEEN_FILES) {
+            let era = player.era(BETWEEN_FILES);
+            // For each file, some clients only read.
+            let may_write = !(era + u64::from(actor.number)).is_multiple_of(5);
+            for _ in 0..player.random.random_range(1..=3) {
+                let rng = Rng::with_seed(player.random.random());
+                scope.spawn(move || work(actor, era, may_write, rng));
+            }
+        }
+    });
+}
+
+fn work(actor: &Actor, era: u64, may_write: bool, mut rng: Rng) {
+    let path = format!("{}/{era}", Topic::OverlappingWrites.directory());
+    let (habit, longest_pause) = (habit(&path), [20, 100, 600][era as usize % 3]);
+    let until = actor.now() + crate::clock::nanos(BETWEEN_FILES.mul_f64(0.5 + 1.5 * rng.f64()));
+    let pause =
+        |rng: &mut Rng| sleep(Duration::from_millis(rng.u64(..longest_pause) * rng.u64(..2)));
+    while actor.now() < until {
+        pause(&mut rng);
+        let mut descriptor = Descriptor::new(actor, &path, habit.cell_bytes);
+        let writes = may_write && rng.u8(..5) > 0;
+        if descriptor.call(Op::Open { writes }).seen.error.is_some() {
+            continue;
+        }
+        let (mut size, calls) = (0, [3, 30, usize::MAX][rng.usize(..3)]);
+        for _ in (0..calls).take_while(|_| actor.now() < until) {
+            size = descriptor.call(habit.draw(&mut rng, writes, size)).number.unwrap_or(size);
+            pause(&mut rng);
+        }
+        descriptor.call(Op::Close);
+    }
+}
+
+pub fn habit(path: &str) -> Habit {
+    Habit::new(path.rsplit('/').next().and_then(|era| era.parse().ok()).unwrap_or(0))
+}
+
+/// One thread's descriptor, whose calls are recorded.
+struct Descriptor<'a> {
+    actor: &'a Actor,
+    path: &'a str,
+    number: u64,
+    cell_bytes: u64,
+    on_mount: Option<File>,
+    in_library: Option<LibraryDescriptor<'a>>,
+}
+
+impl<'a> Descriptor<'a> {
+    fn new(actor: &'a Actor, path: &'a str, cell_bytes: u64) -> Self {
+        let in_library = match &actor.door {
+            Door::Library(it) => Some(LibraryDescriptor::new(&it.client, path, cell_bytes)),
+            Door::Mount(_) => None,
+        };
+        Self { actor, path, number: rand::random(), cell_bytes, on_mount: None, in_library }
+    }
+
+    fn call(&mut self, op: Op) -> Outcome {
+        let action = Action::Shared { path: self.path.into(), descriptor: self.number, op };
+        let actor = self.actor;
+        actor.record(action, |got| {
+            let answer = match (&actor.door, &mut self.in_library) {
+                (Door::Mount(mount), _) => self.call_on(&mount.0, op).map_err(errno)?,
+                (Door::Library(_), descriptor) => {
+                    let call = descriptor.as_mut().expect("it was made for this door").call(op);
+                    actor.runtime.block_on(call).map_err(|it| Errno::from_raw(it.code()))?
+                }
+            };
+            (got.cells, got.number) = (answer.cells, answer.bytes);
+            Ok(())
+        })
+    }
+
+    fn call_on(&mut self, root: &Path, op: Op) -> io::Result<Answer> {
+        let (mut answer, unit) = (Answer::default(), self.cell_bytes);
+        // An old kernel splits a call into pages, unless it bypasses the page cache.
+        let flags = if *IS_OLD_KERNEL { OFlag::O_DIRECT } else { OFlag::empty() };
+        let file = self.on_mount.as_ref().ok_or(Errno::EBADF);
+        match op {
+            Op::Open { writes } => {
+                let mut options = File::options();
+                options.read(true).write(writes).create(writes).custom_flags(flags.bits());
+                self.on_mount = Some(options.open(root.join(self.path.trim_start_matches('/')))?);
+            }
+            Op::Close => nix::unistd::close(self.on_mount.take().ok_or(Errno::EBADF)?)?,
+            Op::Write { first, len, stamp } => {
+                file?.write_all_at(&fill(stamp, len, unit), first * unit)?;
+            }
+            Op::Append { len, stamp } => {
+                fcntl(file?, FcntlArg::F_SETFL(flags | OFlag::O_APPEND))?;
+                let written = file?.write_all(&fill(stamp, len, unit));
+                fcntl(file?, FcntlArg::F_SETFL(flags))?;
+                written?;
+            }
+            Op::Punch { first, len } => {
+                let mode =
+                    FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+                fallocate(file?, mode, (first * unit) as i64, (len * unit) as i64)?;
+            }
+            Op::Truncate { len } => file?.set_len(len * unit)?,
+            Op::Sync => file?.sync_all()?,
+            Op::Size => answer.bytes = Some(file?.metadata()?.len()),
+            Op::Read { first, len } => {
+                let mut found = vec![0; (len * unit) as usize];
+                let count = file?.read_at(&mut found, first * unit)?;
+                answer.cells = identify(&found[..count], unit);
+            }
+        }
+        Ok(answer)
+    }
+}
+
+pub fn audit(subject: &str) -> Vec<Action> {
+    vec![Action::Shared { path: subject.into(), descriptor: 0, op: habit(subject).audit() }]
+}
+
+pub fn judge(file: &Subject, verdict: &mut Verdict) {
+    let (mut calls, mut records) = (Vec::new(), Vec::<&Record>::new());
+    for &record in &file.records {
+        let Action::Shared { descriptor, op, .. } = record.action else { continue };
+        let Record { client, start, ref outcome, .. } = *record;
+        let answer = Answer { cells: outcome.cells.clone(), bytes: outcome.number };
+        let (end, answer) = (record.acknowledged(), record.is_ok().then_some(answer));
+        // The audit opens the file for itself, when no writer is left to be passed over.
+        if client == OUTSIDER {
+            let (op, answer) = (Op::Open { writes: true }, Some(Answer::default()));
+            calls.push(Call { client, descriptor, op, start, end: start, answer });
+        }
+        calls.push(Call { client, descriptor, op, start, end, answer });
+        records.resize(calls.len(), record);
+    }
+    match shoal_shared_file::judge(&calls, habit(file.path).cell_bytes, &file.history.silences()) {
+        Ok(tally) => {
+            verdict.count(READS_OF_UNSYNCED, tally.reads_of_unsynced);
+            verdict.count(UNCONFIRMED, tally.unconfirmed);
+        }
+        Err(breach) => {
+            let evidence = breach.calls.iter().map(|index| records[*index]);
+            verdict.contradicted(Promise::SharedFile, breach.why, evidence);
+        }
+    }
+}
