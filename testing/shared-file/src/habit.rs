@@ -24,6 +24,8 @@ enum Kind {
 #[derive(Clone)]
 pub struct Habit {
     pub cell_bytes: u64,
+    /// Whether some descriptors are open only to read. Each of their opens recalls every lock.
+    pub has_readers: bool,
     /// The first cell that is written at an offset, and how many are.
     first: u64,
     len: u64,
@@ -32,23 +34,28 @@ pub struct Habit {
 }
 
 impl Habit {
-    /// All who use a file must give the same `seed`.
+    /// All who use a file must give the same `seed`. With a multiple of three, calls seldom meet, so
+    /// that a fault finds the writers with many unflushed writes.
     pub fn new(seed: u64) -> Self {
         use Kind::*;
-        let rng = &mut Rng::with_seed(seed);
+        if seed.is_multiple_of(3) {
+            let mix = vec![Write, Write, Write, Write, Write, Write, Punch, Read];
+            return Self { cell_bytes: 11, has_readers: false, first: 0, len: 4000, mix };
+        }
+        let (rng, has_readers) = (&mut Rng::with_seed(seed), true);
         let (cell_bytes, len) =
             ([11, 11, 331, 4099][rng.usize(..4)], [12, 40, 200][rng.usize(..3)]);
         // Only in a log does the size alone show that an append is missing.
         if rng.u8(..5) == 0 {
             let mix = vec![Append, Append, Append, Read, Read, Size, Sync];
-            return Self { cell_bytes, first: 0, len, mix };
+            return Self { cell_bytes, has_readers, first: 0, len, mix };
         }
         let first = if rng.u8(..4) == 0 { SEGMENT_BYTES / cell_bytes - len / 2 } else { 0 };
         let mut mix = [[Write; 6], [Read; 6]].concat();
         for kind in [Append, Punch, Truncate, Sync, Size] {
             mix.extend([kind].repeat([0, 1, 1, 3][rng.usize(..4)]));
         }
-        Self { cell_bytes, first, len, mix }
+        Self { cell_bytes, has_readers, first, len, mix }
     }
 
     /// The next call on an open descriptor. `size` is the last that its caller has heard of, in bytes.

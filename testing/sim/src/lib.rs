@@ -49,6 +49,7 @@ pub use faults::Fault;
 use faults::Nemesis;
 use job::Job;
 use shoal_proto::marks::{self, Mark};
+use shoal_shared_file::Tally;
 use world::Millis;
 
 /// From this seed on, tables are lost too. The lower seeds are older than that fault, and replay as
@@ -111,6 +112,8 @@ pub struct Summary {
     pub checkpointed: u64,
     /// The reads of a shared file that showed another client's writes before they were synced.
     pub reads_of_unsynced: u64,
+    /// The changes of a shared file that returned, and may have been dropped with their client.
+    pub unconfirmed: u64,
     /// The calls whose client died or was evicted.
     pub unknown: u64,
     pub faults: BTreeMap<Fault, u64>,
@@ -127,6 +130,7 @@ impl Summary {
         self.changes += other.changes;
         self.checkpointed += other.checkpointed;
         self.reads_of_unsynced += other.reads_of_unsynced;
+        self.unconfirmed += other.unconfirmed;
         self.unknown += other.unknown;
         other
             .faults
@@ -174,7 +178,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);
-    let mut shared = Ok(0);
+    let mut shared = Ok(Tally::default());
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
@@ -196,7 +200,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         return Err(Failure::LockRefused(call.to_string()));
     }
     let checkpointed = job.map_or(Ok(0), |job| job.verdict())?;
-    let (reads_of_unsynced, faults) = (shared?, faults?);
+    let (Tally { reads_of_unsynced, unconfirmed }, faults) = (shared?, faults?);
     aftermath?;
     let count = |test: fn(&history::Call) -> bool| {
         history.calls.iter().filter(|it| test(it)).count() as u64
@@ -207,6 +211,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         changes: count(history::Call::has_changed),
         checkpointed,
         reads_of_unsynced,
+        unconfirmed,
         unknown: count(|call| call.outcome.is_none()),
         marks: BTreeMap::new(),
         faults,

@@ -14,7 +14,9 @@ use shoal_proto::map::Role;
 use shoal_proto::time::EVICTION_TIMEOUT;
 use shoal_proto::{Caller, Errno};
 use shoal_session::Session;
-use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, judge};
+use shoal_shared_file::{
+    Answer, Call, Habit, LibraryDescriptor, NEVER, Nanos, Op, Silence, Tally, judge,
+};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
@@ -82,7 +84,8 @@ impl SharedFiles {
         let may_write = self.hosts[READERS..].contains(&host);
         loop {
             let file = self.workload.now() / BETWEEN_FILES;
-            for _ in (0..rng.u8(1..=3)).filter(|_| self.workload.is_busy()) {
+            let takes_part = self.workload.is_busy() && (may_write || self.habit(file).has_readers);
+            for _ in (0..rng.u8(1..=3)).filter(|_| takes_part) {
                 let (this, client, rng) = (self.clone(), client.clone(), rng.fork());
                 let at_work = self.record.borrow().threads.clone();
                 spawn_local(async move {
@@ -124,9 +127,8 @@ impl SharedFiles {
         }
     }
 
-    /// Lets the threads end, has a new client read every file, and judges all that. Returns how many
-    /// reads showed another client's writes before they were synced.
-    pub fn conclude(&self, cluster: &mut Cluster, blows: &mut Vec<Blow>) -> Result<u64, Failure> {
+    /// Lets the threads end, has a new client read every file, and judges all that.
+    pub fn conclude(&self, cluster: &mut Cluster, blows: &mut Vec<Blow>) -> Result<Tally, Failure> {
         if self.workload.long_outage.get().is_none() && cluster.world.rng.bool() {
             blows.push(self.evict_a_writer(cluster));
         }
@@ -136,18 +138,19 @@ impl SharedFiles {
         let silences = Vec::from_iter(blows.iter().filter_map(|blow| silence(cluster, blow)));
 
         let Record { calls, failure, .. } = &*self.record.borrow();
-        let mut reads_of_unsynced = 0;
+        let mut total = Tally::default();
         for (file, calls) in calls {
             let tally =
                 judge(calls, self.habit(*file).cell_bytes, &silences).map_err(|breach| {
                     let calls = Vec::from_iter(breach.calls.iter().map(|index| &calls[*index]));
                     Failure::SharedFile(format!("file {file}: {}: {calls:?}", breach.why))
                 })?;
-            reads_of_unsynced += tally.reads_of_unsynced;
+            total.reads_of_unsynced += tally.reads_of_unsynced;
+            total.unconfirmed += tally.unconfirmed;
         }
         match failure {
             Some(why) => Err(Failure::SharedFile(why.clone())),
-            None if has_audited => Ok(reads_of_unsynced),
+            None if has_audited => Ok(total),
             None => Err(Failure::Stalled("a call on a shared file".into())),
         }
     }
@@ -193,7 +196,7 @@ impl SharedFiles {
         while goes_on() {
             pause(&mut rng).await;
             let mut descriptor = self.descriptor(host, client, file, &path);
-            let writes = may_write && rng.u8(..5) > 0;
+            let writes = may_write && (!habit.has_readers || rng.u8(..5) > 0);
             if descriptor.call(Op::Open { writes }).await.is_none() {
                 continue;
             }

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS, Summary,
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS,
+    SHARED_FILE_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -14,6 +15,8 @@ static LOST_TABLES: LazyLock<Summary> =
 static STRAINED: LazyLock<Summary> =
     LazyLock::new(|| pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30));
 static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS.start + 80));
+static SHARED_FILES: LazyLock<Summary> =
+    LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -61,15 +64,26 @@ fn work_goes_on_while_a_partial_fault_lasts() {
 }
 
 #[test]
+fn clients_share_open_files_as_on_one_machine() {
+    let total = &*SHARED_FILES;
+    assert!(
+        total.reads_of_unsynced > 10_000 && total.unconfirmed > 20,
+        "it did too little: {total:?}"
+    );
+}
+
+#[test]
 fn these_seeds_reach_every_mark() {
     let mut total = Summary::default();
-    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB].into_iter().for_each(|family| total.add(family));
+    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &SHARED_FILES]
+        .into_iter()
+        .for_each(|family| total.add(family));
     assert_eq!(total.unreached_marks(), []);
 }
 
 #[test]
 fn a_seed_replays_to_the_byte() {
-    for seed in (0..6).chain([JOB_SEEDS.start]) {
+    for seed in (0..6).chain([JOB_SEEDS.start, SHARED_FILE_SEEDS.start]) {
         assert_eq!(shoal_sim::run(seed).ok(), shoal_sim::run(seed).ok(), "seed {seed}");
     }
 }

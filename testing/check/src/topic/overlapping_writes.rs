@@ -39,22 +39,25 @@ pub fn play(player: &mut Player) {
             let may_write = !(era + u64::from(actor.number)).is_multiple_of(5);
             for _ in 0..player.random.random_range(1..=3) {
                 let rng = Rng::with_seed(player.random.random());
-                scope.spawn(move || work(actor, era, may_write, rng));
+                scope.spawn(move || work(actor, 3 * era + 1, may_write, rng));
             }
+            // The second file of each era is written sparsely.
+            let rng = Rng::with_seed(player.random.random());
+            scope.spawn(move || work(actor, 3 * era, true, rng));
         }
     });
 }
 
-fn work(actor: &Actor, era: u64, may_write: bool, mut rng: Rng) {
-    let path = format!("{}/{era}", Topic::OverlappingWrites.directory());
-    let (habit, longest_pause) = (habit(&path), [20, 100, 600][era as usize % 3]);
+fn work(actor: &Actor, file: u64, may_write: bool, mut rng: Rng) {
+    let path = format!("{}/{file}", Topic::OverlappingWrites.directory());
+    let (habit, longest_pause) = (habit(&path), [20, 100, 600][file as usize / 3 % 3]);
     let until = actor.now() + crate::clock::nanos(BETWEEN_FILES.mul_f64(0.5 + 1.5 * rng.f64()));
     let pause =
         |rng: &mut Rng| sleep(Duration::from_millis(rng.u64(..longest_pause) * rng.u64(..2)));
     while actor.now() < until {
         pause(&mut rng);
         let mut descriptor = Descriptor::new(actor, &path, habit.cell_bytes);
-        let writes = may_write && rng.u8(..5) > 0;
+        let writes = may_write && (!habit.has_readers || rng.u8(..5) > 0);
         if descriptor.call(Op::Open { writes }).seen.error.is_some() {
             continue;
         }
@@ -68,7 +71,7 @@ fn work(actor: &Actor, era: u64, may_write: bool, mut rng: Rng) {
 }
 
 pub fn habit(path: &str) -> Habit {
-    Habit::new(path.rsplit('/').next().and_then(|era| era.parse().ok()).unwrap_or(0))
+    Habit::new(path.rsplit('/').next().and_then(|file| file.parse().ok()).unwrap_or(0))
 }
 
 /// One thread's descriptor, whose calls are recorded.
