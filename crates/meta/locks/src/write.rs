@@ -8,6 +8,7 @@
 //! lock of the session that created it is a field of its inode, and costs nothing here.
 
 mod file;
+mod queue;
 mod recalls;
 #[cfg(test)]
 mod tests;
@@ -147,12 +148,15 @@ impl WriteLocks {
     pub fn clear(&mut self, now: Time, demand: &Demand<'_>) -> Result<Vec<SessionId>, Obstacle> {
         let Demand { id, file, ref bytes, spared, purpose } = *demand;
         let locks = self.files.get_mut(&file).expect("a file is loaded before it is cleared");
-        let earlier = locks.enqueue(id, bytes);
+        let earlier = locks.demands.join(id, bytes);
         match (purpose, earlier) {
             (Purpose::Write | Purpose::Truncate, Some(earlier)) => {
                 return Err(Obstacle::Earlier(earlier));
             }
-            (Purpose::Write, None) if locks.barriers > 0 => return Err(Obstacle::Barrier(file)),
+            (Purpose::Write, None) if locks.barriers > 0 => {
+                shoal_proto::mark!("a write lock waited for a change of attributes");
+                return Err(Obstacle::Barrier(file));
+            }
             _ => {}
         }
 
@@ -177,7 +181,7 @@ impl WriteLocks {
     }
 
     pub fn withdraw(&mut self, file: FileId, id: DemandId) {
-        self.change(file, |locks| locks.dequeue(id));
+        self.change(file, |locks| locks.demands.leave(id));
         self.effects.cleared.push(Obstacle::Earlier(id));
     }
 
@@ -196,6 +200,7 @@ impl WriteLocks {
         let bytes = self.change(file, |locks| locks.grant(session, bytes, ahead, stamp.serial));
         // Back-pressure: who adds to a full table commits, which frees all that it had.
         if self.ranges > self.room && self.files[&file].is_scattered(session) {
+            shoal_proto::mark!("a writer added to a full table of write locks");
             self.recall(now, file, session, &WHOLE_FILE);
         }
         WriteLock { file, bytes, stamp }

@@ -84,6 +84,7 @@ impl Turn<'_, '_> {
         let is_registering =
             reader.registered_at.is_some_and(|at| !self.leader.log.has_applied(at));
         if registered != Some(generation) && !is_registering {
+            shoal_proto::mark!("a write lock was asked for in a generation that had ended");
             return Err(Errno::WouldBlock.into());
         }
         let holdings = &mut reader.holdings;

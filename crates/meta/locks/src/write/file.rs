@@ -7,7 +7,7 @@ use rangemap::RangeMap;
 use shoal_proto::SessionId;
 use shoal_proto::lock::WHOLE_FILE;
 
-use super::DemandId;
+use super::queue::Queue;
 
 #[derive(Default)]
 pub struct FileLocks {
@@ -16,9 +16,7 @@ pub struct FileLocks {
     owners: RangeMap<u64, SessionId>,
     /// Writers among whom the last leader shared the file out, we do not know how.
     unknown: BTreeSet<SessionId>,
-    demands: BTreeMap<DemandId, Place>,
-    /// The last demand to have come for each byte. The queue is for fairness, not for safety.
-    queue: RangeMap<u64, DemandId>,
+    pub demands: Queue,
     /// How many changes of attributes are on their way through the log.
     pub barriers: u32,
 }
@@ -32,24 +30,23 @@ struct Writer {
     recalled: Option<Range<u64>>,
 }
 
-struct Place {
-    bytes: Range<u64>,
-    behind: Vec<DemandId>,
-}
-
 impl FileLocks {
     pub fn inherited(sessions: &[SessionId]) -> Self {
         let writers = sessions.iter().map(|session| (*session, Writer::default())).collect();
         let mut locks = Self { writers, ..Self::default() };
         match *sessions {
             [lone] => locks.lock(lone, WHOLE_FILE, 0),
-            _ => locks.unknown.extend(sessions),
+            [] => {}
+            _ => {
+                shoal_proto::mark!("a leader inherited a file with several writers");
+                locks.unknown.extend(sessions);
+            }
         }
         locks
     }
 
     pub fn is_unused(&self) -> bool {
-        self.writers.is_empty() && self.demands.is_empty() && self.barriers == 0
+        self.writers.is_empty() && self.demands.count() == 0 && self.barriers == 0
     }
 
     pub fn ranges(&self) -> usize {
@@ -86,7 +83,7 @@ impl FileLocks {
         serial: u64,
     ) -> Range<u64> {
         assert!(self.holders(&bytes).all(|it| it == session), "{bytes:?} were not cleared");
-        if self.demands.len() == 1 && self.holders(&WHOLE_FILE).all(|it| it == session) {
+        if self.demands.count() == 1 && self.holders(&WHOLE_FILE).all(|it| it == session) {
             bytes = WHOLE_FILE;
         }
         let ahead = bytes.end..bytes.end.saturating_add(ahead).min(WHOLE_FILE.end);
@@ -138,27 +135,6 @@ impl FileLocks {
     pub fn recalled(&self, holder: SessionId) -> (Range<u64>, u64) {
         let writer = &self.writers[&holder];
         (writer.recalled.clone().expect("only a holder that was asked owes"), writer.latest)
-    }
-
-    /// Gives a demand its place, unless it has one. Returns an earlier one that wants some of its bytes.
-    pub fn enqueue(&mut self, id: DemandId, bytes: &Range<u64>) -> Option<DemandId> {
-        let mut place = self.demands.remove(&id).unwrap_or_else(|| {
-            let behind = self.queue.overlapping(bytes).map(|(_, earlier)| *earlier).collect();
-            self.queue.insert(bytes.clone(), id);
-            Place { bytes: bytes.clone(), behind }
-        });
-        while place.behind.pop_if(|earlier| !self.demands.contains_key(earlier)).is_some() {}
-        let earlier = place.behind.last().copied();
-        self.demands.insert(id, place);
-        earlier
-    }
-
-    pub fn dequeue(&mut self, id: DemandId) {
-        let place = self.demands.remove(&id).expect("only a demand that was made is withdrawn");
-        let own = self.queue.overlapping(&place.bytes).filter(|(_, last)| **last == id);
-        for bytes in Vec::from_iter(own.map(|(bytes, _)| bytes.clone())) {
-            self.queue.remove(bytes);
-        }
     }
 
     fn writer(&mut self, session: SessionId) -> &mut Writer {

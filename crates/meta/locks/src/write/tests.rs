@@ -100,6 +100,23 @@ fn a_holder_that_has_let_go_does_not_get_its_bytes_back_before_those_who_waited(
     assert_eq!(table.take(3, ONE, 5..6), Err(Obstacle::Holder(FILE, TWO)));
 }
 
+/// Or writers that read before they write could keep a `stat` or a truncation waiting for ever.
+#[test]
+fn a_read_that_comes_and_goes_lets_no_write_past_those_who_waited() {
+    for is_gone_first in [true, false] {
+        let mut table = shared();
+        assert!(table.clear(at(0), &stat()).is_err());
+        table.clear(at(0), &demand(2, ONE, 30..50, Purpose::Read)).unwrap();
+        if !is_gone_first {
+            assert!(table.take(3, ONE, 30..40).is_err());
+        }
+        table.withdraw(FILE, DemandId(2));
+        assert_eq!(table.take(3, ONE, 30..40), Err(Obstacle::Earlier(stat().id)));
+        table.withdraw(FILE, stat().id);
+        table.take(3, ONE, 30..40).unwrap();
+    }
+}
+
 #[test]
 fn a_stat_asks_all_holders_at_once() {
     let mut table = shared();
@@ -123,6 +140,22 @@ fn a_holder_is_waited_for_while_it_speaks_and_for_one_deadline_more() {
 
     table.hear(ONE);
     assert!(table.clear(at(61_750), &stat()).is_err());
+}
+
+#[test]
+fn silence_counts_from_the_recall_of_a_cache_lock_unless_that_was_answered() {
+    for (is_answered, deadline) in [(false, 1500), (true, 2700)] {
+        let mut table = table_with_room(LOCK_ROOM);
+        table.expect_word(at(0), ONE);
+        if is_answered {
+            table.hear(ONE);
+        }
+        let passed_at = (0..5000).step_by(50).find(|millis| {
+            table.poll(at(*millis));
+            *millis >= 1200 && table.clear(at(*millis), &stat()).is_ok()
+        });
+        assert_eq!(passed_at, Some(deadline));
+    }
 }
 
 #[test]
