@@ -171,9 +171,12 @@ impl Turn<'_, '_> {
         }
         // An operator must be able to ask what is wrong, and to check what is stored.
         let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
-        // Commits have as much room again, as all the others may be waiting for them.
-        let is_commit = matches!(body, Body::Change(_, Change::Commit { .. }));
-        let room = self.config.thresholds.most_ops * (1 + usize::from(is_commit));
+        // What a commit needs has as much room again, as all the others may be waiting for it.
+        let is_for_commit = matches!(
+            body,
+            Body::Change(_, Change::Commit { .. }) | Body::Query(Query::Segments { .. })
+        );
+        let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit));
         if self.leader.ops.len() >= room && !is_inspection {
             mark!("an overloaded leader turned a request away");
             return self.reply(asker, Err(Refusal::Overloaded), []);

@@ -9,7 +9,7 @@ use shoal_namespace::View;
 use shoal_proto::lock::{Generation, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::*;
 use shoal_proto::*;
-use shoal_shard::{Config, Input, Output, Shard};
+use shoal_shard::{Config, Input, Output, Shard, Thresholds};
 use shoal_state_machine::{Context, Machine, MemoryStore, Read, Store, Visitor};
 
 pub const ROOT: FileId = FileId::ROOT;
@@ -123,14 +123,14 @@ pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {
     Change::Rename { dir, name: name(from), to_dir, to_name: name(to), to_stripes, mode }
 }
 
-fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
+fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Shard {
     Shard::new(Config {
         id,
         name_key: NAME_KEY,
         shards,
         capability_key: CAPABILITY_KEY,
         squash_root: false,
-        thresholds: shoal_shard::Thresholds::SHIPPED,
+        thresholds,
         seed,
     })
 }
@@ -138,7 +138,7 @@ fn new_shard(id: ShardId, shards: u16, seed: u64) -> Shard {
 impl World {
     pub fn new(shards: u16, seed: u64) -> Self {
         let server = |id| Server {
-            shard: new_shard(ShardId(id), shards, seed),
+            shard: new_shard(ShardId(id), shards, seed, Thresholds::SHIPPED),
             store: MemoryStore::default(),
             term: Term(0),
             log: Vec::new(),
@@ -185,7 +185,15 @@ impl World {
 
     /// The shard gets a leader that has heard of only so many shards.
     pub fn fail_over_knowing(&mut self, id: ShardId, shards: u16) {
-        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0);
+        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0, Thresholds::SHIPPED);
+        self.fail_over(id);
+    }
+
+    /// The shard gets a leader that has room for only so many operations.
+    pub fn fail_over_with_room(&mut self, id: ShardId, most_ops: usize) {
+        let (shards, thresholds) =
+            (self.servers.len() as u16, Thresholds { most_ops, ..Thresholds::SHIPPED });
+        self.servers[usize::from(id.0)].shard = new_shard(id, shards, 0, thresholds);
         self.fail_over(id);
     }
 

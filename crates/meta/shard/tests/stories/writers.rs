@@ -86,6 +86,33 @@ fn another_sessions_stat_waits_for_a_writer_to_commit_also_under_a_new_leader() 
 }
 
 #[test]
+fn only_a_files_sole_writer_may_cache_it() {
+    let (mut world, file, other) = shared_file();
+    let may_cache = |world: &mut World, session| {
+        let walk = world.ask_as(session, inode(file, Intent::Walk));
+        world.poll(&walk).unwrap().grant.unwrap().locks[..] == [LockKey::Inode(file.file)]
+    };
+    assert_eq!([CREATOR, OTHER].map(|session| may_cache(&mut world, session)), [true, false]);
+    world.query(SHARD, write(other, FIRST, 0..1)).unwrap();
+    assert_eq!([CREATOR, OTHER].map(|session| may_cache(&mut world, session)), [false, true]);
+}
+
+/// A commit first lets its client's reads end, and may have to compact. Both need extents.
+#[test]
+fn a_leader_that_is_full_of_waiters_still_serves_the_writer_that_they_wait_for() {
+    let (mut world, file, other) = shared_file();
+    world.fail_over_with_room(SHARD, 4);
+    world.pass(2 * LEASE);
+    let flush = Query::Flush { capability: other, bytes: 0..1 };
+    let calls = [(); 5].map(|()| world.ask_as(OTHER, flush.clone()));
+    assert_eq!(world.poll(&calls[4]).unwrap().result, Err(Refusal::Overloaded));
+
+    let extents = world.ask_as(CREATOR, Query::Segments { capability: file, first: 0, count: 1 });
+    assert!(matches!(world.poll(&extents).unwrap().result, Ok(Answer::Segments { .. })));
+    world.change(commit(file, Generation::CREATOR, true)).unwrap();
+}
+
+#[test]
 fn nobody_is_asked_about_a_file_whose_last_commit_has_closed_it() {
     let (mut world, file, _) = shared_file();
     world.session = CREATOR;
