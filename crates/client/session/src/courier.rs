@@ -87,7 +87,12 @@ impl<W: Wires> Courier<W> {
 
     pub fn release(&mut self, shard: ShardId, releases: &Releases) {
         let payload = codec::encode(releases).into();
-        self.wires.send(self.route(shard), ToRelay::Release { shard }, &payload);
+        let (server, relay) = (self.route(shard), self.links.relay);
+        self.wires.send(server, ToRelay::Release { shard }, &payload);
+        // A shortcut may lead to a leader that has died in silence. Its successor must still hear us.
+        if server != relay && *releases == Releases::Pending {
+            self.wires.send(relay, ToRelay::Release { shard }, &payload);
+        }
     }
 
     pub fn send_heartbeat(&mut self) {
