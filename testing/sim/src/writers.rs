@@ -2,7 +2,9 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -39,6 +41,8 @@ enum Looker {
 /// What a `stat` said, and how long after the fault.
 #[derive(Debug)]
 struct Sighting {
+    /// The seed, and which metadata server was struck.
+    trial: (u64, usize),
     size: u64,
     after: Duration,
 }
@@ -83,7 +87,8 @@ fn users(cluster: &mut Cluster) -> [User; 2] {
 /// Has `strike` befall each metadata server in turn, in a new cluster each time. So it befalls the
 /// writer's relay, a file's leader, and one that is both. It says when a pause is to end.
 fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
-    let trial = |seed, victim| {
+    let trial = |seed, victim: usize| {
+        let trial = (seed, victim);
         let mut cluster = Cluster::boot(seed);
         let victim = *cluster.hosts_of(Some(Role::Meta)).get(victim)?;
         let [writer, reader] = users(&mut cluster);
@@ -101,7 +106,7 @@ fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> V
             let began = Instant::now();
             let look = async |(file, delay)| {
                 sleep(Duration::from_millis(delay)).await;
-                Sighting { size: size_of(client, file).await, after: began.elapsed() }
+                Sighting { trial, size: size_of(client, file).await, after: began.elapsed() }
             };
             join_all(wanted.into_iter().map(look)).await
         });
@@ -127,6 +132,19 @@ fn assert_all_seen(sightings: &[Sighting], within: Millis) {
     assert!(slowest < Duration::from_millis(within), "{slowest:?}");
 }
 
+/// The writer has one relay, so of each seed's servers only one can silence it.
+fn assert_missed_only_behind_its_relay(sightings: &[Sighting], within: Millis) {
+    // The shard counts the deadline on its own clock, which may run fast.
+    let (mut relays, shortest) = (BTreeMap::new(), WRITER_DEADLINE.mul_f64(0.95));
+    for it @ &Sighting { trial: (seed, victim), size, after } in sightings {
+        let is_relay =
+            |relays: &mut BTreeMap<_, _>| *relays.entry(seed).or_insert(victim) == victim;
+        let is_seen = size == BYTES.len() as u64;
+        assert!(is_seen || size == 0 && after >= shortest && is_relay(&mut relays), "{it:?}");
+        assert!(after < Duration::from_millis(within), "{it:?}");
+    }
+}
+
 fn stop_for(span: Millis) -> impl Fn(&mut Cluster, Host) -> Millis {
     move |cluster, server| {
         cluster.world.set_paused(server, true);
@@ -142,10 +160,7 @@ fn another_writer_misses_nothing_when_a_metadata_server_dies_silently() {
 /// A writer whose relay it was is silent until it has found another, which takes over a deadline.
 #[test]
 fn a_reader_passes_over_a_writer_only_after_the_deadline_when_a_metadata_server_dies_silently() {
-    for Sighting { size, after } in sightings(Looker::Reader, stop_for(FOR_GOOD)) {
-        assert!(size == BYTES.len() as u64 || size == 0 && after >= WRITER_DEADLINE, "{after:?}");
-        assert!(after < Duration::from_secs(4), "{after:?}");
-    }
+    assert_missed_only_behind_its_relay(&sightings(Looker::Reader, stop_for(FOR_GOOD)), 4000);
 }
 
 #[test]
@@ -196,14 +211,15 @@ fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_the_dea
 #[test]
 fn another_writer_misses_nothing_when_a_relay_dies_as_another_server_hands_a_shard_over() {
     for delay in (0..1500).step_by(100) {
-        let seen = sightings(Looker::Writer, |cluster, server| {
+        let strike = |cluster: &mut Cluster, server| {
             let other = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| *it != server);
             cluster.operate(other.unwrap(), Verb::Drain);
             cluster.world.run_for(delay);
             cluster.world.set_paused(server, true);
             FOR_GOOD
-        });
-        assert_all_seen(&seen, delay + FOR_GOOD);
+        };
+        assert_all_seen(&sightings(Looker::Writer, strike), delay + FOR_GOOD);
+        assert_missed_only_behind_its_relay(&sightings(Looker::Reader, strike), delay + FOR_GOOD);
     }
 }
 
@@ -457,6 +473,61 @@ fn a_stuck_writer_holds_another_up_until_it_wakes_or_is_evicted_whole() {
             assert_eq!((synced.is_ok(), &bytes[..]), (stop < 30_000, expected));
         });
     }
+}
+
+#[test]
+fn a_stat_passes_over_nobody_on_a_writers_client_though_that_has_been_evicted_since_the_open() {
+    tell(|cluster, writer, other| {
+        let (files, ids) = open_files(cluster, writer, 1);
+        let id = ids[0];
+        let idle = other.run(cluster, async move |client| open_to_write(client, id).await);
+        pause(cluster, &[other.host], 45_000);
+        let files = writer.run(cluster, async |_| {
+            files[0].append(BYTES).await.unwrap();
+            files
+        });
+        cluster.world.run_for(FOR_GOOD);
+        let mut size = other.begin(async move |client| {
+            sleep(Duration::from_millis(100)).await;
+            let size = size_of(client, id).await;
+            drop(idle);
+            size
+        });
+        pause(cluster, &[writer.host], FOR_GOOD);
+        cluster.world.run_for(FOR_GOOD);
+        assert_eq!(size.try_recv(), Ok(2 * BYTES.len() as u64));
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
+/// Its commit has ended the write lock, and the compaction that follows takes a while.
+#[test]
+fn a_write_after_a_close_that_was_cancelled_takes_the_lock_again() {
+    tell(|cluster, writer, reader| {
+        let (file, id) = writer.run(cluster, async |client| {
+            let file = create_with_bytes(client, "/scattered".into()).await;
+            for piece in 0..3000 {
+                file.write(100 + 2 * piece, b"x").await.unwrap();
+            }
+            let id = file.id();
+            (file, id)
+        });
+        let file = writer.run(cluster, async move |client| {
+            let (session, mut close) = (client.session(), Box::pin(file.flush()));
+            // The commit, and then the compaction's request for the extents.
+            let compacting = session.sent() + 2;
+            poll_fn(|context| {
+                assert!(close.poll_unpin(context).is_pending());
+                if session.sent() < compacting { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            drop(close);
+            file.write(9000, b"!").await.unwrap();
+            file
+        });
+        assert_eq!(reader.run(cluster, async move |client| size_of(client, id).await), 9001);
+        writer.run(cluster, async |_| file.close().await.unwrap());
+    });
 }
 
 #[test]

@@ -20,7 +20,7 @@ mod request;
 mod silent;
 mod tenure;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -74,6 +74,8 @@ struct Shared {
     options: Options,
     runtime: Handle,
     tenure: RwLock<Arc<Tenure>>,
+    /// The tenures that have ended. Each lives on while a handle lies idle in it.
+    former: Mutex<Vec<Weak<Tenure>>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
     reports: Reports,
@@ -105,6 +107,7 @@ impl Client {
             options,
             runtime,
             tenure: RwLock::new(tenure),
+            former: Mutex::default(),
             is_closed: tokio::sync::Mutex::new(false),
             reports: Reports::default(),
             space: Mutex::default(),
@@ -161,10 +164,13 @@ impl Client {
         if old.is_ended() {
             tracing::warn!(session = %old.id(), "evicted: unflushed writes and file locks are gone");
             let new = Tenure::begin(runtime, endpoint, options.clone()).await;
-            *tenure.write() = new.map_err(|error| {
+            let new = new.map_err(|error| {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io
             })?;
+            let mut former = self.0.former.lock();
+            former.retain(|tenure| tenure.strong_count() > 0);
+            former.push(Arc::downgrade(&std::mem::replace(&mut tenure.write(), new)));
         }
         Ok(self.current())
     }

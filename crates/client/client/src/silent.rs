@@ -5,14 +5,18 @@
 //! on it counts if the shard that found the writer silent says, afterwards, that it still is.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
-use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
+use shoal_proto::meta::{Answer, Found, Intent, Node, Query, Refusal};
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
-use shoal_proto::{Caller, Errno, SessionId, ShardId, Time};
+use shoal_proto::{Caller, Errno, FileId, Rights, SessionId, ShardId, Time};
 
 use crate::Client;
+use crate::file::Permit;
+use crate::request::errno;
+use crate::tenure::Tenure;
 
 /// The most writers that a request names.
 const MOST_SILENT: usize = 64;
@@ -66,24 +70,56 @@ impl Client {
         presumed: BTreeMap<SessionId, (ShardId, Time)>,
     ) -> Result<bool, Errno> {
         let (tenure, file) = (self.current(), node.attr.file);
-        let writer = tenure.files.get(file).and_then(|open| open.writer());
-        if let Some(writer) = writer.filter(|_| intent == Intent::Stat) {
-            return match writer.flushed(WHOLE_FILE).await {
-                Err(_) if tenure.session.is_ended() => Ok(false),
-                flushed => flushed.map(|flushed| *node = flushed).and(Ok(true)),
-            };
+        if intent == Intent::Stat {
+            match self.flushed_if_written(&tenure, file).await {
+                Err(_) if tenure.session.is_ended() => return Ok(false),
+                Err(errno) => return Err(errno),
+                Ok(Some(flushed)) => {
+                    shoal_proto::mark!("a stat on a writer's client waited for a silent writer");
+                    *node = flushed;
+                    return Ok(true);
+                }
+                Ok(None) => {}
+            }
         }
         for &writer in &node.passed_over {
             let Some(&(shard, _)) = presumed.get(&writer) else {
+                shoal_proto::mark!("a reader passed over a silent writer");
                 self.0.silent.note(tenure.now(), writer, file.shard());
                 continue;
             };
             let answer = self.query(shard, &Caller::root(), Query::IsSilent(writer)).await?;
             if answer != Answer::IsSilent(true) {
+                shoal_proto::mark!("a writer that was presumed silent had spoken");
                 self.0.silent.0.lock().remove(&writer);
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// The file with all of every writer's bytes, if a handle of ours has it open for writing.
+    async fn flushed_if_written(
+        &self,
+        tenure: &Arc<Tenure>,
+        file: FileId,
+    ) -> Result<Option<Node>, Errno> {
+        let former = Vec::from_iter(self.0.former.lock().iter().filter_map(Weak::upgrade));
+        let writer =
+            [tenure].into_iter().chain(&former).find_map(|it| it.files.get(file)?.writer());
+        let Some(mut writer) = writer else { return Ok(None) };
+        // The handle has not been used since an eviction, which ended its capability.
+        if !Arc::ptr_eq(&writer.tenure, tenure) {
+            let open =
+                Query::Inode { file, intent: Intent::Open(Rights::WRITE), silent: Vec::new() };
+            let opened = match tenure.query(file.shard(), &writer.caller, open).await {
+                Ok(Answer::Node(Node { opened: Some(opened), .. })) => opened,
+                // It may write no more.
+                Err(Refusal::Errno(Errno::Denied)) => return Ok(None),
+                other => return Err(other.map_or_else(errno, |_| Errno::Io)),
+            };
+            writer = Permit::new(tenure.clone(), writer.caller, opened.capability);
+        }
+        writer.flushed(WHOLE_FILE).await.map(Some)
     }
 }

@@ -205,12 +205,16 @@ impl OpenInode {
             return self.commit().await;
         }
         let _gate = self.enter(ALONE).await;
-        let is_told = self.commit_with(true).await?;
-        let ended = self.writing.lock().held.deregister(tenure.files.new_generation());
-        if !is_told {
+        if !self.commit_with(true).await? {
+            let ended = self.deregister(tenure);
             tenure.session.release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
         }
         Ok(())
+    }
+
+    /// Gives up the write lock, and returns the generation that ends.
+    pub(super) fn deregister(&self, tenure: &Tenure) -> Generation {
+        self.writing.lock().held.deregister(tenure.files.new_generation())
     }
 
     /// Returns whether other commits had left it anything to send.
@@ -242,6 +246,7 @@ impl OpenInode {
         let shard = self.file.shard();
         tenure.session.hurry();
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
+            shoal_proto::mark!("a recall was repeated while its writer committed");
             return tenure.session.release(shard, Releases::Pending);
         }
         let tenure = tenure.clone();
@@ -262,6 +267,7 @@ impl OpenInode {
             if stamp.serial == 0 || !is_coming(&self.writing.lock()) {
                 return;
             }
+            shoal_proto::mark!("a recall overtook the grant that it was to end");
             answered.await;
         }
     }

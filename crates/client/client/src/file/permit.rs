@@ -73,10 +73,14 @@ impl Link for Permit {
         let is_last = self.is_closing && commit.writes();
         let change = Change::Commit { capability: self.capability, commit, generation, is_last };
         // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
-        let writer = open.filter(|_| self.caller.is_root()).and_then(|open| open.writer());
+        let writer = open.as_ref().filter(|_| self.caller.is_root()).and_then(|open| open.writer());
         let author = writer.as_ref().unwrap_or(self);
         let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
         self.tenure.files.note(self.tenure.now(), &committed.attr);
+        // At once, since the close may be cancelled while it compacts.
+        if let Some(open) = open.filter(|_| is_last) {
+            open.deregister(&self.tenure);
+        }
         Ok(committed)
     }
 }

@@ -112,6 +112,9 @@ impl OpenFiles {
             match table.rows.get(&file) {
                 Some(row) => row.inode.clone().answer(tenure, recall),
                 None => {
+                    shoal_proto::mark!(
+                        "a write lock was recalled from a client that had closed the file"
+                    );
                     table.closed.iter_mut().for_each(|closed| _ = closed.remove(&file));
                     closed.push((file, self.new_generation()));
                 }
