@@ -113,10 +113,20 @@ impl File {
 
     /// As [`Client::set_attr`], but a file that is open to write can be truncated whatever its mode.
     pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
-        let binding = self.binding().await?;
-        let permit = &binding.permit;
-        let capability = permit.may_write().then_some(permit.capability);
-        self.client.set_attr_with(&permit.caller, self.id(), set, capability).await
+        loop {
+            let binding = self.binding().await?;
+            let permit = &binding.permit;
+            let capability = permit.may_write().then_some(permit.capability);
+            match self
+                .client
+                .set_attr_with(&permit.caller, self.id(), set.clone(), capability)
+                .await
+            {
+                // It went out in the next session, where that capability is void.
+                Err(Errno::Denied) if binding.has_ended() => {}
+                result => return result,
+            }
+        }
     }
 
     /// Up to `len` bytes, fewer only at the end of the file.
