@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_client::Client;
 use shoal_proto::map::Role;
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Caller, Errno};
 use shoal_session::Session;
 use shoal_shared_file::{

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use shoal_local::{Role, Shape};
-use shoal_proto::time::EVICTION_TIMEOUT;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 
 use super::live_writers::{BETWEEN_BLOWS, Blow, UNDISTURBED};
 use crate::history::Excuse;
