@@ -49,9 +49,9 @@ impl Look<'_> {
         precedences: &mut BTreeSet<(usize, usize)>,
     ) -> Result<(), Breach> {
         let covers = |it: &&Change| it.cells.as_ref().is_some_and(|cells| cells.contains(&cell));
-        let due = self.due.iter().copied().filter(covers);
+        let mut due = self.due.iter().copied().filter(covers);
         if stamp == HOLE {
-            let last_write = due.filter(|it| !it.stamps().is_empty()).next_back();
+            let last_write = due.rfind(|it| !it.stamps().is_empty());
             let mut clearers = self.begun().filter(covers).filter(|it| it.stamps().is_empty());
             return match last_write.filter(|write| !clearers.any(|it| it.may_follow(write))) {
                 Some(write) => {
