@@ -88,7 +88,7 @@ impl<'a> Descriptor<'a> {
     fn new(actor: &'a Actor, path: &'a str, cell_bytes: u64) -> Self {
         let in_library = match &actor.door {
             Door::Library(it) => Some(LibraryDescriptor::new(&it.client, path, cell_bytes)),
-            Door::Mount(_) => None,
+            _ => None,
         };
         Self { actor, path, number: rand::random(), cell_bytes, on_mount: None, in_library }
     }
@@ -99,8 +99,9 @@ impl<'a> Descriptor<'a> {
         actor.record(action, |got| {
             let answer = match (&actor.door, &mut self.in_library) {
                 (Door::Mount(mount), _) => self.call_on(&mount.0, op).map_err(errno)?,
-                (Door::Library(_), descriptor) => {
-                    let call = descriptor.as_mut().expect("it was made for this door").call(op);
+                (_, descriptor) => {
+                    let call =
+                        descriptor.as_mut().expect("an actor has a mount or the library").call(op);
                     actor.runtime.block_on(call).map_err(|it| Errno::from_raw(it.code()))?
                 }
             };
