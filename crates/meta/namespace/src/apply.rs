@@ -179,6 +179,7 @@ impl Writer<'_> {
         }
         self.header.last_ticket += 1;
         let ticket = Ticket(self.header.last_ticket);
+        self.reserve_links(&steps, 1);
         PREPARED.put(self.store, &txn, &Prepared { txn, ticket, steps });
         Applied::Prepared(ticket)
     }
@@ -186,6 +187,7 @@ impl Writer<'_> {
     fn resolve(&mut self, txn: TxnId, committed: Option<Ticket>) {
         let Some(prepared) = PREPARED.get(self.store, &txn) else { return };
         PREPARED.delete(self.store, &txn);
+        self.reserve_links(&prepared.steps, -1);
         if committed == Some(prepared.ticket) {
             // Its claims have kept all else away. To look again takes a read for each step.
             debug_assert!(
@@ -194,6 +196,17 @@ impl Writer<'_> {
             );
             for step in prepared.steps {
                 self.take(step);
+            }
+        }
+    }
+
+    /// Reserves a link for each of these steps that adds one, or with a `sign` of -1 gives it back.
+    fn reserve_links(&mut self, steps: &[Step], sign: i32) {
+        for step in steps {
+            if let Step::Link(file) = step {
+                let mut inode = self.existing(*file);
+                inode.reserved_links = inode.reserved_links.strict_add_signed(sign);
+                INODES.put(self.store, file, &inode);
             }
         }
     }
@@ -249,7 +262,7 @@ impl Writer<'_> {
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),
-            Step::Unlink(file) => {
+            Step::Unlink(file) | Step::Replaced(file) => {
                 if self.edit(file, |_, inode| inode.attr.links -= 1).links == 0 {
                     UNLINKED.put(self.store, &file, &file);
                     self.discards.unlinked.push(file);

@@ -9,7 +9,7 @@ use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, Stripes};
 use crate::View;
 
 /// As on ext4.
-const MAX_LINKS: u32 = 65_000;
+pub(crate) const MAX_LINKS: u32 = 65_000;
 
 /// A question about what one shard stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub enum Probe {
     /// Whether this shard's stripe of a directory has no names.
     Empty(FileId),
     Parent(FileId),
+    HasMostLinks(FileId),
 }
 
 /// The answer to the [`Probe`] of the same name.
@@ -28,6 +29,7 @@ pub enum Fact {
     Name(Option<Entry>),
     Empty(bool),
     Parent(Option<FileId>),
+    HasMostLinks(bool),
 }
 
 /// All that the rules need to know of an inode.
@@ -38,7 +40,6 @@ pub struct Summary {
     pub stripes: Stripes,
     pub layout: Layout,
     pub is_unlinked: bool,
-    pub has_most_links: bool,
 }
 
 impl From<&Attr> for Summary {
@@ -49,7 +50,6 @@ impl From<&Attr> for Summary {
             stripes: attr.stripes,
             layout: attr.layout,
             is_unlinked: attr.links == 0,
-            has_most_links: attr.kind != Kind::Directory && attr.links >= MAX_LINKS,
         }
     }
 }
@@ -67,6 +67,9 @@ impl Probe {
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
             Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),
+            Self::HasMostLinks(file) => {
+                Fact::HasMostLinks(view.attr(*file).is_some_and(|attr| attr.links >= MAX_LINKS))
+            }
         }
     }
 }

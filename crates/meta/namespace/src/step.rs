@@ -8,6 +8,7 @@ use shoal_proto::lock::{HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
+use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
 use crate::{Fact, Probe, Registration, View, Writers, content};
@@ -22,6 +23,8 @@ pub struct Inode {
     /// What a symlink points to.
     pub target: Bytes,
     pub writers: Writers,
+    /// Links that are prepared. They commute, so only this keeps a crowd of them within the limit.
+    pub(crate) reserved_links: u32,
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are deleted without searching for any.
     pub(crate) has_extras: bool,
@@ -45,6 +48,8 @@ pub enum Step {
     Make(Inode),
     Link(FileId),
     Unlink(FileId),
+    /// An `Unlink` by a rename onto the inode's name.
+    Replaced(FileId),
     /// An inode was renamed; if it is a directory, perhaps to a new parent.
     Renamed {
         file: FileId,
@@ -117,6 +122,7 @@ impl Inode {
             attr,
             target,
             writers: Writers::default(),
+            reserved_links: 0,
             has_extras: false,
             dropped: RangeMap::new(),
         }
@@ -142,6 +148,9 @@ impl Step {
         match self {
             Self::Expect(probe, fact) => holds(probe.read(view) == *fact),
             Self::Bind { dir, name, from, .. } => holds(view.entry(*dir, name) == *from),
+            Self::Link(file) => holds(
+                view.inode(*file).is_some_and(|it| it.attr.links + it.reserved_links < MAX_LINKS),
+            ),
             Self::Split { dir, version, .. } => {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
             }
@@ -159,8 +168,8 @@ impl Step {
             }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
-            | Self::Link(_)
             | Self::Unlink(_)
+            | Self::Replaced(_)
             | Self::Renamed { .. }
             | Self::Update(..)
             | Self::AddStripe { .. }

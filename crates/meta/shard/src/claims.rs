@@ -21,10 +21,21 @@ pub enum Subject {
     Parent(FileId),
 }
 
+/// Changes that commute claim in the same mode, and do not wait for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mode {
     Exclusive,
     Shared,
+    /// Takes a link away. That may be the last, on which a shared claimant rests.
+    Unlinking,
+}
+
+impl Mode {
+    const ALL: [Self; 3] = [Self::Exclusive, Self::Shared, Self::Unlinking];
+
+    fn conflicts_with(self, other: Self) -> bool {
+        self != other || self == Self::Exclusive
+    }
 }
 
 /// With at most one claim on each subject.
@@ -38,11 +49,8 @@ pub struct Age {
     pub txn: TxnId,
 }
 
-#[derive(Default)]
-struct Claimants {
-    exclusive: BTreeSet<Age>,
-    shared: BTreeSet<Age>,
-}
+/// By mode.
+type Claimants = [BTreeSet<Age>; Mode::ALL.len()];
 
 /// Holders and waiters alike. Invariant: of two that conflict, the younger came first. So a
 /// claimant holds a subject just when no younger one conflicts with it.
@@ -69,11 +77,7 @@ impl Claims {
     /// Records claims that are known to conflict with no older one.
     pub fn restore(&mut self, age: Age, claims: &ClaimSet) {
         for (subject, mode) in claims {
-            let claimants = self.0.entry(*subject).or_default();
-            match mode {
-                Mode::Exclusive => claimants.exclusive.insert(age),
-                Mode::Shared => claimants.shared.insert(age),
-            };
+            self.0.entry(*subject).or_default()[*mode as usize].insert(age);
         }
     }
 
@@ -84,9 +88,8 @@ impl Claims {
 
     pub fn remove(&mut self, age: Age, subject: Subject) {
         let claimants = self.0.get_mut(&subject).expect("only what was claimed is given up");
-        claimants.exclusive.remove(&age);
-        claimants.shared.remove(&age);
-        if claimants.exclusive.is_empty() && claimants.shared.is_empty() {
+        claimants.iter_mut().for_each(|ages| _ = ages.remove(&age));
+        if claimants.iter().all(BTreeSet::is_empty) {
             self.0.remove(&subject);
         }
     }
@@ -94,7 +97,8 @@ impl Claims {
     fn find(&self, wanted: &ClaimSet, test: impl Fn(&BTreeSet<Age>) -> bool) -> Option<Subject> {
         let found = wanted.iter().find(|(subject, mode)| {
             self.0.get(subject).is_some_and(|claimants| {
-                test(&claimants.exclusive) || *mode == Mode::Exclusive && test(&claimants.shared)
+                let mut by_mode = Mode::ALL.into_iter().zip(claimants);
+                by_mode.any(|(theirs, ages)| mode.conflicts_with(theirs) && test(ages))
             })
         });
         found.map(|(subject, _)| *subject)

@@ -6,7 +6,7 @@ use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
 
-use crate::claims::Mode::{Exclusive, Shared};
+use crate::claims::Mode::{Exclusive, Shared, Unlinking};
 use crate::claims::{ClaimSet, Subject};
 
 pub type Scopes = SmallVec<[Scope; 4]>;
@@ -26,16 +26,22 @@ impl Footprint {
         steps.iter().for_each(|step| footprint.add(step, name_key));
         footprint.spoils.sort_unstable();
         footprint.spoils.dedup();
-        // Exclusive sorts first, so it is the one that stays.
         footprint.claims.sort_unstable();
-        footprint.claims.dedup_by_key(|(subject, _)| *subject);
+        footprint.claims.dedup_by(|(subject, mode), (kept_subject, kept_mode)| {
+            if subject == kept_subject && mode != kept_mode {
+                *kept_mode = Exclusive;
+            }
+            subject == kept_subject
+        });
         footprint
     }
 
     fn add(&mut self, step: &Step, name_key: NameKey) {
         use LockKey::{Inode, Subdirs};
         match *step {
-            Step::Expect(Probe::Node(file), _) => self.claims.push((Subject::Node(file), Shared)),
+            Step::Expect(Probe::Node(file) | Probe::HasMostLinks(file), _) => {
+                self.claims.push((Subject::Node(file), Shared));
+            }
             Step::Expect(Probe::Parent(dir), _) => self.claims.push((Subject::Parent(dir), Shared)),
             Step::Expect(Probe::Name(dir, ref name), _) => {
                 self.claims.push((Subject::Name(dir, name_key.hash(name)), Shared));
@@ -61,7 +67,12 @@ impl Footprint {
                     if update.size.is_some() { Purpose::Truncate } else { Purpose::Inquire(&[]) };
                 self.follows_writes = Some((file, purpose));
             }
-            Step::Link(file) | Step::Unlink(file) => {
+            Step::Unlink(file) => {
+                self.claims.push((Subject::Node(file), Unlinking));
+                self.spoil([Inode(file)]);
+            }
+            // Of rivals for one name only one can win. The others should not be prepared in vain.
+            Step::Replaced(file) => {
                 self.claims.push((Subject::Node(file), Exclusive));
                 self.spoil([Inode(file)]);
             }
@@ -70,7 +81,8 @@ impl Footprint {
                 self.claims.extend(parent.map(|_| (Subject::Parent(file), Exclusive)));
                 self.spoil([Inode(file)]);
             }
-            Step::SetXattr { file, .. }
+            Step::Link(file)
+            | Step::SetXattr { file, .. }
             | Step::Commit { writer: Registration { file, .. }, .. } => {
                 self.claims.push((Subject::Node(file), Shared));
                 self.spoil([Inode(file)]);

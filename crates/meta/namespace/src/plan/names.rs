@@ -69,10 +69,11 @@ impl Planner<'_> {
 
     pub(super) fn link(&mut self, dir: FileId, name: &Name, file: FileId) -> Planned {
         let place = self.vacant_place(dir, name)?;
+        self.gather([Probe::Node(file), Probe::HasMostLinks(file)].map(|it| (file.shard(), it)))?;
         let node = self.node(file)?;
         require(node.kind != Kind::Directory, Errno::NotPermitted)?;
         require(!node.is_unlinked, Errno::NotFound)?;
-        require(!node.has_most_links, Errno::TooManyLinks)?;
+        require(!ask!(self, file.shard(), HasMostLinks(file)), Errno::TooManyLinks)?;
         self.steps.push((file.shard(), Step::Link(file)));
         self.bind(&place, Some(Entry { file, kind: node.kind }));
         Ok(Outcome::Done)
@@ -89,7 +90,7 @@ impl Planner<'_> {
         let entry = place.entry.ok_or(Errno::NotFound)?;
         require(only.is_none_or(|file| file == entry.file), Errno::Stale)?;
         self.may_alter(&place)?;
-        self.discard(entry, as_directory)?;
+        self.discard(entry, as_directory, Step::Unlink)?;
         self.bind(&place, None);
         Ok(Outcome::Done)
     }
@@ -114,7 +115,7 @@ impl Planner<'_> {
         self.may_alter(&from)?;
         self.may_alter(&to)?;
         if let (Some(replaced), None) = (to.entry, returning) {
-            self.discard(replaced, moving.kind == Kind::Directory)?;
+            self.discard(replaced, moving.kind == Kind::Directory, Step::Replaced)?;
         }
         self.steps.extend(renamed);
         self.bind(&from, returning);
@@ -152,12 +153,17 @@ impl Planner<'_> {
     }
 
     /// Takes away the inode's link from a name that is going. This is a rule's last refusal.
-    fn discard(&mut self, Entry { file, kind }: Entry, as_directory: bool) -> Planned<()> {
+    fn discard(
+        &mut self,
+        Entry { file, kind }: Entry,
+        as_directory: bool,
+        step: fn(FileId) -> Step,
+    ) -> Planned<()> {
         match (kind == Kind::Directory, as_directory) {
             (true, true) => return self.remove_stripes(file),
             (true, false) => return Err(Errno::IsDirectory.into()),
             (false, true) => return Err(Errno::NotDirectory.into()),
-            (false, false) => self.steps.push((file.shard(), Step::Unlink(file))),
+            (false, false) => self.steps.push((file.shard(), step(file))),
         }
         Ok(())
     }

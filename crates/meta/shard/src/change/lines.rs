@@ -1,8 +1,8 @@
 //! Has changes that keep losing to each other take turns.
 //!
-//! Of many renames onto one name, or links to one file, only one can go ahead at a time. Were all
-//! to keep trying, the shard that has it would do little but turn them away. So of those that one
-//! shard has taken, and that have lost once, only the first tries again.
+//! Of many renames onto one name, only one can go ahead at a time. Were all to keep trying, the
+//! shard that has it would do little but turn them away. So of those that one shard has taken, and
+//! that have lost once, only the first tries again.
 
 use std::collections::VecDeque;
 
@@ -23,7 +23,6 @@ impl Lines {
             Change::Rename { to_dir, to_name, .. } => {
                 Some(Subject::Name(*to_dir, name_key.hash(to_name)))
             }
-            Change::Link { file, .. } => Some(Subject::Node(*file)),
             _ => None,
         }
     }

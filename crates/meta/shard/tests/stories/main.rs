@@ -2,6 +2,7 @@
 
 mod bounds;
 mod data;
+mod hot_spots;
 mod limits;
 mod locks;
 mod names;

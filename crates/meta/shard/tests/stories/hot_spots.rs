@@ -1,0 +1,90 @@
+//! What a whole job asks of one name, one inode or one directory.
+
+use shoal_proto::meta::*;
+use shoal_proto::*;
+
+use crate::world::*;
+
+/// Begins all the changes at once. Returns their results, and how many ticks the last one took.
+fn at_a_barrier(
+    world: &mut World,
+    changes: impl IntoIterator<Item = Change>,
+) -> (Vec<Result<Answer, Refusal>>, usize) {
+    let calls = Vec::from_iter(changes.into_iter().map(|change| world.begin(change)));
+    let mut ticks = 0;
+    while calls.iter().filter_map(|call| world.poll(call)).count() < calls.len() {
+        world.answer_recalls();
+        world.tick();
+        ticks += 1;
+    }
+    (calls.iter().map(|call| world.finish(call).0).collect(), ticks)
+}
+
+fn link(dir: FileId, number: u32, file: FileId) -> Change {
+    Change::Link { dir, name: name(&number.to_string()), file }
+}
+
+fn unlink(dir: FileId, number: u32) -> Change {
+    Change::Unlink { dir, name: name(&number.to_string()) }
+}
+
+#[test]
+fn hundreds_of_links_to_one_file_come_and_go_in_the_time_of_a_few() {
+    let mut world = World::new(8, 1);
+    let file = world.make(ROOT, "input", Kind::File).attr.file;
+    let dir = world.split_dir(ROOT, "members");
+    world.pass(2 * timeouts::LEASE);
+
+    let (linked, linking) = at_a_barrier(&mut world, (0..500).map(|at| link(dir, at, file)));
+    world.assert_sound();
+    let (unlinked, unlinking) = at_a_barrier(&mut world, (0..500).map(|at| unlink(dir, at)));
+    world.assert_sound();
+    assert!(linked.iter().chain(&unlinked).all(Result::is_ok));
+    assert!(linking < 20 && unlinking < 20, "{linking} and {unlinking} ticks");
+}
+
+#[test]
+fn a_crowd_of_links_stops_exactly_at_the_limit_though_the_leader_changes() {
+    let mut world = World::new(4, 1);
+    let file = world.make(ROOT, "input", Kind::File).attr.file;
+    let dir = world.split_dir(ROOT, "members");
+    for first in (0..64_900).step_by(4_000) {
+        at_a_barrier(&mut world, (first..64_900.min(first + 4_000)).map(|at| link(dir, at, file)));
+    }
+    let calls = Vec::from_iter((70_000..70_400).map(|at| world.begin(link(dir, at, file))));
+    (0..3).for_each(|_| world.tick());
+    world.fail_over(file.shard());
+
+    let results = Vec::from_iter(calls.iter().map(|call| world.finish(call).0));
+    let refused = results.iter().filter(|it| **it == Err(Errno::TooManyLinks.into())).count();
+    world.pass(timeouts::LEASE);
+    assert_eq!((refused, world.view(file.shard()).attr(file).unwrap().links), (301, 65_000));
+}
+
+#[test]
+fn links_that_race_with_the_removal_of_the_last_names_never_revive_the_file() {
+    let mut endings = HashSet::default();
+    for seed in 0..60 {
+        let mut world = World::new(4, seed);
+        let dir = world.split_dir(ROOT, "members");
+        let file = world.make(dir, "0", Kind::File).attr.file;
+        (1..3).for_each(|at| _ = world.change(link(dir, at, file)).unwrap());
+        world.unreliability = 0.1;
+        let mut calls = Vec::from_iter((0..3).map(|at| world.begin(unlink(dir, at))));
+        let mut was_nameless = false;
+        for tick in 0..600 {
+            if (3..9).contains(&tick) && tick >= seed as u32 % 8 {
+                calls.push(world.begin(link(dir, tick, file)));
+            }
+            world.answer_recalls();
+            world.tick();
+            let is_nameless = world.view(file.shard()).attr(file).unwrap().links == 0;
+            assert!(is_nameless || !was_nameless, "seed {seed}");
+            was_nameless = is_nameless;
+        }
+        calls.iter().for_each(|call| drop(world.finish(call)));
+        world.assert_sound();
+        endings.insert(was_nameless);
+    }
+    assert_eq!(endings.len(), 2, "the race was never close");
+}
