@@ -15,6 +15,8 @@ mod deadlines;
 mod eviction;
 mod faults;
 mod history;
+#[cfg(test)]
+mod hot_spots;
 mod job;
 mod linearize;
 mod model;

@@ -279,6 +279,8 @@ pub enum CommitMode {
 pub enum Answer {
     Done,
     Found(Found),
+    /// `EEXIST` to a create that opens nothing, with what a lookup would find.
+    Exists(Found),
     Node(Node),
     Attrs(Vec<Attr>),
     Committed(Committed),

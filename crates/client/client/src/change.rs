@@ -1,11 +1,12 @@
 //! Changes to names and inodes.
 
 use bytes::Bytes;
-use shoal_proto::meta::{Answer, Change, NewNode, Node, RenameMode, SetAttr, XattrMode};
+use shoal_proto::meta::{Answer, Change, Found, NewNode, Node, RenameMode, SetAttr, XattrMode};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
 use crate::Client;
 use crate::file::Permit;
+use crate::flight::{Pilot, Seat};
 use crate::request::unpack;
 
 impl Client {
@@ -20,6 +21,7 @@ impl Client {
         Ok(self.create(caller, dir, name, node, None).await?.attr)
     }
 
+    /// However many of our callers create one name at once, at most two requests are sent.
     pub(crate) async fn create(
         &self,
         caller: &Caller,
@@ -28,9 +30,47 @@ impl Client {
         node: NewNode,
         open: Option<Rights>,
     ) -> Result<Node, Errno> {
+        let pilot = self.await_rival_creates(caller, dir, name).await?;
         let create = |name| Change::Create { dir, name, node: node.clone(), open };
-        let found = unpack!(self.change_name(caller, dir, name, create).await?, Found(it) => it)?;
-        found.node.ok_or(Errno::Io)
+        let created = self.change_name(caller, dir, name, create).await.and_then(|it| match it {
+            Answer::Found(Found { node: Some(node), .. }) => Ok(node),
+            Answer::Exists(_) => Err(Errno::Exists),
+            _ => Err(Errno::Io),
+        });
+        if let (Some(pilot), Ok(_) | Err(Errno::Exists)) = (pilot, &created) {
+            pilot.land(&());
+        }
+        created
+    }
+
+    /// `EEXIST` if the cache, or the create of another of this user's callers, shows that the name
+    /// is taken. Otherwise the caller must send its own, and land the pilot if the name then exists.
+    ///
+    /// A create that was under way when we began may have met a name that has since been removed.
+    /// So it counts only by the lock that it brings.
+    async fn await_rival_creates(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+    ) -> Result<Option<Pilot<'_, (Caller, FileId, Name), ()>>, Errno> {
+        let (key, mut has_waited) = ((caller.clone(), dir, name.clone()), false);
+        loop {
+            if let Some(found) = self.peek(|cache, now| cache.lookup(now, dir, name))
+                && found.entry.is_some()
+            {
+                found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE)?;
+                return Err(Errno::Exists);
+            }
+            match self.0.creates.board(&key) {
+                Seat::Pilot(pilot) => return Ok(Some(pilot)),
+                Seat::Passenger { answer, .. } => match answer.await {
+                    Ok(()) if has_waited => return Err(Errno::Exists),
+                    Ok(()) => has_waited = true,
+                    Err(_) => return Ok(None),
+                },
+            }
+        }
     }
 
     /// Gives `file` one more name.

@@ -28,7 +28,7 @@ use shoal_config::ClientConfig;
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
-use shoal_proto::{Caller, Errno, FileId, Time};
+use shoal_proto::{Caller, Errno, FileId, Name, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
 use shoal_session::Session;
@@ -82,6 +82,8 @@ struct Shared {
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: Flights<(Caller, Question), Result<Answer, Errno>>,
+    /// The creates that are under way. One lands if its name then exists, and is dropped otherwise.
+    creates: Flights<(Caller, FileId, Name), ()>,
     /// The requests that are finding out whether a directory has split.
     probes: Flights<FileId, ()>,
     silent: SilentWriters,
@@ -112,6 +114,7 @@ impl Client {
             reports: Reports::default(),
             space: Mutex::default(),
             questions: Flights::default(),
+            creates: Flights::default(),
             probes: Flights::default(),
             silent: SilentWriters::default(),
         })))

@@ -108,7 +108,7 @@ impl Topic {
         };
         let mut facts = SmallVec::new();
         match (self, answer) {
-            (Self::Name(dir, name), Answer::Found(found)) => {
+            (Self::Name(dir, name), Answer::Found(found) | Answer::Exists(found)) => {
                 facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access)));
                 facts.push(of_name(*dir, name, found.entry));
                 facts.extend(found.node.as_ref().map(Fact::of_node));

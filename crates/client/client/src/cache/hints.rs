@@ -60,7 +60,11 @@ impl Hints {
         }
         let (Topic::Name(dir, _) | Topic::Listing(dir)) = *topic else { return };
         match result {
-            Ok(Answer::Found(Found { dir: view, .. }) | Answer::Page(Page { dir: view, .. })) => {
+            Ok(
+                Answer::Found(Found { dir: view, .. })
+                | Answer::Exists(Found { dir: view, .. })
+                | Answer::Page(Page { dir: view, .. }),
+            ) => {
                 self.widen(dir, view.stripes);
             }
             Err(Refusal::Moved(stripes)) => self.widen(dir, *stripes),

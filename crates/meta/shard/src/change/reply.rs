@@ -1,10 +1,10 @@
 //! The end of a change: who is told, and with what locks.
 
 use bytes::Bytes;
-use shoal_namespace::{Outcome, TxnId};
+use shoal_namespace::{Outcome, Summary, TxnId};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Change, Found, Node, Opened, Refusal};
-use shoal_proto::{Errno, Kind, Rights};
+use shoal_proto::{Errno, FileId, Kind, Name, Rights};
 use smallvec::{SmallVec, smallvec};
 
 use super::{ChangeOp, Task};
@@ -42,6 +42,13 @@ impl Turn<'_, '_> {
     /// What to tell the client, and the locks that would let it keep that.
     pub(super) fn answer(&self, task: &Task, outcome: Outcome) -> (Result<Answer, Refusal>, Locks) {
         match (outcome, task) {
+            // Whoever creates a file goes on to open it, or holds it for a lock that will soon go.
+            (
+                Outcome::Refused(Errno::Exists),
+                Task::Request { change: Change::Create { dir, name, open: None, .. }, .. },
+            ) if let Some(found) = self.existing(*dir, name) => {
+                (Ok(Answer::Exists(found)), self.name_locks(*dir, name))
+            }
             (Outcome::Refused(errno), _) => (Err(errno.into()), smallvec![]),
             (
                 Outcome::Created { dir: view, attr },
@@ -50,10 +57,7 @@ impl Turn<'_, '_> {
                 },
             ) => {
                 let (file, entry) = (attr.file, Some(attr.entry()));
-                let mut locks = smallvec![
-                    LockKey::Access(*dir),
-                    LockKey::Name(*dir, self.config.name_key.hash(name))
-                ];
+                let mut locks = self.name_locks(*dir, name);
                 locks.extend((attr.kind != Kind::Directory).then_some(LockKey::Inode(file)));
                 let open = open.filter(|_| attr.kind == Kind::File);
                 let opened = open.map(|rights| Opened {
@@ -84,6 +88,16 @@ impl Turn<'_, '_> {
                 (Ok(Answer::Done), smallvec![])
             }
         }
+    }
+
+    fn existing(&self, dir: FileId, name: &Name) -> Option<Found> {
+        let entry = Some(self.view().entry(dir, name)?);
+        let dir = Summary::from(&self.view().attr(dir)?).into();
+        Some(Found { dir, entry, node: None, siblings: Vec::new() })
+    }
+
+    fn name_locks(&self, dir: FileId, name: &Name) -> Locks {
+        smallvec![LockKey::Access(dir), LockKey::Name(dir, self.config.name_key.hash(name))]
     }
 
     pub(super) fn finish(

@@ -1,0 +1,120 @@
+//! The shapes of real programs' I/O, and what each costs the busiest shard.
+
+use futures_util::future::join_all;
+use shoal_client::{Client, OpenFlags, Paths};
+use shoal_proto::meta::{Answer, Query};
+use shoal_proto::{Caller, Errno, ShardId};
+
+use crate::cluster::Cluster;
+use crate::panics;
+use crate::user::User;
+
+const NODES: u64 = 40;
+const RANKS_A_NODE: u64 = 21;
+
+struct Job {
+    cluster: Cluster,
+    nodes: Vec<User>,
+}
+
+impl Job {
+    fn start(seed: u64, nodes: u64) -> Self {
+        let mut cluster = Cluster::boot(seed);
+        cluster.world.run_for(15_000);
+        let start = |node| {
+            let host = cluster.world.add_host(format!("node{node}"));
+            User::start(&mut cluster, host)
+        };
+        Self { nodes: (0..nodes).map(start).collect(), cluster }
+    }
+
+    /// Runs every rank from a barrier, and returns their results in order.
+    fn run<T: 'static>(
+        &mut self,
+        program: impl AsyncFn(Paths<'_>, u64) -> T + Copy + 'static,
+    ) -> Vec<T> {
+        let begin = |(user, node): (&User, u64)| {
+            user.begin(async move |client| {
+                let (root, ranks) = (Caller::root(), node * RANKS_A_NODE..);
+                let ranks = ranks.take(RANKS_A_NODE as usize);
+                join_all(ranks.map(|rank| program(client.paths(&root), rank))).await
+            })
+        };
+        let nodes = Vec::from_iter(self.nodes.iter().zip(0..).map(begin));
+        assert!(self.cluster.world.run_until(60_000, || nodes.iter().all(|it| !it.is_empty())));
+        nodes.into_iter().flat_map(|mut results| results.try_recv().unwrap()).collect()
+    }
+
+    fn prepare(&mut self, program: impl AsyncFnOnce(Paths<'_>) + 'static) {
+        let errand = async |client: &Client| program(client.paths(&Caller::root())).await;
+        self.nodes[0].run(&mut self.cluster, errand);
+    }
+
+    /// How many requests with these verbs each shard has had.
+    fn requests(&mut self, verbs: &'static [&str]) -> Vec<u64> {
+        self.nodes[0].run(&mut self.cluster, async move |client| {
+            let ask = async |shard| match client.query(shard, &Caller::root(), Query::Report).await
+            {
+                Ok(Answer::Report(it)) => verbs.iter().filter_map(|v| it.requests.get(*v)).sum(),
+                other => panic!("{other:?}"),
+            };
+            join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await
+        })
+    }
+
+    fn total(&mut self, verbs: &'static [&str]) -> u64 {
+        self.requests(verbs).iter().sum()
+    }
+}
+
+fn tell(nodes: u64, story: impl Fn(&mut Job)) {
+    for seed in 0..2 {
+        assert_eq!(panics::catch(|| story(&mut Job::start(seed, nodes))), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_asks_once_for_each_directory_that_all_its_ranks_make() {
+    tell(NODES, |job| {
+        let make_all = async |paths: Paths<'_>, _| {
+            let mut made = 0;
+            for path in ["/case", "/case/run", "/case/run/0001-01"] {
+                match paths.mkdir(path, 0o755).await {
+                    Ok(_) => made += 1,
+                    Err(errno) => assert_eq!(errno, Errno::Exists),
+                }
+            }
+            made
+        };
+        assert_eq!(job.run(make_all).iter().sum::<u64>(), 3);
+        // A second is needed if the first one's lock was withheld for a rival.
+        let requests = job.total(&["mkdir"]);
+        assert!(requests <= 3 * NODES * 3 / 2, "{requests}");
+        assert_eq!(job.run(make_all).iter().sum::<u64>(), 0);
+    });
+}
+
+#[test]
+fn a_directory_that_was_removed_is_made_again_by_one_of_those_who_had_it_cached() {
+    tell(NODES, |job| {
+        for _ in 0..3 {
+            let results = job.run(async |paths, _| paths.mkdir("/scratch", 0o755).await);
+            assert_eq!(results.iter().flatten().count(), 1);
+            job.prepare(async |paths| paths.rmdir("/scratch").await.unwrap());
+        }
+    });
+}
+
+/// As with one history file that all ranks write.
+#[test]
+fn ranks_that_all_open_one_new_file_send_two_creates_a_node_at_most() {
+    tell(NODES, |job| {
+        let files = job.run(async |paths, _| {
+            paths.open("/history.nc", OpenFlags::WRITE.create(0o644)).await.unwrap();
+            paths.resolve("/history.nc").await.unwrap()
+        });
+        assert!(files.iter().all(|file| *file == files[0]));
+        let requests = job.total(&["create"]);
+        assert!(requests <= 2 * NODES, "{requests}");
+    });
+}
