@@ -11,6 +11,9 @@ use crate::user::User;
 
 const NODES: u64 = 40;
 const RANKS_A_NODE: u64 = 21;
+/// Enough that those whose requests come before a split are a small part.
+const MANY_NODES: u64 = 500;
+const NEW_FILE: OpenFlags = OpenFlags::WRITE.create_new(0o644);
 
 struct Job {
     cluster: Cluster,
@@ -59,6 +62,20 @@ impl Job {
                 other => panic!("{other:?}"),
             };
             join_all((0..client.map().shards.len() as u16).map(ShardId).map(ask)).await
+        })
+    }
+
+    /// Beyond its even share, the busiest shard may have a few requests for each node.
+    #[track_caller]
+    fn assert_even(&mut self, verbs: &'static [&str], for_each_node: u64) {
+        let requests = self.requests(verbs);
+        let (least, most) = (requests.iter().min().unwrap(), requests.iter().max().unwrap());
+        assert!(most - least <= for_each_node * self.nodes.len() as u64, "{requests:?}");
+    }
+
+    fn is_split(&mut self, path: String) -> bool {
+        self.nodes[0].run(&mut self.cluster, async move |client| {
+            client.paths(&Caller::root()).stat(path).await.unwrap().stripes.is_split()
         })
     }
 
@@ -116,5 +133,70 @@ fn ranks_that_all_open_one_new_file_send_two_creates_a_node_at_most() {
         assert!(files.iter().all(|file| *file == files[0]));
         let requests = job.total(&["create"]);
         assert!(requests <= 2 * NODES, "{requests}");
+    });
+}
+
+async fn stat_and_create(paths: Paths<'_>, rank: u64) {
+    let path = format!("/run/restart.{rank}");
+    assert_eq!(paths.stat(&path).await, Err(Errno::NotFound));
+    paths.open(&path, NEW_FILE).await.unwrap();
+}
+
+#[test]
+fn ranks_that_look_for_their_files_first_do_not_all_ask_the_home() {
+    tell(MANY_NODES, |job| {
+        job.prepare(async |paths| _ = paths.mkdir("/run", 0o755).await.unwrap());
+        job.run(stat_and_create);
+        job.assert_even(&["lookup", "create"], 9);
+    });
+}
+
+#[test]
+fn nor_do_they_after_each_node_has_listed_the_directory_and_read_its_namelists() {
+    const NAMELISTS: [&str; 4] = ["/run/drv_in", "/run/atm_in", "/run/ocn_in", "/run/lnd_in"];
+    tell(MANY_NODES, |job| {
+        job.prepare(async |paths| {
+            paths.mkdir("/run", 0o755).await.unwrap();
+            for path in NAMELISTS {
+                paths.open(path, NEW_FILE).await.unwrap().close().await.unwrap();
+            }
+        });
+        job.run(async |paths, rank| {
+            if rank % RANKS_A_NODE == 0 {
+                paths.list("/run", false).await.unwrap();
+            }
+            for path in NAMELISTS {
+                paths.stat(path).await.unwrap();
+            }
+        });
+        job.run(stat_and_create);
+        job.assert_even(&["lookup", "create"], 9 + NAMELISTS.len() as u64);
+    });
+}
+
+#[test]
+fn a_crowd_that_wants_the_same_few_names_splits_nothing() {
+    tell(200, |job| {
+        job.prepare(async |paths| _ = paths.mkdir("/lib", 0o755).await.unwrap());
+        job.run(async |paths, _| {
+            for path in ["/lib/libmpi.so", "/lib/libnetcdf.so", "/lib/libhdf5.so"] {
+                assert_eq!(paths.stat(path).await, Err(Errno::NotFound));
+            }
+            let _ = paths.mkdir("/lib/__pycache__", 0o755).await;
+        });
+        assert!(!job.is_split("/lib".into()));
+    });
+}
+
+#[test]
+fn directories_that_a_few_nodes_fill_stay_whole() {
+    const RANKS_A_DIRECTORY: u64 = 10 * RANKS_A_NODE;
+    tell(NODES, |job| {
+        job.run(async |paths, rank| {
+            let dir = format!("/variable{}", rank / RANKS_A_DIRECTORY);
+            let _ = paths.mkdir(&dir, 0o755).await;
+            paths.open(format!("{dir}/chunk.{rank}"), NEW_FILE).await.unwrap();
+        });
+        assert!((0..4).all(|dir| !job.is_split(format!("/variable{dir}"))));
     });
 }

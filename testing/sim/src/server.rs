@@ -43,6 +43,7 @@ impl Strain {
         let shipped = Thresholds::SHIPPED;
         let thresholds = Thresholds {
             lock_room: [30, 1200, shipped.lock_room][rng.usize(..3)],
+            crowd: 4,
             split_additions: [2, 16, shipped.split_additions][rng.usize(..3)],
             split_names: [2, 5, 20][rng.usize(..3)],
             most_ops: [16, 48, shipped.most_ops][rng.usize(..3)],

@@ -336,6 +336,8 @@ pub struct Found {
 pub struct DirView {
     pub access: Access,
     pub stripes: Stripes,
+    /// It has not split, but so many clients use it that their first new names would make it.
+    pub is_crowded: bool,
 }
 
 /// An inode, with all that the [`Intent`] called for.

@@ -56,7 +56,7 @@ impl From<&Attr> for Summary {
 
 impl From<Summary> for DirView {
     fn from(dir: Summary) -> Self {
-        Self { access: dir.access, stripes: dir.stripes }
+        Self { access: dir.access, stripes: dir.stripes, is_crowded: false }
     }
 }
 

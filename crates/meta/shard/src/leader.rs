@@ -110,7 +110,7 @@ impl Leader {
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),
             listings: Listings::default(),
-            heat: Heat::default(),
+            heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
             readings: Readings::default(),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shoal_namespace::{Summary, Ticket, View};
+use shoal_namespace::{Ticket, View};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page};
 use shoal_proto::timeouts::PIN_LIFETIME;
@@ -148,7 +148,7 @@ impl Turn<'_, '_> {
             names.push(Listed { name, entry, attr });
         }
         let is_last = names.len() < PAGE_ITEMS;
-        Ok(Page { cut, dir: Summary::from(&then).into(), parent: then.parent, names, is_last })
+        Ok(Page { cut, dir: self.dir_view(&then), parent: then.parent, names, is_last })
     }
 
     /// Keeps the store as it is now. A late copy of a cut's prepare must not replace its pin.

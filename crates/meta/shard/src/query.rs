@@ -7,7 +7,9 @@ use shoal_locks::Purpose;
 use shoal_namespace::{Inode, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
-use shoal_proto::meta::{Answer, CutId, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal};
+use shoal_proto::meta::{
+    Answer, CutId, DirView, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal,
+};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time};
 use smallvec::SmallVec;
 
@@ -204,12 +206,19 @@ impl Turn<'_, '_> {
             return Err(Unanswered::Refused(Refusal::Moved(stripe.stripes)));
         }
         self.await_outcome(id, LockKey::Name(dir, hash), reader.horizon)?;
-        reader.locks.extend([LockKey::Access(dir), LockKey::Name(dir, hash)]);
         let entry = self.view().entry(dir, name);
+        if entry.is_none() && !stripe.stripes.is_split() {
+            self.watch_miss(id, dir, hash)?;
+        }
+        reader.locks.extend([LockKey::Access(dir), LockKey::Name(dir, hash)]);
         let is_subdir = entry.is_some_and(|entry| entry.kind == Kind::Directory);
         let siblings =
             if with_siblings && is_subdir { self.subdirs(reader, &stripe) } else { Vec::new() };
-        Ok(Found { dir: Summary::from(&stripe).into(), entry, node: None, siblings })
+        Ok(Found { dir: self.dir_view(&stripe), entry, node: None, siblings })
+    }
+
+    pub fn dir_view(&self, dir: &Attr) -> DirView {
+        DirView { is_crowded: self.leader.heat.is_crowded(dir.file), ..Summary::from(dir).into() }
     }
 
     /// They are of use only under their lock, which is withheld while any is in doubt.
@@ -238,6 +247,9 @@ impl Turn<'_, '_> {
             return Err(Errno::NotDirectory.into());
         }
         attr.access.check(attr.kind, &reader.caller, rights)?;
+        if !attr.stripes.is_split() {
+            self.leader.heat.note_visit(dir, reader.asker.session);
+        }
         Ok(attr)
     }
 

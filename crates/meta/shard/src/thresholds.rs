@@ -6,10 +6,12 @@
 pub struct Thresholds {
     /// How many cache locks it keeps track of.
     pub lock_room: usize,
-    /// A directory splits when several sessions add this many names within one window of time. A
-    /// checkpoint is then known within milliseconds, while a small directory stays whole however
-    /// many fill it.
-    pub split_additions: u32,
+    /// A directory that this many sessions use within one window of time is crowded.
+    pub crowd: usize,
+    /// A crowded directory splits when this many new names are wanted within one window, for every
+    /// 16 shards that the split would burden. A checkpoint is then known within milliseconds, while
+    /// a small directory stays whole however many fill it.
+    pub split_additions: usize,
     /// A directory with this many names splits, however slowly they came.
     pub split_names: u64,
     /// With this many operations under way, a leader turns clients away.
@@ -30,6 +32,7 @@ pub struct Thresholds {
 impl Thresholds {
     pub const SHIPPED: Self = Self {
         lock_room: shoal_locks::LOCK_ROOM,
+        crowd: 32,
         split_additions: 128,
         split_names: 1024,
         most_ops: 1 << 18,
@@ -38,6 +41,12 @@ impl Thresholds {
         bulk_window_bytes: 4 << 20,
         credit_window_bytes: 8 * shoal_proto::flow::CREDIT_QUANTUM,
     };
+
+    /// How many new names so many sessions must want within one window, for a split to pay.
+    pub(crate) fn new_names_to_split(&self, sessions: usize, shards: u16) -> usize {
+        let for_a_crowd = self.split_additions * usize::from(shards.div_ceil(16));
+        if sessions < self.crowd { self.split_names as usize } else { for_a_crowd }
+    }
 
     /// If a shard that is down delays a split, the directory may grow to this many names.
     pub(crate) const fn names_before_split(&self) -> u64 {

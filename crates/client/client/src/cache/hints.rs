@@ -43,6 +43,7 @@ impl Hints {
 
     /// "Not split" is learnt only from a request for one of the directory's own names. At a
     /// barrier every client finds the new directory in its parent before any has made it split.
+    /// Nor is it learnt in a crowd, whose listing or reading may be the prelude to a checkpoint.
     pub(super) fn handle_reply(
         &mut self,
         now: Time,
@@ -66,6 +67,10 @@ impl Hints {
                 | Answer::Page(Page { dir: view, .. }),
             ) => {
                 self.widen(dir, view.stripes);
+                if view.is_crowded {
+                    self.whole.remove(&dir);
+                    return;
+                }
             }
             Err(Refusal::Moved(stripes)) => self.widen(dir, *stripes),
             _ => {}

@@ -69,7 +69,7 @@ impl Cache {
         if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
             self.leases.get_mut(&shard)?.note_descent(now);
         }
-        let dir = DirView { access, stripes: self.hints.stripes(dir) };
+        let dir = DirView { access, stripes: self.hints.stripes(dir), is_crowded: false };
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 

@@ -32,7 +32,7 @@ fn found(stripes: Stripes) -> Result<Answer, Refusal> {
     let attr = Attr::new(entry, ACCESS, FileId::ROOT, Timestamp::default());
     Ok(Answer::Found(Found {
         siblings: Vec::new(),
-        dir: DirView { access: ACCESS, stripes },
+        dir: DirView { access: ACCESS, stripes, is_crowded: false },
         entry: Some(Entry { file: FILE, kind: Kind::File }),
         node: Some(Node::new(attr, bytes::Bytes::new())),
     }))

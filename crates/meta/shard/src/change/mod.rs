@@ -63,8 +63,6 @@ pub struct ChangeOp {
     attempts: u32,
     /// What it stands in line for.
     line: Option<Subject>,
-    /// It has been counted towards its directory's split.
-    is_counted: bool,
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
     claimed_at: u64,
@@ -135,7 +133,6 @@ impl Turn<'_, '_> {
             began: self.cx.now,
             attempts: 0,
             line: None,
-            is_counted: false,
             inquiry: None,
             claimed_at: 0,
         }
@@ -212,7 +209,7 @@ impl Turn<'_, '_> {
                 .inspect_err(|_| self.unclaim(&mut op.holdings))?;
         }
         let split = here.iter().find_map(|step| match step {
-            Step::Split { dir, .. } => Some(*dir),
+            Step::Split { dir, stripes, .. } => Some((*dir, *stripes)),
             _ => None,
         });
         self.revoke(id, &mut op.holdings, &footprint.spoils, None)

@@ -1,7 +1,7 @@
 //! The end of a change: who is told, and with what locks.
 
 use bytes::Bytes;
-use shoal_namespace::{Outcome, Summary, TxnId};
+use shoal_namespace::{Outcome, TxnId};
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Change, Found, Node, Opened, Refusal};
 use shoal_proto::{Errno, FileId, Kind, Name, Rights};
@@ -92,7 +92,7 @@ impl Turn<'_, '_> {
 
     fn existing(&self, dir: FileId, name: &Name) -> Option<Found> {
         let entry = Some(self.view().entry(dir, name)?);
-        let dir = Summary::from(&self.view().attr(dir)?).into();
+        let dir = self.dir_view(&self.view().attr(dir)?);
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 

@@ -9,7 +9,7 @@ use shoal_namespace::Step;
 use shoal_namespace::plan::MAX_NAMES_TO_SPLIT;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::Change;
-use shoal_proto::{FileId, Kind, SessionId, ShardId, mark};
+use shoal_proto::{FileId, Kind, NameHash, SessionId, ShardId, Stripes, mark};
 
 use super::{ChangeOp, Task};
 use crate::Config;
@@ -18,40 +18,58 @@ use crate::waits::{Event, OpId};
 
 /// How long a split waits for its recalls, before it leaves the rest to the new stripes.
 const RECALL_TIME: Duration = Duration::from_millis(50);
-/// New names wait this long for a split. Each one let in would tell its client that the directory
-/// has not split, and bring all that client's other creates here.
+/// Creates and misses wait this long for a split. Each one answered would bring all its client's
+/// other requests here.
 const HEAD_START: Duration = Duration::from_secs(5);
 
 impl Turn<'_, '_> {
     /// Splits the directory that this change adds a name to, if it is time.
     pub(super) fn watch_growth(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
         let Task::Request { asker, change, .. } = &op.task else { return Ok(()) };
-        let dir = match *change {
-            Change::Create { dir, .. } | Change::Link { dir, .. } => dir,
+        let (dir, name) = match change {
+            Change::Create { dir, name, .. } | Change::Link { dir, name, .. } => (*dir, name),
             Change::Rename { to_dir, .. } => {
-                self.split_if_large(to_dir);
+                self.split_if_large(*to_dir);
                 return Ok(());
             }
             _ => return Ok(()),
         };
         let Some(names) = self.names_if_splittable(dir) else { return Ok(()) };
-        let is_new = !std::mem::replace(&mut op.is_counted, true);
-        let thresholds = &self.config.thresholds;
-        let is_hot =
-            is_new && self.leader.heat.note(dir, asker.session, thresholds.split_additions);
-        if is_hot || names >= thresholds.split_names {
+        self.leader.heat.note_adder(dir, asker.session);
+        if names >= self.config.thresholds.split_names {
             self.start_split(dir);
         }
-        let now = self.cx.now;
-        let Some(&until) = self.leader.splitting.get(&dir) else { return Ok(()) };
-        if now < until {
-            self.leader.waits.wake_at(id, until);
-        } else if names < thresholds.names_before_split() {
-            mark!("a name was let in ahead of a delayed split");
-            return Ok(());
+        let mut progress = self.want_new_name(id, dir, self.config.name_key.hash(name));
+        if progress.is_ok() && self.leader.splitting.contains_key(&dir) {
+            if names < self.config.thresholds.names_before_split() {
+                mark!("a name was let in ahead of a delayed split");
+            } else {
+                progress = Err(self.block_on(id, Event::Split(dir)));
+            }
         }
-        self.unclaim(&mut op.holdings);
-        Err(self.block_on(id, Event::Split(dir)))
+        progress.inspect_err(|_| self.unclaim(&mut op.holdings))
+    }
+
+    /// Splits the directory in which a lookup has missed, if it is time.
+    pub fn watch_miss(&mut self, id: OpId, dir: FileId, name: NameHash) -> Result<(), Blocked> {
+        match self.names_if_splittable(dir) {
+            Some(_) => self.want_new_name(id, dir, name),
+            None => Ok(()),
+        }
+    }
+
+    /// Counts a name towards the directory's split, and gives a split its head start.
+    fn want_new_name(&mut self, id: OpId, dir: FileId, name: NameHash) -> Result<(), Blocked> {
+        if self.leader.heat.note_new_name(dir, name, self.config.shards) {
+            self.start_split(dir);
+        }
+        match self.leader.splitting.get(&dir) {
+            Some(&until) if self.cx.now < until => {
+                self.leader.waits.wake_at(id, until);
+                Err(self.block_on(id, Event::Split(dir)))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn split_if_large(&mut self, dir: FileId) {
@@ -92,8 +110,8 @@ impl Turn<'_, '_> {
         &mut self,
         id: OpId,
         op: &ChangeOp,
-        dir: FileId,
-        stripes: &mut BTreeMap<ShardId, Vec<Step>>,
+        (dir, stripes): (FileId, Stripes),
+        elsewhere: &mut BTreeMap<ShardId, Vec<Step>>,
     ) -> Result<(), Blocked> {
         // Every create conflicts with this one. It is likely back long before its lease is over.
         let attributes = Scope::One(LockKey::Inode(dir));
@@ -107,8 +125,12 @@ impl Turn<'_, '_> {
         let owed: BTreeSet<_> =
             scopes.into_iter().flat_map(|it| self.leader.cache_locks.owed_in(it)).collect();
         mark!("a split went ahead of a slow holder of locks");
-        for steps in stripes.values_mut() {
-            steps.push(Step::Inherit(owed.iter().copied().collect()));
+        for (shard, steps) in elsewhere {
+            let concerns = |(key, _): &(LockKey, _)| match *key {
+                LockKey::Name(_, name) => stripes.locate(dir, name) == *shard,
+                _ => true,
+            };
+            steps.push(Step::Inherit(owed.iter().copied().filter(concerns).collect()));
         }
         Ok(())
     }
