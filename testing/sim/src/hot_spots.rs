@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags, Paths};
-use shoal_proto::meta::{Answer, Query};
+use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::{Caller, Errno, ShardId};
 
 use crate::cluster::Cluster;
@@ -198,5 +198,31 @@ fn directories_that_a_few_nodes_fill_stay_whole() {
             paths.open(format!("{dir}/chunk.{rank}"), NEW_FILE).await.unwrap();
         });
         assert!((0..4).all(|dir| !job.is_split(format!("/variable{dir}"))));
+    });
+}
+
+/// As a wrapper script does that every rank runs: `rm -f`, `ln`, `: >log` and `chmod`.
+#[test]
+fn the_same_script_in_every_rank_costs_a_few_requests_a_node_for_each_line() {
+    tell(NODES, |job| {
+        job.prepare(async |paths| {
+            for path in ["/done", "/input", "/log"] {
+                paths.open(path, NEW_FILE).await.unwrap().close().await.unwrap();
+            }
+        });
+        let results = job.run(async |paths, _| {
+            let (removed, linked) =
+                (paths.unlink("/done").await, paths.link("/input", "/in").await);
+            assert!(matches!(removed, Ok(()) | Err(Errno::NotFound)));
+            assert!(matches!(linked, Ok(()) | Err(Errno::Exists)));
+            paths.set_attr("/log", SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+            let chmod = SetAttr { mode: Some(0o664), ..SetAttr::default() };
+            assert_eq!(paths.set_attr("/log", chmod).await.unwrap().access.mode, 0o664);
+            [removed, linked].map(|result| result.is_ok())
+        });
+        assert_eq!([0, 1].map(|line| results.iter().filter(|it| it[line]).count()), [1, 1]);
+        // Each line lets a node's ranks drift one request further apart.
+        let requests = job.total(&["unlink", "link", "setattr"]);
+        assert!(requests <= 4 * 3 * NODES, "{requests}");
     });
 }

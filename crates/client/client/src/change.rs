@@ -6,7 +6,6 @@ use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
 use crate::Client;
 use crate::file::Permit;
-use crate::flight::{Pilot, Seat};
 use crate::request::unpack;
 
 impl Client {
@@ -21,7 +20,6 @@ impl Client {
         Ok(self.create(caller, dir, name, node, None).await?.attr)
     }
 
-    /// However many of our callers create one name at once, at most two requests are sent.
     pub(crate) async fn create(
         &self,
         caller: &Caller,
@@ -30,46 +28,13 @@ impl Client {
         node: NewNode,
         open: Option<Rights>,
     ) -> Result<Node, Errno> {
-        let pilot = self.await_rival_creates(caller, dir, name).await?;
-        let create = |name| Change::Create { dir, name, node: node.clone(), open };
-        let created = self.change_name(caller, dir, name, create).await.and_then(|it| match it {
+        match self
+            .change_name(caller, &Change::Create { dir, name: name.clone(), node, open })
+            .await?
+        {
             Answer::Found(Found { node: Some(node), .. }) => Ok(node),
             Answer::Exists(_) => Err(Errno::Exists),
             _ => Err(Errno::Io),
-        });
-        if let (Some(pilot), Ok(_) | Err(Errno::Exists)) = (pilot, &created) {
-            pilot.land(&());
-        }
-        created
-    }
-
-    /// `EEXIST` if the cache, or the create of another of this user's callers, shows that the name
-    /// is taken. Otherwise the caller must send its own, and land the pilot if the name then exists.
-    ///
-    /// A create that was under way when we began may have met a name that has since been removed.
-    /// So it counts only by the lock that it brings.
-    async fn await_rival_creates(
-        &self,
-        caller: &Caller,
-        dir: FileId,
-        name: &Name,
-    ) -> Result<Option<Pilot<'_, (Caller, FileId, Name), ()>>, Errno> {
-        let (key, mut has_waited) = ((caller.clone(), dir, name.clone()), false);
-        loop {
-            if let Some(found) = self.peek(|cache, now| cache.lookup(now, dir, name))
-                && found.entry.is_some()
-            {
-                found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE)?;
-                return Err(Errno::Exists);
-            }
-            match self.0.creates.board(&key) {
-                Seat::Pilot(pilot) => return Ok(Some(pilot)),
-                Seat::Passenger { answer, .. } => match answer.await {
-                    Ok(()) if has_waited => return Err(Errno::Exists),
-                    Ok(()) => has_waited = true,
-                    Err(_) => return Ok(None),
-                },
-            }
         }
     }
 
@@ -81,11 +46,11 @@ impl Client {
         dir: FileId,
         name: &Name,
     ) -> Result<(), Errno> {
-        self.change_name(caller, dir, name, |name| Change::Link { dir, name, file }).await.map(drop)
+        self.change_name(caller, &Change::Link { dir, name: name.clone(), file }).await.map(drop)
     }
 
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
-        self.change_name(caller, dir, name, |name| Change::Unlink { dir, name }).await.map(drop)
+        self.change_name(caller, &Change::Unlink { dir, name: name.clone() }).await.map(drop)
     }
 
     /// `ESTALE` if `name` stands for another directory than `only`.
@@ -96,8 +61,9 @@ impl Client {
         name: &Name,
         only: Option<FileId>,
     ) -> Result<(), Errno> {
-        let remove = |name| Change::RemoveDir { dir, name, only };
-        self.change_name(caller, dir, name, remove).await.map(drop)
+        self.change_name(caller, &Change::RemoveDir { dir, name: name.clone(), only })
+            .await
+            .map(drop)
     }
 
     pub async fn rename(
@@ -109,11 +75,12 @@ impl Client {
         to_name: &Name,
         mode: RenameMode,
     ) -> Result<(), Errno> {
-        let rename = |name| {
+        let rename = || {
             let to_stripes = self.peek(|cache, _| cache.hints.stripes(to_dir));
-            Change::Rename { dir, name, to_dir, to_name: to_name.clone(), to_stripes, mode }
+            let (name, to_name) = (name.clone(), to_name.clone());
+            Change::Rename { dir, name, to_dir, to_name, to_stripes, mode }
         };
-        self.change_name(caller, dir, name, rename).await.map(drop)
+        self.at_stripe(dir, name, |shard| self.try_change(shard, caller, rename())).await.map(drop)
     }
 
     /// Returns the attributes afterwards.
@@ -139,7 +106,8 @@ impl Client {
             open.commit_last(&tenure).await?;
         }
         let change = Change::SetAttr { file, set, capability };
-        let (attr, compaction) = match self.change(file.shard(), caller, change).await? {
+        let send = || self.change(file.shard(), caller, change.clone());
+        let (attr, compaction) = match self.share_change(caller, &change, send).await? {
             Answer::Truncated { attr, scattered, capability } => {
                 (attr, Some((scattered, capability)))
             }
@@ -177,14 +145,9 @@ impl Client {
         self.change(dir.shard(), caller, Change::Split { dir, stripes }).await.map(drop)
     }
 
-    async fn change_name(
-        &self,
-        caller: &Caller,
-        dir: FileId,
-        name: &Name,
-        change: impl Fn(Name) -> Change,
-    ) -> Result<Answer, Errno> {
-        self.at_stripe(dir, name, |shard| self.try_change(shard, caller, change(name.clone())))
-            .await
+    async fn change_name(&self, caller: &Caller, change: &Change) -> Result<Answer, Errno> {
+        let (dir, name) = change.name().expect("it changes a name");
+        let send = || self.at_stripe(dir, name, |at| self.try_change(at, caller, change.clone()));
+        self.share_change(caller, change, send).await
     }
 }

@@ -50,10 +50,12 @@ impl<K: Hash + Eq + Clone, V: Clone> Flights<K, V> {
     /// An answer to a request that had already left may be older than a change that was
     /// acknowledged before we began. So a late caller waits for it only in the hope that it brings
     /// a lock, which `cached` then finds. Failing that it takes the next flight, and never a third.
+    /// A flight leaves when its pilot's `boarding` is over.
     pub async fn share(
         &self,
         key: K,
         cached: impl Fn() -> Option<V>,
+        boarding: impl Future<Output = ()>,
         ask: impl Future<Output = V>,
     ) -> V {
         let mut has_waited = false;
@@ -69,8 +71,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Flights<K, V> {
                 return answer;
             }
         };
-        // Callers that were woken along with us, as at a barrier, get to board.
-        tokio::task::yield_now().await;
+        boarding.await;
         self.0.lock().get_mut(&key).expect("only its pilot ends a flight").has_departed = true;
         let answer = ask.await;
         pilot.land(&answer);
@@ -125,7 +126,7 @@ mod tests {
             sleep(Duration::from_millis(100)).await;
             number
         };
-        flights.share((), || None, request).await
+        flights.share((), || None, tokio::task::yield_now(), request).await
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,6 +16,7 @@ mod inspect;
 mod listing;
 mod lookup;
 mod path;
+mod repeats;
 mod request;
 mod silent;
 mod tenure;
@@ -28,7 +29,7 @@ use shoal_config::ClientConfig;
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
-use shoal_proto::{Caller, Errno, FileId, Name, Time};
+use shoal_proto::{Caller, Errno, FileId, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
 use shoal_session::Session;
@@ -82,8 +83,8 @@ struct Shared {
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: Flights<(Caller, Question), Result<Answer, Errno>>,
-    /// The creates that are under way. One lands if its name then exists, and is dropped otherwise.
-    creates: Flights<(Caller, FileId, Name), ()>,
+    /// By their encoding, with what a repeat of each would come to.
+    changes: Flights<(Caller, Vec<u8>), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
     probes: Flights<FileId, ()>,
     silent: SilentWriters,
@@ -114,7 +115,7 @@ impl Client {
             reports: Reports::default(),
             space: Mutex::default(),
             questions: Flights::default(),
-            creates: Flights::default(),
+            changes: Flights::default(),
             probes: Flights::default(),
             silent: SilentWriters::default(),
         })))

@@ -249,7 +249,8 @@ impl Client {
         let key = (caller.clone(), question.clone());
         let (Question::Name(.., intent) | Question::Inode(.., intent)) = question;
         let ask = self.ask_past_silent(intent, |silent| self.ask(caller, &question, silent));
-        self.0.questions.share(key, cached, ask).await
+        // Callers that were woken along with us, as at a barrier, get to board.
+        self.0.questions.share(key, cached, tokio::task::yield_now(), ask).await
     }
 
     async fn ask(
