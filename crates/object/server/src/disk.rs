@@ -53,6 +53,11 @@ pub trait File: Send + Sync {
     /// Writes the pieces one after another, as whole pages. Until [`File::sync`], any may be lost.
     fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()>;
 
+    /// The same, but past the page cache if the file system allows.
+    fn write_direct(&mut self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+        self.write(offset, pieces)
+    }
+
     fn sync(&self) -> io::Result<()>;
 
     /// Gives whole pages back to the disk, even if it is full. They then read as zeros.

@@ -29,8 +29,8 @@ use shoal_proto::object::{Cursor, Part, Refusal};
 use table::Table;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
-use writer::Put;
 pub use writer::Writer;
+use writer::{BATCHES_AT_ONCE, Put};
 
 use crate::disk::{Disk, on_disk};
 
@@ -43,7 +43,7 @@ const FORMATION_PREFIX: &str = "formation-";
 const QUEUE_BYTES: usize = 640 << 20;
 const READS_AT_ONCE: usize = 4;
 /// Enough threads for every batch and read in flight, and some for the index, deletes and the probe.
-pub const DISK_THREADS: usize = 1 + READS_AT_ONCE + 4;
+pub const DISK_THREADS: usize = BATCHES_AT_ONCE + READS_AT_ONCE + 4;
 /// How often the index's file is brought up to date. A start reads the segments written since.
 const INDEX_PERIOD: Duration = Duration::from_secs(1);
 

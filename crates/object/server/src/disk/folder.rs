@@ -1,19 +1,26 @@
 //! A folder of a local file system that can punch holes, such as ext4 or XFS.
 
+use std::cell::RefCell;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
 use shoal_datadir::DataDir;
 use shoal_proto::manager::Space;
 
-use super::{Disk, File};
+use super::{Disk, File, PAGE_BYTES};
+
+thread_local! {
+    /// Where a direct write is put together. It is kept, since fresh memory costs a fault a page.
+    static STAGING: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// The disk of a real server.
 pub struct Folder(pub DataDir);
@@ -87,6 +94,21 @@ impl File for fs::File {
         Ok(())
     }
 
+    fn write_direct(&mut self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+        match rustix::fs::fcntl_setfl(&self, OFlags::DIRECT) {
+            Err(Errno::INVAL) => return self.write(offset, pieces),
+            set => set?,
+        }
+        let written =
+            STAGING.with_borrow_mut(|staging| self.write_all_at(aligned(staging, pieces), offset));
+        rustix::fs::fcntl_setfl(&self, OFlags::empty())?;
+        match written {
+            // The device's sectors are larger than a page.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.write(offset, pieces),
+            written => written,
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
@@ -102,4 +124,14 @@ impl File for fs::File {
             found => Ok(Some(found?)),
         }
     }
+}
+
+/// Copies the pieces to a part of `buffer` that starts on a page.
+fn aligned<'a>(buffer: &'a mut Vec<u8>, pieces: &[Bytes]) -> &'a [u8] {
+    buffer.clear();
+    buffer.reserve(pieces.iter().map(Bytes::len).sum::<usize>() + PAGE_BYTES as usize);
+    let start = buffer.as_ptr().align_offset(PAGE_BYTES as usize);
+    buffer.resize(start, 0);
+    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
+    &buffer[start..]
 }

@@ -94,11 +94,11 @@ impl Probe {
 /// Only the first probe may make the file. If it is gone later, so are the fragments beside it: the
 /// directory has been emptied, or its disk unmounted.
 fn write_and_read(disk: &dyn Disk, page: Bytes, is_first: bool) -> io::Result<()> {
-    let file = match disk.open(NAME) {
+    let mut file = match disk.open(NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound && is_first => disk.create(NAME)?,
         opened => opened?,
     };
-    file.write(0, std::slice::from_ref(&page))?;
+    file.write_direct(0, std::slice::from_ref(&page))?;
     file.sync()?;
     let is_same = file.read(0..PAGE_BYTES)? == page;
     is_same.then_some(()).ok_or(io::Error::other("it gave back other bytes than were written"))

@@ -1,9 +1,14 @@
-//! Appends puts to the newest segment: all that have queued up meanwhile share the next sync.
+//! Appends puts to segments, in batches that share a sync, several batches at a time.
+//!
+//! Each batch in flight has a segment to itself. So only the last batch of a segment can be torn,
+//! which is all that a start has to check, and no write waits for another's lock on its file.
 
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use shoal_proto::data::Fragment;
 use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -12,6 +17,11 @@ use super::index::{Entry, Freed, Index, Stored};
 use super::segment::{self, BATCH_BYTES, Record, SEGMENT_BYTES, SegmentId};
 use super::{Store, is_full};
 use crate::disk::{Disk, on_disk};
+
+/// While one batch is copied and another synced, the rest keep the disk's queue full.
+pub const BATCHES_AT_ONCE: usize = 8;
+/// Less than this is not worth a sync of its own, and waits for the batches in flight.
+const LEAST_CONCURRENT_BYTES: u64 = 1 << 20;
 
 pub(super) struct Put {
     pub part: Part,
@@ -41,6 +51,14 @@ impl Batch {
 
     fn has_room(&self) -> bool {
         self.bytes < BATCH_BYTES
+    }
+
+    fn may_start(&self, in_flight: usize) -> bool {
+        match in_flight {
+            0 => !self.puts.is_empty(),
+            1..BATCHES_AT_ONCE => self.bytes >= LEAST_CONCURRENT_BYTES,
+            _ => false,
+        }
     }
 }
 
@@ -89,16 +107,23 @@ struct Appender<'a> {
 
 impl Appender<'_> {
     async fn run(&self, mut puts: mpsc::UnboundedReceiver<Put>, random: impl Fn() -> u64) {
-        let mut head = None;
-        while let Some(first) = puts.recv().await {
-            let mut batch = Batch::default();
-            batch.push(first);
+        let (mut batch, mut in_flight) = (Batch::default(), FuturesUnordered::new());
+        let mut idle_heads = Vec::new();
+        loop {
             while batch.has_room()
                 && let Ok(put) = puts.try_recv()
             {
                 batch.push(put);
             }
-            head = self.store(batch, head, random()).await;
+            if batch.may_start(in_flight.len()) {
+                in_flight.push(self.store(std::mem::take(&mut batch), idle_heads.pop(), random()));
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(head) = in_flight.next() => idle_heads.extend(head),
+                Some(put) = puts.recv(), if batch.has_room() => batch.push(put),
+            }
         }
     }
 
@@ -188,8 +213,8 @@ impl Appender<'_> {
             head.records.push(record);
         }
         let written = on_disk(&self.store.disk, move |disk| {
-            let file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
-            file.write(start, &pieces).map(|()| file)
+            let mut file = if start == 0 { disk.create(&id.to_string())? } else { id.open(disk)? };
+            file.write_direct(start, &pieces).map(|()| file)
         });
         let file = written.await?;
         on_disk(&self.store.disk, move |_| file.sync()).await?;
