@@ -8,6 +8,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -29,6 +30,9 @@ pub(crate) const ALIVE: u32 = 0;
 pub(crate) const PING: u32 = u32::MAX;
 /// A frame longer than this is *large*: it is read straight into a buffer of its own.
 const SCRATCH_BYTES: usize = 64 << 10;
+/// A large frame, and so its payload, ends on a multiple of this in memory. Its receiver can then
+/// write it with direct I/O from where it lies.
+const PAGE_BYTES: usize = 4096;
 
 thread_local! {
     /// Shared by all the connections of a thread, so that an idle one holds no buffer.
@@ -131,7 +135,8 @@ pub(crate) struct Inbox {
 enum State {
     Small,
     AwaitingMemory(usize, BoxFuture<'static, Result<OwnedSemaphorePermit, AcquireError>>),
-    Large(usize, Option<OwnedSemaphorePermit>),
+    /// Where the frame is to lie in `partial`.
+    Large(Range<usize>, Option<OwnedSemaphorePermit>),
 }
 
 impl Inbox {
@@ -155,21 +160,21 @@ impl Inbox {
     ) -> Poll<Result<Option<Frames>, Closed>> {
         if let State::AwaitingMemory(end, permit) = &mut self.state {
             let permit = ready!(permit.as_mut().poll(cx)).ok();
-            self.state = State::Large(*end, permit);
+            self.state = State::Large(make_room(&mut self.partial, *end), permit);
         }
-        if let State::Large(end, permit) = &mut self.state {
-            let missing = *end - self.partial.len();
-            self.partial.reserve_exact(missing);
+        if let State::Large(place, permit) = &mut self.state {
+            let missing = place.end - self.partial.len();
             let mut rest = (&mut self.partial).limit(missing);
             let read = ready!(pin!((&mut stream).read_buf(&mut rest)).poll(cx))?;
             check_open(read)?;
             if read < missing {
                 return Poll::Ready(Ok(None));
             }
-            let (header, body) = self.partial.split_first_chunk().expect("its header came first");
-            Header::decode(header)?.verify(body)?;
-            let (bytes, permit) = (std::mem::take(&mut self.partial).into(), permit.take());
+            let bytes = Bytes::from(std::mem::take(&mut self.partial)).slice(place.clone());
+            let permit = permit.take();
             self.state = State::Small;
+            let (header, body) = bytes.split_first_chunk().expect("its header came first");
+            Header::decode(header)?.verify(body)?;
             return Poll::Ready(Ok(Some(Frames { bytes, has_ping: false, permit })));
         }
         SCRATCH.with_borrow_mut(|scratch| {
@@ -183,7 +188,7 @@ impl Inbox {
     /// Takes in bytes, and gives the frames that they complete.
     fn cut(&mut self, read: &[u8]) -> Result<Option<Frames>, Closed> {
         self.partial.extend_from_slice(read);
-        let (mut whole, mut has_ping) = (0, false);
+        let (mut whole, mut has_ping, mut large) = (0, false, None);
         while let Some((header, rest)) = self.partial[whole..].split_first_chunk() {
             let header = Header::decode(header)?;
             has_ping |= header.length == PING;
@@ -193,20 +198,21 @@ impl Inbox {
             }
             let end = HEADER_BYTES + length;
             let Some(body) = rest.get(..length) else {
-                if length > SCRATCH_BYTES {
-                    self.expect_large(end);
-                }
+                large = (length > SCRATCH_BYTES).then_some(end);
                 break;
             };
             header.verify(body)?;
             whole += end;
         }
-        if whole == 0 {
-            return Ok(None);
+        let frames = (whole > 0).then(|| {
+            let rest = self.partial.split_off(whole);
+            let bytes = std::mem::replace(&mut self.partial, rest).into();
+            Frames { bytes, has_ping, permit: None }
+        });
+        if let Some(end) = large {
+            self.expect_large(end);
         }
-        let rest = self.partial.split_off(whole);
-        let bytes = std::mem::replace(&mut self.partial, rest).into();
-        Ok(Some(Frames { bytes, has_ping, permit: None }))
+        Ok(frames)
     }
 
     fn expect_large(&mut self, end: usize) {
@@ -214,9 +220,19 @@ impl Inbox {
             Some(memory) => {
                 State::AwaitingMemory(end, Box::pin(memory.acquire_many_owned(end as u32)))
             }
-            None => State::Large(end, None),
+            None => State::Large(make_room(&mut self.partial, end), None),
         };
     }
+}
+
+/// Moves the beginning of a large frame to a buffer that holds all its `len` bytes, and says where.
+fn make_room(partial: &mut Vec<u8>, len: usize) -> Range<usize> {
+    let mut buffer = Vec::<u8>::with_capacity(len + PAGE_BYTES);
+    let start = buffer.as_ptr().wrapping_add(len).align_offset(PAGE_BYTES);
+    buffer.resize(start, 0);
+    buffer.extend_from_slice(partial);
+    *partial = buffer;
+    start..start + len
 }
 
 fn check_open(read: usize) -> io::Result<()> {

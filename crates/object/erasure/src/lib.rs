@@ -16,7 +16,7 @@ use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
 pub use servers::{Failure, Server, Servers};
 use shoal_proto::data::{BLOCK_BYTES, Fragment, Object};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 /// Bytes that are not what the writer wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -114,10 +114,10 @@ fn seal(object: &Object, index: u8, first_block: u32, bytes: Bytes) -> Fragment 
 /// block, fragment or object fail it too.
 fn sums(object: &Object, index: u8, first_block: u32, bytes: &[u8]) -> impl Iterator<Item = u64> {
     let address = [object.id.file.0, object.id.session.0, object.id.serial, index.into()];
-    let seed = xxh3_64_with_seed(address.map(u64::to_le_bytes).as_flattened(), 0);
+    let seed = XxHash3_64::oneshot(address.map(u64::to_le_bytes).as_flattened());
     (u64::from(first_block)..)
         .zip(bytes.chunks(BLOCK_BYTES as usize))
-        .map(move |(block, bytes)| xxh3_64_with_seed(bytes, seed.wrapping_add(block)))
+        .map(move |(block, bytes)| XxHash3_64::oneshot_with_seed(seed.wrapping_add(block), bytes))
 }
 
 #[cfg(test)]
@@ -130,7 +130,7 @@ mod tests {
     fn sample(len: u32, needed: u8, fragments: u8) -> (Object, Bytes) {
         let id = ObjectId { file: FileId(7), session: SessionId(3), serial: 1 };
         let placement = Placement { group: GroupId(0), positions: (1 << fragments) - 1, needed };
-        let bytes = (0..len).map(|at| xxh3_64_with_seed(&at.to_le_bytes(), 0) as u8).collect();
+        let bytes = (0..len).map(|at| XxHash3_64::oneshot(&at.to_le_bytes()) as u8).collect();
         (Object { id, len, placement }, bytes)
     }
 

@@ -18,6 +18,8 @@ async fn payloads_of_every_size_arrive_whole_with_and_without_tls() {
             calls.spawn(async move {
                 let ((), echoed) = remote.call(&Duration::ZERO, sent.clone()).await.unwrap();
                 assert!(echoed == sent, "{size} bytes were changed");
+                let ends_on_a_page = echoed.as_ptr_range().end.addr().is_multiple_of(4096);
+                assert!(ends_on_a_page || size < 1 << 20, "direct I/O would have to copy it");
             });
         }
         calls.join_all().await;

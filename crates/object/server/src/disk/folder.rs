@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -18,7 +17,7 @@ use shoal_proto::manager::Space;
 use super::{Disk, File, PAGE_BYTES};
 
 thread_local! {
-    /// Where a direct write is put together. It is kept, since fresh memory costs a fault a page.
+    /// For the unaligned parts of a direct write. It is kept, since fresh memory costs a fault a page.
     static STAGING: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -83,15 +82,8 @@ impl File for fs::File {
         Ok(bytes.into())
     }
 
-    fn write(&self, mut offset: u64, pieces: &[Bytes]) -> io::Result<()> {
-        let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
-        let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            let written = rustix::io::pwritev(self, rest, offset)?;
-            IoSlice::advance_slices(&mut rest, written);
-            offset += written as u64;
-        }
-        Ok(())
+    fn write(&self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
+        write_all(self, offset, pieces.iter().map(|piece| IoSlice::new(piece)).collect())
     }
 
     fn write_direct(&mut self, offset: u64, pieces: &[Bytes]) -> io::Result<()> {
@@ -100,7 +92,7 @@ impl File for fs::File {
             set => set?,
         }
         let written =
-            STAGING.with_borrow_mut(|staging| self.write_all_at(aligned(staging, pieces), offset));
+            STAGING.with_borrow_mut(|staging| write_all(self, offset, aligned(staging, pieces)));
         rustix::fs::fcntl_setfl(&self, OFlags::empty())?;
         match written {
             // The device's sectors are larger than a page.
@@ -126,12 +118,59 @@ impl File for fs::File {
     }
 }
 
-/// Copies the pieces to a part of `buffer` that starts on a page.
-fn aligned<'a>(buffer: &'a mut Vec<u8>, pieces: &[Bytes]) -> &'a [u8] {
-    buffer.clear();
-    buffer.reserve(pieces.iter().map(Bytes::len).sum::<usize>() + PAGE_BYTES as usize);
-    let start = buffer.as_ptr().align_offset(PAGE_BYTES as usize);
-    buffer.resize(start, 0);
-    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
-    &buffer[start..]
+fn write_all(file: &fs::File, mut offset: u64, mut slices: Vec<IoSlice<'_>>) -> io::Result<()> {
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        let written = rustix::io::pwritev(file, rest, offset)?;
+        IoSlice::advance_slices(&mut rest, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
+/// The same bytes, in slices of whole pages of memory. Those that do not lie so are copied.
+fn aligned<'a>(staging: &'a mut Vec<u8>, pieces: &'a [Bytes]) -> Vec<IoSlice<'a>> {
+    const PAGE: usize = PAGE_BYTES as usize;
+    staging.clear();
+    staging.reserve(pieces.iter().map(Bytes::len).sum::<usize>() + PAGE);
+    let mut start = staging.as_ptr().align_offset(PAGE);
+    staging.resize(start, 0);
+
+    // Each is a run of `staging`, and the pages that follow it from where they lie.
+    let mut runs = Vec::new();
+    for piece in pieces {
+        let to_page = staging.as_ptr_range().end.align_offset(PAGE);
+        let (head, rest) = piece.split_at(to_page.min(piece.len()));
+        let is_aligned = rest.as_ptr().align_offset(PAGE) == 0;
+        let (pages, tail) = rest.split_at(if is_aligned { rest.len() / PAGE * PAGE } else { 0 });
+        staging.extend_from_slice(head);
+        if !pages.is_empty() {
+            runs.push((start..staging.len(), pages));
+            start = staging.len();
+        }
+        staging.extend_from_slice(tail);
+    }
+    runs.push((start..staging.len(), &[]));
+    let slices = runs.into_iter().flat_map(|(copied, pages)| [&staging[copied], pages]);
+    slices.filter(|slice| !slice.is_empty()).map(IoSlice::new).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_direct_write_copies_only_what_does_not_lie_on_pages() {
+        let memory: Bytes = (0..10 * 4096).map(|at| (at % 251) as u8).collect();
+        let page = 4096 + memory.as_ptr().align_offset(4096);
+        for (skew, copied_pages) in [(0, 2), (1, 5)] {
+            let payload = memory.slice(page - 96 + skew..page + 3 * 4096 + skew);
+            let pieces = [vec![1; 4000].into(), payload, vec![2; 4096].into()];
+            let mut staging = Vec::new();
+            let slices = aligned(&mut staging, &pieces);
+            assert!(slices.iter().all(|it| it.as_ptr().addr() % 4096 == 0 && it.len() % 4096 == 0));
+            assert!(slices.iter().flat_map(|it| it.to_vec()).eq(pieces.concat()));
+            assert_eq!(staging.len() / 4096, copied_pages);
+        }
+    }
 }

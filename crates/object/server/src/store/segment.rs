@@ -1,12 +1,13 @@
 //! The format on disk: segment files, each a run of records and then a table of contents.
 //!
 //! ```text
-//! record:  label | a checksum for each block | the fragment | zeros to the end of the page
+//! record:  label | a checksum for each block | zeros | the fragment, up to the end of a page
 //! segment: record ... record | every record's part and offset | label
 //! ```
 //!
 //! A fragment is written once, where it stays. Records start on pages, so deleting one is punching
-//! a hole, and nothing is ever compacted. The contents are written when all records are synced;
+//! a hole, and nothing is ever compacted. A fragment ends on a page as it does in the memory that it
+//! was received into, so direct I/O need not copy it. The contents are written when all records are synced;
 //! they only spare a restart from reading every label.
 
 use std::fmt;
@@ -105,14 +106,15 @@ impl Record {
         let mut head = segment.write_label(self.offset, &Label::Record(self.part));
         fragment.sums.iter().for_each(|&sum| head.put_u64_le(sum));
         let padding = Self::bytes(&self.part) as usize - head.len() - fragment.bytes.len();
-        pieces.extend([head.into(), fragment.bytes, Bytes::from_static(&ZEROS[..padding])]);
+        pieces.extend([head.into(), Bytes::from_static(&ZEROS[..padding]), fragment.bytes]);
     }
 
     /// Reads some blocks, and fails unless they match their checksums.
     pub fn read(&self, file: &dyn File, blocks: &Range<u32>) -> io::Result<Fragment> {
         let Part { object, index } = self.part;
         let sum_at = |block: u32| self.offset + LABEL_BYTES + SUM_BYTES * u64::from(block);
-        let byte_at = |byte: usize| sum_at(object.blocks()) + byte as u64;
+        let byte_at =
+            |byte: usize| self.span().end - u64::from(object.fragment_bytes()) + byte as u64;
         let wanted = object.block_bytes(blocks);
         let (mut sums, bytes) = if blocks.start == 0 {
             let mut sums = file.read(sum_at(0)..byte_at(wanted.end))?;

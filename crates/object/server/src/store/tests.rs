@@ -108,6 +108,54 @@ async fn power_lost_at_any_moment_keeps_what_was_acknowledged_and_claims_nothing
 }
 
 #[tokio::test(start_paused = true)]
+async fn batches_are_in_flight_together_and_power_lost_among_them_tears_no_fragment() {
+    let fragments: Vec<_> = (0..48).map(|serial| sample(serial, MIB)).collect();
+    let (mut most_at_once, mut unacknowledged_survivors) = (0, 0);
+    for (moment, odds) in (1..8).flat_map(|moment| [(moment, 1), (moment, 1000)]) {
+        let (disk, acknowledged) = (MemoryDisk::new(1 << 30), Mutex::new(Vec::new()));
+        run(&disk, async |store| {
+            let puts = fragments.iter().map(async |(part, fragment)| {
+                store.put(*part, fragment.clone()).await.unwrap();
+                acknowledged.lock().push(*part);
+            });
+            _ = timeout(Duration::from_millis(moment), join_all(puts)).await;
+        })
+        .await;
+        let acknowledged = acknowledged.into_inner();
+        most_at_once =
+            most_at_once.max(disk.used_bytes() as usize / (1 << 20) - acknowledged.len());
+        let mut rng = fastrand::Rng::with_seed(moment);
+        disk.lose_power(|| rng.u32(..odds) != 0);
+        run(&disk, async |store| {
+            for (part, fragment) in &fragments {
+                match store.get(*part, 0..part.object.blocks()).await {
+                    Ok(read) if read == *fragment => {
+                        unacknowledged_survivors += u32::from(!acknowledged.contains(part));
+                    }
+                    read => assert!(read == Err(Refusal::Missing) && !acknowledged.contains(part)),
+                }
+            }
+        })
+        .await;
+    }
+    assert_eq!(most_at_once, 4 * BATCHES_AT_ONCE);
+    assert!(unacknowledged_survivors > 0, "power was never lost between a write and its sync");
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_shapes_in_flight_under_one_id_only_one_is_stored() {
+    let disk = MemoryDisk::new(1 << 30);
+    run(&disk, async |store| {
+        let puts = join_all([4 * MIB, 4 * MIB, 3 * MIB].map(|len| put(store, 0, len))).await;
+        assert_eq!(puts, [Ok(()), Ok(()), Err(Refusal::Invalid)]);
+        check(store, 0, 4 * MIB).await.unwrap();
+        sleep(INDEX_PERIOD).await;
+        assert_eq!(disk.used_bytes(), u64::from(4 * MIB + 4096));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repeated_put_is_safe_although_the_first_was_killed_before_its_sync() {
     for moment in 0..4 {
         let disk = MemoryDisk::new(1 << 30);
