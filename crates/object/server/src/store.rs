@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Catalog;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use index::{Entry, Freed, Index, Stored};
 pub use index::{Keys, Page};
 use parking_lot::MutexGuard;
@@ -82,21 +83,26 @@ impl Store {
         };
         // With no table every segment is read, and their entries may not all fit in memory.
         let is_rebuilding = store.index().table().is_none();
-        for &segment in segments.iter() {
-            if !store.index().is_closed(segment) {
-                store.recover(segment).await?;
-            }
+        let unlisted = segments.iter().copied().filter(|&id| !store.index().is_closed(id));
+        let read = |id| {
+            on_disk(&store.disk, move |disk| {
+                segment::recover(disk, id).map(|records| (id, records))
+            })
+        };
+        let mut unlisted = stream::iter(unlisted).map(read).buffered(BATCHES_AT_ONCE);
+        while let Some((segment, records)) = unlisted.try_next().await? {
+            store.recover(segment, records).await?;
             if is_rebuilding {
                 store.compact_if_due().await;
             }
         }
+        drop(unlisted);
         let last_number = segments.last().map_or(0, |id| id.number);
         Ok((store, Writer { puts: queued, last_number, leftovers }))
     }
 
     /// Adds the records of a segment that the index may lack. Of two of one fragment, the later stays.
-    async fn recover(&self, segment: SegmentId) -> io::Result<()> {
-        let records = on_disk(&self.disk, move |disk| segment::recover(disk, segment)).await?;
+    async fn recover(&self, segment: SegmentId, records: Vec<Record>) -> io::Result<()> {
         let mut freed = Freed::default();
         {
             let keys = records.iter().map(|record| record.part.into()).collect();
