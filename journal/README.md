@@ -13,6 +13,6 @@ tell of the code as it was at the time. [docs/](../docs/architecture.md) tells h
 | Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md), [comparing digests](divergence.md), [a full disk](full-metadata.md) |
 | Failover | [noticing the dead](connections.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [links that half work](partial-faults.md) |
 | Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |
-| File data | [writing and reading](data-path.md), [storing extents](extents.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md), [more losses than the redundancy covers](outages.md) |
+| File data | [writing and reading](data-path.md), [storing extents](extents.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md), [more losses than the redundancy covers](outages.md), [7,200 disks](petabytes.md), [as fast as the disk](disk-speed.md) |
 | Running it | [installing and watching](operations.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) |
 | Finding bugs | [the simulator](simulator.md), [its main job](main-job.md), [checks that can fail](checks-that-can-fail.md), [shared files against their contract](model-check.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md) |
