@@ -25,7 +25,7 @@ fn lost_and_rotten_objects_are_found_and_their_readers_get_eio() {
     assert!(found["missing_objects"] == 0 && lacking != [0, 0], "{found}");
     assert_whole_once_healthy(&cluster);
 
-    cluster.names(Role::Object).iter().for_each(|server| rot(&cluster, server));
+    cluster.names(Role::Object).iter().for_each(|server| _ = rot(&cluster, server));
     let (found, is_sound) = outcome(&cluster, "fsck");
     assert!(!is_sound && found["missing_objects"] == *objects, "{found}");
     assert_eq!(found["damaged_files"].as_array().unwrap().len(), 3);

@@ -126,16 +126,36 @@ fn all_used_bytes(cluster: &TestCluster) -> u64 {
 }
 
 /// Flips a byte in every 64 KiB that a server stores, which spares no fragment of these tests.
-fn rot(cluster: &TestCluster, server: &str) {
+fn rot(cluster: &TestCluster, server: &str) -> Vec<Flip> {
+    let mut flips = Vec::new();
     for path in segments(cluster, server) {
-        let file = fs::File::options().read(true).write(true).open(path).unwrap();
+        let file = fs::File::options().read(true).write(true).open(&path).unwrap();
         for offset in (2000..file.metadata().unwrap().len()).step_by(64 << 10) {
             let mut byte = [0];
             // The server may be mending, and have deleted the end already.
             if file.read_exact_at(&mut byte, offset).is_ok() {
                 file.write_all_at(&[!byte[0]], offset).unwrap();
+                flips.push(Flip { path: path.clone(), offset, byte: !byte[0] });
             }
         }
+    }
+    // A hole reads as zeros, so these cannot be told from one, or may have been made in one.
+    flips.retain(|flip| ![0, !0].contains(&flip.byte));
+    flips
+}
+
+struct Flip {
+    path: PathBuf,
+    offset: u64,
+    byte: u8,
+}
+
+impl Flip {
+    /// A fragment is mended by writing it anew, and punching the old one out.
+    fn is_punched_out(&self) -> bool {
+        let mut byte = [0];
+        _ = fs::File::open(&self.path).and_then(|file| file.read_exact_at(&mut byte, self.offset));
+        byte != [self.byte]
     }
 }
 

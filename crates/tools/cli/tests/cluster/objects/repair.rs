@@ -10,6 +10,9 @@ use shoal_testkit::{cluster, run};
 
 use super::*;
 
+/// For the file system's own blocks, which come and go. Every fragment here is larger.
+const SLACK_BYTES: u64 = 64 << 10;
+
 #[test]
 fn two_emptied_servers_are_rebuilt_and_then_two_others_may_die() {
     let cluster = cluster!(object: 6);
@@ -153,9 +156,9 @@ fn scrub_mends_rot_that_nobody_has_read() {
     let cluster = cluster!(object: 3);
     reconfigure(&cluster, |config| config.scrub_pause_s = Some(1));
     write_files(&cluster, 0..6);
-    let before = written_bytes(&cluster, "object0");
-    rot(&cluster, "object0");
-    eventually("mended", PATIENCE, || written_bytes(&cluster, "object0") >= 2 * before);
+    let (before, flips) = (used_bytes(&cluster, "object0"), rot(&cluster, "object0"));
+    eventually("mended", PATIENCE, || flips.iter().all(Flip::is_punched_out));
+    assert!(!flips.is_empty() && used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
     assert_whole_once_healthy(&cluster);
     cluster.kill("object1");
     check_files(&cluster, 0..6);
@@ -165,16 +168,11 @@ fn scrub_mends_rot_that_nobody_has_read() {
 fn rot_that_a_reader_meets_is_read_around_and_mended() {
     let cluster = cluster!(object: 3);
     User::of(&cluster).write(0, 0, 12 * MIB).unwrap();
-    let before = written_bytes(&cluster, "object0");
-    rot(&cluster, "object0");
+    let (before, flips) = (used_bytes(&cluster, "object0"), rot(&cluster, "object0"));
     User::of(&cluster).check(0, 0, 12 * MIB).unwrap();
     // The next scrub is further off than this.
-    eventually("mended", PATIENCE, || written_bytes(&cluster, "object0") > before);
-}
-
-/// Grows when a fragment is mended: it is written anew, and the old one is punched out.
-fn written_bytes(cluster: &TestCluster, server: &str) -> u64 {
-    segments(cluster, server).iter().map(|path| path.metadata().map_or(0, |it| it.len())).sum()
+    eventually("mended", PATIENCE, || flips.iter().any(Flip::is_punched_out));
+    assert!(used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
 }
 
 /// Configures more object servers, and starts none.
