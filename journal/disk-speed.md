@@ -1,0 +1,55 @@
+# An object server as fast as its disk
+
+## The problem
+
+1 TB/s under 8+2 takes 4.2 GB/s from each of 300 servers. From the customer's measurements of c160246, one
+took 1.1: its only writer wrote 4 MiB, synced, and only then went on, and 59% of its CPU was the page cache.
+The aim is 85% of what fio gets from the same disk, for at most 0.5 CPU-seconds a GB.
+
+## Several batches in flight
+
+| Option | |
+|---|---|
+| Several writes into one segment | Batches end out of order, so a start could no longer say that only the last may be torn. And ext4 lets one direct write at a time extend a file. Not built. |
+| io_uring | Sites turn it off, and a blocked thread for each 4 MiB costs little. Not built. |
+| **A segment for each batch in flight** | The rule for recovery stays as it was, file by file. |
+
+A second batch starts only once enough is waiting, so a trickle of small puts still shares syncs and one segment.
+Two puts of one fragment can now be in flight at once. The first to be synced stays, and the other is punched.
+
+## Direct I/O without a copy
+
+Direct I/O wants memory that is aligned as the file is. The first version copied each batch into an aligned
+buffer, and that copy was the largest item in the profile: 24%, against 20% for receiving the bytes.
+
+A payload follows a head whose length the receiver does not know beforehand, so it cannot be received to *begin*
+on a page. But it can be made to *end* on one, since the frame's length comes first. So large frames are now placed that way,
+and a record has its padding before the fragment and no longer behind it. The two then agree on every page but the
+first, and only that one is copied. It costs no space, and copying fell to 3% of the profile.
+
+The first try moved the frame while the small frames before it were still in the buffer. The test of payloads
+of every size hung, and the benchmark, whose frames were all large, had noticed nothing.
+
+Checksums were the next 18%: the library used only the vectors that every x86 has. Blocks are now summed by one
+that picks AVX2 at run time.
+
+Reads still go through the page cache, but find nothing there that was only written. A program that reads its
+checkpoint straight back now waits for the disks.
+
+## Measured
+
+`cargo run --release -p shoal-object --example one_server -- DIR --fragments 8192 --bytes 1048576`, over loopback, on a
+quiet virtual machine (AMD EPYC, ext4 on a virtio disk). The CPU is all of the server's process, receiving included.
+
+| | GB/s | CPU-seconds a GB | Puts of 12,000 bytes a second (one run) |
+|---|---|---|---|
+| one batch, page cache (be0a455) | 0.27, 1.15, 1.39 | 3.65, 0.91, 0.77 | 33,000 |
+| eight batches, direct | 3.63, 3.66, 3.62 | 0.55, 0.56, 0.53 | 112,000 |
+
+The first run of the first row was also the first to touch that machine's memory.
+
+## Two tests that were wrong
+
+The tests of mending took the growth of a server's files for the sign that rot had been mended, which held
+while all fragments shared one segment. Now a segment whose fragments have all been mended is removed, and
+`scrub_mends_rot_that_nobody_has_read` waited in vain. Both now look for the very bytes that they flipped.
