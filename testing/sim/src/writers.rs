@@ -211,15 +211,25 @@ fn a_live_writer_is_not_missed_when_its_shard_is_starved_for_longer_than_the_dea
 #[test]
 fn another_writer_misses_nothing_when_a_relay_dies_as_another_server_hands_a_shard_over() {
     for delay in (0..1500).step_by(100) {
-        let strike = |cluster: &mut Cluster, server| {
-            let other = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| *it != server);
-            cluster.operate(other.unwrap(), Verb::Drain);
-            cluster.world.run_for(delay);
-            cluster.world.set_paused(server, true);
-            FOR_GOOD
-        };
-        assert_all_seen(&sightings(Looker::Writer, strike), delay + FOR_GOOD);
-        assert_missed_only_behind_its_relay(&sightings(Looker::Reader, strike), delay + FOR_GOOD);
+        assert_all_seen(&sightings(Looker::Writer, die_in_handover(delay)), delay + FOR_GOOD);
+    }
+}
+
+#[test]
+fn a_reader_misses_a_writer_only_if_its_relay_dies_as_another_server_hands_a_shard_over() {
+    for delay in (0..1500).step_by(100) {
+        let seen = sightings(Looker::Reader, die_in_handover(delay));
+        assert_missed_only_behind_its_relay(&seen, delay + FOR_GOOD);
+    }
+}
+
+fn die_in_handover(delay: Millis) -> impl Fn(&mut Cluster, Host) -> Millis {
+    move |cluster, server| {
+        let other = cluster.hosts_of(Some(Role::Meta)).into_iter().find(|it| *it != server);
+        cluster.operate(other.unwrap(), Verb::Drain);
+        cluster.world.run_for(delay);
+        cluster.world.set_paused(server, true);
+        FOR_GOOD
     }
 }
 
