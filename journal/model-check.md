@@ -42,6 +42,8 @@ written sparsely, and has no readers.
 | a silent writer loses its locks unfenced, so its late commit lies on top | the 8th |
 | a new leader forgets one of several writers | the 6th |
 
+On real processes `overlapping-writes` caught the three with no fault, with two and with three.
+
 In the real code the seeds found no wrong bytes. They found one wrong error, and the reading found five more faults. Each was seen to fail before its cure.
 
 | Fault | Found by | Cure |
