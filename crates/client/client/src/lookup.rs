@@ -96,6 +96,11 @@ impl Client {
         Ok(attr)
     }
 
+    /// Whether the cache knows what `name` stands for, or that it is absent.
+    pub fn is_cached(&self, dir: FileId, name: &Name) -> bool {
+        self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()
+    }
+
     /// Whether `dir` is known to have split.
     pub fn has_split(&self, dir: FileId) -> bool {
         self.peek(|cache, _| cache.hints.stripes(dir)).is_split()

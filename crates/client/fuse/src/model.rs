@@ -195,8 +195,14 @@ impl ModelMount {
             if flags & libc::O_CREAT == 0 {
                 return call.open_existing(call.walk(path).await?, flags).await;
             }
-            let (place, lock) = call.lock_parent(path).await?;
+            let (place, is_exclusive) =
+                (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
+            call.show(|shown| shown.1 = (!is_exclusive).then(|| place.1.clone()));
+            let lock = self.lock(place.0).write_owned().await;
             call.check(place.0).await?;
+            if is_exclusive && !self.dentries.lock().contains(&place) {
+                call.show(|shown| shown.0 = Purpose::ExclusiveCreate);
+            }
             if let Some(found) = call.find(&place).await? {
                 drop(lock);
                 return call.open_existing(found, flags).await;

@@ -11,6 +11,7 @@ use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
 use crate::removed::Walker;
+use crate::threads::Purpose;
 use crate::volume::Volume;
 
 impl Volume {
@@ -25,7 +26,10 @@ impl Volume {
             let inode = Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO };
             return Ok(self.placed(inode, (parent, name)));
         }
-        let inode = self.walk(caller, dir, &name).await;
+        let inode = match self.is_left_to_create(caller, thread, dir, &name).await {
+            true => Err(Errno::NotFound),
+            false => self.walk(caller, dir, &name).await,
+        };
         let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
         let is_twin = trail.extend(dir, &name, found);
         trail.is_at_directory = inode.as_ref().is_ok_and(|it| it.attr.kind == FileType::Directory);
@@ -40,6 +44,28 @@ impl Volume {
             inode.name_for = Duration::ZERO;
         }
         Ok(self.placed(inode, (parent, name)))
+    }
+
+    /// Whether a lookup can be answered "absent" without asking. Before an exclusive create it can:
+    /// the kernel shows that answer to nobody, and the create fails if the name exists. But the kernel
+    /// sends no create for a caller who may not add names, who is still owed `EEXIST` for an old one.
+    async fn is_left_to_create(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        dir: FileId,
+        name: &Name,
+    ) -> bool {
+        let may_add = async || {
+            self.client().directory_access(caller, dir).await?.check(
+                Kind::Directory,
+                caller,
+                Rights::WRITE | Rights::EXECUTE,
+            )
+        };
+        !self.client().is_cached(dir, name)
+            && self.purpose(thread).await == Purpose::ExclusiveCreate
+            && may_add().await.is_ok()
     }
 
     /// Every path is walked through here, so a directory's attributes are not fetched: they change

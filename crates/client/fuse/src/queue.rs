@@ -2,7 +2,8 @@
 //!
 //! The kernel changes a directory for one thread at a time, and looks the name up first, under the
 //! same lock. It tells us nothing of the threads that wait, but each has just walked into the
-//! directory, and `/proc` has its system call. So its lookup can be made while it waits.
+//! directory, and `/proc` has its system call. So its lookup can be made while it waits. An exclusive
+//! create needs none.
 //!
 //! This only fills the cache. A wrong or missing guess costs a request, never a wrong answer.
 

@@ -32,6 +32,8 @@ pub enum Purpose {
     Access,
     /// A check of permissions on the way to other requests.
     Step,
+    /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
+    ExclusiveCreate,
 }
 
 /// The threads that use a mount.
@@ -39,7 +41,8 @@ pub trait Threads: Send + Sync {
     /// `thread` must be waiting for us. `None` if it is too early to tell.
     fn purpose(&self, thread: u32) -> Option<Purpose>;
 
-    /// The names that `threads` are blocked in making or removing, as far as can be told soon.
+    /// The names that `threads` will look up once they have their directory's lock, as far as can be
+    /// told soon.
     fn wanted_names(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<Name>>;
 }
 
@@ -61,11 +64,15 @@ impl Volume {
 pub struct Procfs;
 
 impl Threads for Procfs {
-    /// The kernel calls `fuse_permission` through a pointer, so no compiler can inline it.
+    /// The kernel calls `fuse_permission` and `fuse_atomic_open` through pointers, so no compiler can
+    /// inline them.
     fn purpose(&self, thread: u32) -> Option<Purpose> {
         let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Stat) };
         let shows = |function| stack.contains(function);
         match shows(" fuse_permission") {
+            false if shows(" fuse_atomic_open") && shows("_sys_open") && is_exclusive(thread) => {
+                Some(Purpose::ExclusiveCreate)
+            }
             false => shows(" fuse_").then_some(Purpose::Stat),
             true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Step),
             true if shows("faccessat") || shows("chdir") => Some(Purpose::Access),
@@ -100,20 +107,34 @@ fn kernel_stack(thread: u32) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&frames[..length]).into())
 }
 
-/// The last component of the path that `thread` is blocked in making or removing.
-fn wanted_name(thread: u32) -> Option<Name> {
-    let process = Process::new(thread as i32).ok()?;
+/// Where a call that makes or removes a name has its path, and with which flags if it is an `open`.
+fn change_in_progress(process: &Process) -> Option<(u64, i32)> {
     let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall().ok()?
     else {
         return None;
     };
-    let address = match (syscall_number, argument_registers) {
-        (libc::SYS_openat, [_, path, flags, ..]) if flags as i32 & libc::O_CREAT != 0 => path,
-        (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => path,
+    let creating = |path, flags| (flags & libc::O_CREAT != 0).then_some((path, flags));
+    match (syscall_number, argument_registers) {
+        (libc::SYS_openat, [_, path, flags, ..]) => creating(path, flags as i32),
+        (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, 0)),
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => path,
-        _ => return None,
-    };
+        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => Some((path, 0)),
+        _ => None,
+    }
+}
+
+/// The flags are in a register, which no other thread can change.
+fn is_exclusive(thread: u32) -> bool {
+    let call = Process::new(thread as i32).ok().and_then(|process| change_in_progress(&process));
+    call.is_some_and(|(_, flags)| flags & libc::O_EXCL != 0)
+}
+
+/// The last component of the path that `thread` is blocked in making or removing, unless it will
+/// need no lookup.
+fn wanted_name(thread: u32) -> Option<Name> {
+    let process = Process::new(thread as i32).ok()?;
+    let (address, _) =
+        change_in_progress(&process).filter(|(_, flags)| flags & libc::O_EXCL == 0)?;
     let mut path = [0; PATH_BYTES];
     process.mem().ok()?.read_at(&mut path, address).ok()?;
     let path = CStr::from_bytes_until_nul(&path).ok()?.to_bytes();

@@ -1,6 +1,8 @@
 //! Threads of one mount that wait their turn to change one directory.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
 use std::thread;
 
 use shoal_testkit::cluster;
@@ -18,7 +20,7 @@ async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
         let before = Counts::take(&observer).await;
         let count = async |verb| Counts::take(&observer).await.since(&before).0.remove(verb);
         let paths = (0..100).map(|rank| dir.join(rank.to_string()));
-        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| File::create_new(path))).collect();
+        let ranks: Vec<_> = paths.map(|path| thread::spawn(|| File::create(path))).collect();
         let mut lead = 0;
         while !ranks.iter().all(|rank| rank.is_finished()) {
             // Creates are counted later, so the difference is never too large.
@@ -31,4 +33,23 @@ async fn the_names_of_queued_creates_are_looked_up_while_they_wait() {
         }
     }
     panic!("each lookup waited for the create before it");
+}
+
+/// The first mount has heard of none of these names, and does not look them up.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exclusive_create_finds_out_by_itself_that_a_name_is_taken() {
+    let cluster = cluster!(mounts: 2);
+    let (observer, here, there) = (cluster.client().await, cluster.mount(0), cluster.mount(1));
+    fs::write(there.join("file"), "text").unwrap();
+    fs::create_dir(there.join("dir")).unwrap();
+    symlink("nowhere", there.join("symlink")).unwrap();
+    let (before, names) = (Counts::take(&observer).await, ["file", "dir", "symlink"]);
+    for name in names {
+        let refusal = File::create_new(here.join(name)).unwrap_err();
+        assert_eq!(refusal.kind(), ErrorKind::AlreadyExists, "{name}");
+    }
+    assert_eq!(Counts::take(&observer).await.since(&before).0.get("create"), Some(&3));
+    assert!(names.iter().all(|name| here.join(name).symlink_metadata().is_ok()));
+    assert_eq!(fs::read(here.join("file")).unwrap(), b"text");
+    assert!(!there.join("nowhere").exists());
 }

@@ -196,8 +196,8 @@ async fn checking_permissions_in_a_split_directory_costs_no_request() {
         });
         let counts = Counts::take(&observer).await.since(&before);
         if began.elapsed() < LEASE / 2 && round > 0 {
-            // One lookup for each new name, and one for the name that is absent.
-            return assert_eq!(counts, Counts::of([("lookup", FILES + 1), ("create", FILES)]));
+            // The one lookup is of the name that is absent.
+            return assert_eq!(counts, Counts::of([("lookup", 1), ("create", FILES)]));
         }
     }
     panic!("no round was done within a lease");
@@ -279,6 +279,14 @@ fn a_connection_does_not_outlast_a_remount_for_reading_only() {
         bind(&job, "remount,bind,ro");
         assert!(!as_user(USER, || intruder.unlinks("file")));
     });
+}
+
+#[test]
+fn a_user_who_may_not_add_names_is_still_told_of_one_that_exists() {
+    let cluster = cluster!(mounts: 2);
+    fs::write(cluster.mount(1).join("taken"), "").unwrap();
+    let create = |name| as_user(USER, || errno(File::create_new(cluster.mount(0).join(name))));
+    assert_eq!([create("taken"), create("free")], [libc::EEXIST, libc::EACCES]);
 }
 
 #[test]

@@ -95,7 +95,7 @@ async fn an_exclusive_create_in_c_or_fortran_is_one_request() {
     let fortran = compile(&cluster, "gfortran", "rank.f90");
 
     let plain = cost_of_a_create(&cluster, Rank::start(&Launcher::default(), &c)).await;
-    assert_eq!(plain, Counts::of([("lookup", 1), ("create", 1)]));
+    assert_eq!(plain, Counts::of([("create", 1)]));
     for program in [c, stdio, fortran] {
         let counts = cost_of_a_create(&cluster, Rank::start(&preloaded(), &program)).await;
         assert_eq!(counts, Counts::of([("create", 1)]), "{program:?}");
