@@ -1,6 +1,6 @@
 #!/bin/bash
 # Checkpoints, and a lone user's `ls` and `mkdir`, first alone and then beside a job that keeps the
-# metadata servers busy from a tenth as many clients, with one kind of operation after another.
+# metadata servers busy from a tenth as many clients, with creates, stats and then unlinks.
 #
 #   benchmarks/noisy-neighbour.sh SHOAL DIR [SERVERS] [CLIENTS] [DEPTH] [OPERATIONS] [ROUNDS]
 #
@@ -18,7 +18,7 @@ SLURM_JOB_ID=checkpoint "$shoal" bench checkpoint "${config[@]}" --clients "$cli
 checkpoint=$!
 sleep 15
 SLURM_JOB_ID=noise "$shoal" bench ops "${config[@]}" --clients $((clients / 10)) \
-    --ranks $((clients / 10 * depth)) --count "$operations" --json >"$dir/noise"
+    --ranks $((clients / 10 * depth)) --count "$operations" --one-shard-only --json >"$dir/noise"
 wait $checkpoint
 wait $user
 "$(dirname "$0")/noisy-neighbour.py" report "$dir/checkpoint" "$dir/noise" "$dir/history"

@@ -19,6 +19,8 @@ pub struct Options {
     pub count: u64,
     /// Stop after the creates.
     pub creates_only: bool,
+    /// Leave out the renames and the mkdirs.
+    pub one_shard_only: bool,
     pub meter: Meter,
 }
 
@@ -54,14 +56,20 @@ impl Options {
         let (files, directories) = (new_files(self.count).await?, new_files(self.count).await?);
         // With each shift a file passes to a client that has never seen it.
         let shifted = |verb, shift| Batch { shift, ..Batch::new(&files, verb) };
-        let batches = [
+        let mut batches = vec![
             ("create", shifted(Verb::Create, 0)),
             ("stat", shifted(Verb::Stat, 1)),
             ("hot_name", Batch { count: crew.shape.ranks, ..shifted(Verb::StatFirst, 0) }),
-            ("rename", shifted(Verb::Rename, 2)),
-            ("unlink", shifted(Verb::UnlinkRenamed, 3)),
-            ("mkdir", Batch::new(&directories, Verb::Mkdir)),
         ];
+        if self.one_shard_only {
+            batches.push(("unlink", shifted(Verb::Unlink, 2)));
+        } else {
+            batches.extend([
+                ("rename", shifted(Verb::Rename, 2)),
+                ("unlink", shifted(Verb::UnlinkRenamed, 3)),
+                ("mkdir", Batch::new(&directories, Verb::Mkdir)),
+            ]);
+        }
         let mut phases = Vec::new();
         for (name, batch) in
             batches.into_iter().take(if self.creates_only { 1 } else { usize::MAX })

@@ -80,6 +80,9 @@ enum Load {
         /// Stop after the creates.
         #[arg(long)]
         creates_only: bool,
+        /// Leave out the renames and the mkdirs, which are transactions across shards.
+        #[arg(long)]
+        one_shard_only: bool,
     },
     /// Every rank writes a large file and closes it; then another client reads and checks it.
     Bandwidth {
@@ -215,9 +218,15 @@ impl Load {
                 let report = job.plan()?.run(conduct).await?;
                 job.site.conclude(&report, report.errors)
             }
-            Self::Ops { job, count, creates_only } => {
+            Self::Ops { job, count, creates_only, one_shard_only } => {
                 let (parent, meter) = (job.under.clone(), Meter(job.cpu_of.clone()));
-                let options = ops::Options { parent, count: count.get(), creates_only, meter };
+                let options = ops::Options {
+                    parent,
+                    count: count.get(),
+                    creates_only,
+                    one_shard_only,
+                    meter,
+                };
                 let report = job.plan()?.run(async |crew| options.conduct(crew).await).await?;
                 job.site.conclude(&report, report.errors)
             }
