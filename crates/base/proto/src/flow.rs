@@ -28,15 +28,6 @@ pub enum Class {
 
 impl Class {
     pub const ALL: [Self; 4] = [Self::Interactive, Self::Batch, Self::Bulk, Self::Background];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Interactive => "interactive",
-            Self::Batch => "batch",
-            Self::Bulk => "bulk",
-            Self::Background => "background",
-        }
-    }
 }
 
 /// A hash of a [`Caller`]'s user and job. It is short, which bounds the number of queues. Jobs that

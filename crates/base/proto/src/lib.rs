@@ -10,6 +10,7 @@ mod errno;
 pub mod flow;
 pub mod group;
 mod id;
+pub mod load;
 pub mod lock;
 pub mod manager;
 pub mod map;

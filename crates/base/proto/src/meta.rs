@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
+use crate::load::ServerLoad;
 use crate::lock::{
     FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp, WriteLock,
 };
@@ -454,6 +455,8 @@ pub struct Report {
     pub inodes: u64,
     /// The version of the [`Fences`](crate::map::Fences) that the shard has logged.
     pub fences: u64,
+    /// Of the whole server that leads it.
+    pub server: ServerLoad,
 }
 
 impl Change {

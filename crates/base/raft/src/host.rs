@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::vec::Drain;
 
 use parking_lot::{Mutex, RwLock};
+use shoal_proto::load::{Delays, WaitKind};
 use shoal_proto::{Membership, NodeId, Time};
 use shoal_rpc::Env;
 use shoal_state_machine::Machine;
@@ -35,6 +36,9 @@ pub trait Owner: Send + Sync + 'static {
 
     /// Takes one turn's outputs.
     fn emit(&self, group: GroupId, outputs: Drain<'_, <Self::Machine as Machine>::Output>);
+
+    /// Tells how long one turn's inputs had waited in their queues.
+    fn dequeued(&self, _delays: &Delays) {}
 
     /// A hint. It names this node only while its machine leads.
     fn leader_changed(&self, _group: GroupId, _leader: Option<NodeId>) {}
@@ -86,11 +90,14 @@ struct Briefing {
     hearsay: BTreeMap<GroupId, Membership>,
 }
 
+/// Each input with the time of its arrival.
+type Queues<Input> = Inputs<(Time, Input)>;
+
 struct Handle<Input> {
     mailbox: Arc<Mutex<Mailbox>>,
     /// Apart from the mailbox: this lock is so busy that its holder often loses its core, and no
     /// heartbeat may wait for that.
-    waiting: Arc<Mutex<Inputs<Input>>>,
+    waiting: Arc<Mutex<Queues<Input>>>,
     waker: Waker,
 }
 
@@ -164,7 +171,9 @@ impl<M: Machine> Replicas<M> {
         let Some(handle) = running.get(&group) else {
             return Err(Rejected::Absent(input));
         };
-        let is_first = handle.waiting.lock().push(queue, input).map_err(Rejected::Full)?;
+        let input = (self.platform.env().now(), input);
+        let pushed = handle.waiting.lock().push(queue, input);
+        let is_first = pushed.map_err(|(_, input)| Rejected::Full(input))?;
         if is_first {
             handle.waker.wake_by_ref();
         }
@@ -256,11 +265,11 @@ struct Worker<M: Machine> {
     platform: Arc<dyn Platform>,
     owner: Arc<dyn Owner<Machine = M>>,
     mailbox: Arc<Mutex<Mailbox>>,
-    waiting: Arc<Mutex<Inputs<M::Input>>>,
+    waiting: Arc<Mutex<Queues<M::Input>>>,
     /// Opened by the first turn, so that a node's replicas load side by side.
     replica: Option<Replica<M>>,
     /// Taken from `waiting`, and not yet handled.
-    inputs: Inputs<M::Input>,
+    inputs: Queues<M::Input>,
     leader: Option<NodeId>,
     reported: Time,
 }
@@ -299,12 +308,20 @@ impl<M: Machine> Worker<M> {
             replica.vouch(now);
         }
         let has_room = replica.has_room();
-        let mut end = None;
+        let (mut end, mut delays) = (None, Delays::default());
         let inputs = std::iter::from_fn(|| {
             let now = self.inputs.has_next(has_room).then(|| platform.env().now())?;
-            (now < *end.get_or_insert(now + TURN)).then(|| self.inputs.pop(has_room))?
+            let is_in_time = now < *end.get_or_insert(now + TURN);
+            let (queue, (arrived, input)) = is_in_time.then(|| self.inputs.pop(has_room))??;
+            if let Queue::Read(flow) | Queue::Write(flow) = queue {
+                delays[WaitKind::Queue(flow.class)].note(now - arrived);
+            }
+            Some(input)
         });
         let deadline = replica.turn(now, platform.env().wall(), inputs);
+        if end.is_some() {
+            self.owner.dequeued(&delays);
+        }
 
         let mut lines = Vec::new();
         for (to, message) in replica.drain_messages() {

@@ -60,16 +60,16 @@ impl<Input> Inputs<Input> {
         self.next(log_has_room).is_some()
     }
 
-    pub fn pop(&mut self, log_has_room: bool) -> Option<Input> {
+    pub fn pop(&mut self, log_has_room: bool) -> Option<(Queue, Input)> {
         let queue = self.rota.remove(self.next(log_has_room)?)?;
         let inputs = self.queues.get_mut(&queue)?;
-        let input = inputs.pop_front();
+        let input = inputs.pop_front()?;
         if inputs.is_empty() {
             self.queues.remove(&queue);
         } else {
             join(&mut self.rota, queue);
         }
-        input
+        Some((queue, input))
     }
 
     fn next(&self, log_has_room: bool) -> Option<usize> {
@@ -108,7 +108,7 @@ mod tests {
     }
 
     fn drain(inputs: &mut Inputs<Queue>, log_has_room: bool) -> Vec<Queue> {
-        std::iter::from_fn(|| inputs.pop(log_has_room)).collect()
+        std::iter::from_fn(|| inputs.pop(log_has_room)).map(|(_, input)| input).collect()
     }
 
     #[test]
@@ -118,7 +118,7 @@ mod tests {
             batch.refill(&mut waiting);
             assert_eq!(waiting.push(late, late), Ok(true));
             batch.refill(&mut waiting);
-            assert_eq!([batch.pop(true), batch.pop(true)], [Some(FLOOD), Some(late)]);
+            assert_eq!(drain(&mut batch, true)[..2], [FLOOD, late]);
         }
     }
 

@@ -14,8 +14,8 @@
 use std::time::Duration;
 
 use hashlink::{LinkedHashMap, LinkedHashSet};
-use metrics::{Histogram, histogram};
 use shoal_proto::flow::{CREDIT_QUANTUM, Demand, JobId};
+use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::{HashMap, HashSet, SessionId, Time, mark};
 
 /// Credit that is out for longer than this has mostly stood in queues.
@@ -50,7 +50,8 @@ pub struct Credit {
     /// None is empty. The job whose turn is next comes first.
     lines: LinkedHashMap<JobId, LinkedHashSet<SessionId>>,
     creating: HashMap<JobId, Creating>,
-    waits: Histogram,
+    /// How long those who have had a grant stood in line.
+    pub waited: Delay,
 }
 
 /// What a session has been granted and has not given back.
@@ -76,8 +77,7 @@ struct Creating {
 
 impl Credit {
     pub fn new(least_window: u64) -> Self {
-        let (debts, waiters, lines, creating) = Default::default();
-        let waits = histogram!("shoal_credit_wait_seconds");
+        let (debts, waiters, lines, creating, waited) = Default::default();
         Self {
             least_window,
             window: least_window,
@@ -86,7 +86,7 @@ impl Credit {
             waiters,
             lines,
             creating,
-            waits,
+            waited,
         }
     }
 
@@ -105,6 +105,11 @@ impl Credit {
     /// Whether this job's sessions must ask before they move data.
     pub fn is_needed(&self, now: Time, job: JobId) -> bool {
         self.lines.contains_key(&job) || self.has_head_start(now, job)
+    }
+
+    pub fn level(&self) -> CreditLevel {
+        let wanted = self.waiters.values().map(|waiter| waiter.bytes).sum();
+        CreditLevel { window: self.window, granted: self.granted, wanted }
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -175,7 +180,7 @@ impl Credit {
         if now > since {
             mark!("file data stood in line for credit");
         }
-        self.waits.record(now - since);
+        self.waited.note(now - since);
         let debt = self.debts.entry(session).or_default();
         (debt.bytes, debt.last_grant) = (debt.bytes + bytes, now);
         self.granted += bytes;

@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_proto::flow::Flow;
+use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Request};
@@ -105,6 +106,11 @@ impl Relay {
     /// How many sessions are connected.
     pub fn clients(&self) -> usize {
         self.driver.turn(|router, _| router.wires.clients())
+    }
+
+    /// How its credit stands, and how long sessions have waited for it.
+    pub fn credit(&self) -> (CreditLevel, Delay) {
+        self.driver.turn(|router, _| (router.credit().level(), router.credit().waited))
     }
 
     /// The sessions that have sent anything since this was last called.

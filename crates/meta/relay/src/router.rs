@@ -147,6 +147,10 @@ impl<W: Wires> Router<W> {
         }
     }
 
+    pub fn credit(&self) -> &Credit {
+        &self.credit
+    }
+
     /// How many requests this server has under way.
     pub fn load(&self) -> usize {
         self.front.awaited().max(self.back.len())

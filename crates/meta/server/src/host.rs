@@ -8,12 +8,15 @@ use std::vec::Drain;
 use parking_lot::Mutex;
 use shoal_config::NodeConfig;
 use shoal_node::Peers;
-use shoal_proto::meta::{Body, Refusal, ToShard};
+use shoal_proto::load::Delays;
+use shoal_proto::meta::{Answer, Body, FromShard, Refusal, Reply, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
 use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Env};
 use shoal_shard::{Config, Input, Output, Shard, Thresholds};
+
+use crate::meter::Meter;
 
 pub fn group_of(shard: ShardId) -> GroupId {
     GroupId(shard.0.into())
@@ -66,6 +69,7 @@ pub struct Host {
     pub me: NodeId,
     pub relay: Relay,
     pub peers: Arc<Peers>,
+    pub meter: Meter,
     /// The latest version of the fences that each shard has said is in its log.
     fenced: Arc<Mutex<BTreeMap<ShardId, u64>>>,
     env: Env,
@@ -84,6 +88,7 @@ impl Host {
         Self {
             relay,
             peers: Arc::new(peers),
+            meter: Meter::default(),
             fenced: Arc::default(),
             me: config.id,
             env: endpoint.env().clone(),
@@ -119,7 +124,18 @@ impl Owner for Host {
     fn emit(&self, group: GroupId, outputs: Drain<'_, Output>) {
         let shard = shard_of(group);
         let outbound = outputs.filter_map(|output| match output {
-            Output::Client(session, message) => Some(Outbound::Client(session, message)),
+            Output::Client(session, mut message) => {
+                if let FromShard::Reply(Reply { result: Ok(Answer::Report(report)), .. }) =
+                    &mut message
+                {
+                    report.server = self.meter.read(&self.relay);
+                }
+                Some(Outbound::Client(session, message))
+            }
+            Output::Waited(delays) => {
+                self.meter.add(&delays);
+                None
+            }
             Output::Peer(to, message) => Some(Outbound::Peer(to, codec::encode(&message).into())),
             Output::Leading(term) => Some(Outbound::Leading(term)),
             Output::Broadcast(session, recall) => Some(Outbound::Broadcast(session, recall)),
@@ -129,6 +145,10 @@ impl Owner for Host {
             }
         });
         self.relay.dispatch(shard, outbound);
+    }
+
+    fn dequeued(&self, delays: &Delays) {
+        self.meter.add(delays);
     }
 
     fn leader_changed(&self, group: GroupId, leader: Option<NodeId>) {

@@ -8,6 +8,7 @@
 
 mod home;
 mod host;
+mod meter;
 mod steward;
 
 use std::sync::Arc;

@@ -73,6 +73,7 @@ impl<'a, H: Home> Steward<'a, H> {
     pub async fn run(mut self) {
         loop {
             self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
+            self.host.meter.export(&self.host.relay);
             self.brief_replicas();
             let report = Report::Meta(self.report());
             let orders = self.reporter.report(self.space(), report).await;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
+use shoal_proto::load::WaitKind;
 use shoal_proto::lock::{LockKey, Recall, Releases, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
@@ -65,6 +66,8 @@ pub struct Leader {
     /// The operation for each transaction that we coordinate or take part in.
     pub txns: HashMap<TxnId, OpId>,
     pub waits: Waits,
+    /// Since when each operation that waits for a lock has done so.
+    lock_waits: HashMap<OpId, Time>,
     pub log: Log,
     pub cache_locks: CacheLocks,
     pub write_locks: WriteLocks,
@@ -102,6 +105,7 @@ impl Leader {
             unanswered: HashSet::default(),
             txns: HashMap::default(),
             waits: Waits::default(),
+            lock_waits: HashMap::default(),
             log: Log::new(config.thresholds),
             cache_locks: CacheLocks::new(term, config.thresholds.lock_room),
             write_locks: WriteLocks::new(term, config.thresholds.lock_room),
@@ -268,6 +272,9 @@ impl Turn<'_, '_> {
                 self.leader.waits.next_ready(now)
             });
             let Some(id) = ready else { break };
+            if let Some(since) = self.leader.lock_waits.remove(&id) {
+                self.leader.tally.note_wait(WaitKind::Lock, now - since);
+            }
             if let Some(op) = self.leader.ops.remove(&id) {
                 self.run(id, op);
             }
@@ -275,6 +282,7 @@ impl Turn<'_, '_> {
         self.poll_locks();
         self.redeliver();
         self.leader.log.propose(self.cx.wall, self.cx.proposals);
+        self.cx.outputs.extend(self.leader.tally.delays.take().map(Output::Waited));
     }
 
     fn log_errands(&mut self) {
@@ -299,7 +307,7 @@ impl Turn<'_, '_> {
     fn poll_locks(&mut self) {
         let cache = self.leader.cache_locks.poll(self.cx.now);
         let write = self.leader.write_locks.poll(self.cx.now);
-        self.leader.tally.recalls += (cache.recalls.len() + write.recalls.len()) as u64;
+        self.leader.tally.note_recalls((cache.recalls.len() + write.recalls.len()) as u64);
         let outputs = &mut *self.cx.outputs;
         for (session, locks) in cache.recalls {
             self.leader.write_locks.expect_word(self.cx.now, session);
@@ -349,6 +357,9 @@ impl Turn<'_, '_> {
     }
 
     pub fn block_on(&mut self, id: OpId, event: Event) -> Blocked {
+        if matches!(event, Event::Cleared(_) | Event::Unlocked(_)) {
+            self.leader.lock_waits.entry(id).or_insert(self.cx.now);
+        }
         self.leader.waits.park(id, event);
         Blocked
     }

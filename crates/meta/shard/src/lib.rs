@@ -36,6 +36,7 @@ use std::sync::Arc;
 
 pub use peer::PeerMessage;
 use shoal_namespace::{Batch, Namespace};
+use shoal_proto::load::Delays;
 use shoal_proto::lock::Recall;
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
@@ -84,6 +85,8 @@ pub enum Output {
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
+    /// The waits that have ended since it last told of any.
+    Waited(Box<Delays>),
 }
 
 /// One replica of a shard.

@@ -1,7 +1,10 @@
 //! Counts of what a leader has been asked, for operators and tests.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use shoal_proto::HashMap;
+use shoal_proto::load::{Delays, WaitKind};
 use shoal_proto::meta::{Report, Request};
 
 /// With more jobs than this, their counts start again.
@@ -14,8 +17,10 @@ pub struct Tally {
     requests: HashMap<&'static str, u64>,
     jobs: HashMap<(u32, Bytes), u64>,
     pub creates: u64,
-    pub recalls: u64,
+    recalls: u64,
     pub splits: u64,
+    /// What the host has yet to be told.
+    pub delays: Option<Box<Delays>>,
 }
 
 impl Tally {
@@ -27,6 +32,17 @@ impl Tally {
         let clipped = caller.job.get(..MAX_JOB_BYTES).map(Bytes::copy_from_slice);
         let job = clipped.unwrap_or_else(|| caller.job.clone());
         *self.jobs.entry((caller.uid, job)).or_default() += 1;
+    }
+
+    pub fn note_wait(&mut self, stage: WaitKind, wait: Duration) {
+        self.delays.get_or_insert_default()[stage].note(wait);
+    }
+
+    pub fn note_recalls(&mut self, count: u64) {
+        if count > 0 {
+            self.recalls += count;
+            self.delays.get_or_insert_default().recalls += count;
+        }
     }
 
     pub fn report(&self) -> Report {

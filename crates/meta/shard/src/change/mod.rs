@@ -60,6 +60,8 @@ pub struct ChangeOp {
     serial: u64,
     since: Timestamp,
     began: Time,
+    /// When its latest record was pushed.
+    logged: Time,
     attempts: u32,
     /// What it stands in line for.
     line: Option<Subject>,
@@ -131,6 +133,7 @@ impl Turn<'_, '_> {
             holdings: Holdings::default(),
             serial: self.leader.last_serial,
             began: self.cx.now,
+            logged: self.cx.now,
             attempts: 0,
             line: None,
             inquiry: None,
@@ -329,7 +332,7 @@ impl Turn<'_, '_> {
         if decision.is_none() && matches!(outcome, Outcome::Refused(_)) {
             steps.clear();
         }
-        op.stage = Stage::Logging(decision.clone());
+        (op.stage, op.logged) = (Stage::Logging(decision.clone()), self.cx.now);
         let bulk_bytes = if steps.is_empty() { 0 } else { op.task.bulk_bytes() };
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use shoal_namespace::{Outcome, TxnId};
+use shoal_proto::load::WaitKind;
 use shoal_proto::lock::LockKey;
 use shoal_proto::meta::{Answer, Change, Found, Node, Opened, Refusal};
 use shoal_proto::{Errno, FileId, Kind, Name, Rights};
@@ -19,6 +20,7 @@ impl Turn<'_, '_> {
         match op.task {
             Task::Split(dir) => {
                 self.leader.tally.splits += u64::from(is_done);
+                self.leader.tally.note_wait(WaitKind::Split, self.cx.now - op.began);
                 self.leader.splitting.remove(&dir);
                 self.leader.waits.signal(Event::Split(dir));
             }
@@ -32,6 +34,8 @@ impl Turn<'_, '_> {
             }
             Task::Request { change: Change::Create { ref node, .. }, .. } => {
                 self.leader.tally.creates += u64::from(is_done && node.kind != Kind::Directory);
+                self.leader.tally.note_wait(WaitKind::CreatePlan, op.logged - op.began);
+                self.leader.tally.note_wait(WaitKind::CreateLog, self.cx.now - op.logged);
             }
             Task::Request { .. } => {}
         }

@@ -263,7 +263,7 @@ impl World {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }
                 },
-                Output::Leading(_) | Output::Fenced(_) => {}
+                Output::Leading(_) | Output::Fenced(_) | Output::Waited(_) => {}
             }
         }
     }

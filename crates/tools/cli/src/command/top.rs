@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use nix::unistd::User;
 use serde::Serialize;
 use shoal_proto::ShardId;
+use shoal_proto::load::{CreditLevel, Delay, WaitKind};
 use shoal_proto::manager::Status;
 use shoal_proto::map::Role;
 use shoal_proto::meta::Report;
@@ -16,7 +17,7 @@ use shoal_session::Session;
 use crate::output::{Output, table};
 use crate::reach::{self, Reach};
 
-/// Show, live, the load on each server and of each job.
+/// Show, live, the load on each server and of each job, and where requests wait.
 ///
 /// A job is a SLURM_JOB_ID or, for a process without one, a user's program.
 #[derive(clap::Args)]
@@ -50,6 +51,8 @@ struct Load {
     meta: Vec<MetaLoad>,
     object: Vec<ObjectLoad>,
     jobs: Vec<JobLoad>,
+    /// In the order of [`WaitKind::ALL`].
+    waits: Vec<WaitLoad>,
 }
 
 #[derive(Default, Serialize)]
@@ -60,6 +63,36 @@ struct MetaLoad {
     recalls: u64,
     /// Not a rate: the requests that now await their answers.
     pending: u64,
+    /// Nor are these.
+    credit: CreditLevel,
+}
+
+/// The waits of one kind that ended in the interval, on all metadata servers.
+#[derive(Serialize)]
+struct WaitLoad {
+    stage: &'static str,
+    waits: u64,
+    mean_ms: f64,
+    /// The server with the longest mean, and that mean.
+    slowest: String,
+    slowest_mean_ms: f64,
+}
+
+impl WaitLoad {
+    fn of(stage: WaitKind, servers: Vec<(&String, Delay)>, seconds: f64) -> Self {
+        let mut all = Delay::default();
+        servers.iter().for_each(|(_, delay)| all += *delay);
+        let servers = servers.into_iter().filter(|(_, delay)| delay.count > 0);
+        let slowest = servers.max_by_key(|(_, delay)| delay.mean());
+        let mean_ms = |delay: Delay| delay.mean().as_micros() as f64 / 1e3;
+        Self {
+            stage: stage.name(),
+            waits: (all.count as f64 / seconds).ceil() as u64,
+            mean_ms: mean_ms(all),
+            slowest: slowest.map_or_else(String::new, |(server, _)| server.clone()),
+            slowest_mean_ms: slowest.map_or(0.0, |(_, delay)| mean_ms(delay)),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -116,16 +149,19 @@ impl Sample {
         let rate = |now: u64, then: u64| (now.saturating_sub(then) as f64 / seconds).ceil() as u64;
 
         let (mut meta, mut jobs) = (BTreeMap::<_, MetaLoad>::new(), BTreeMap::<_, u64>::new());
+        let mut delays = BTreeMap::new();
         for (shard, server) in self.status.leaders() {
             let Some((now, then)) = self.reports.get(&shard).zip(before.reports.get(&shard)) else {
                 continue;
             };
+            delays.insert(server.clone(), (&now.server.delays, &then.server.delays));
             let load =
                 meta.entry(server.clone()).or_insert(MetaLoad { server, ..Default::default() });
             load.requests += rate(now.requests.values().sum(), then.requests.values().sum());
             load.creates += rate(now.creates, then.creates);
             load.recalls += rate(now.recalls, then.recalls);
             load.pending += now.pending;
+            load.credit = now.server.credit;
             let then: BTreeMap<_, _> =
                 then.jobs.iter().map(|(uid, job, n)| ((uid, job), *n)).collect();
             for (uid, job, count) in &now.jobs {
@@ -147,10 +183,16 @@ impl Sample {
             job: job.escape_ascii().to_string(),
             requests,
         });
+        let waits = WaitKind::ALL.map(|stage| {
+            let servers =
+                delays.iter().map(|(server, (now, then))| (server, now[stage].since(then[stage])));
+            WaitLoad::of(stage, servers.collect(), seconds)
+        });
         Load {
             meta: busiest(meta.into_values(), rows, |load| load.requests),
             object: busiest(object, rows, |load| load.bytes),
             jobs: jobs.collect(),
+            waits: waits.into(),
         }
     }
 }
@@ -164,17 +206,47 @@ fn busiest<T>(all: impl Iterator<Item = T>, count: usize, load: impl Fn(&T) -> u
 
 impl fmt::Display for Load {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let meta =
-            self.meta.iter().map(|MetaLoad { server, requests, creates, recalls, pending }| {
-                [server as &dyn fmt::Display, requests, creates, recalls, pending]
-                    .map(ToString::to_string)
-            });
+        let meta = self.meta.iter().map(
+            |MetaLoad { server, requests, creates, recalls, pending, credit }| {
+                let [window, granted, wanted] =
+                    [credit.window, credit.granted, credit.wanted].map(ByteSize);
+                [
+                    server as &dyn fmt::Display,
+                    requests,
+                    creates,
+                    recalls,
+                    pending,
+                    &window,
+                    &granted,
+                    &wanted,
+                ]
+                .map(ToString::to_string)
+            },
+        );
+        let waits = self.waits.iter().map(|it| {
+            let [mean, longest] = [it.mean_ms, it.slowest_mean_ms].map(|ms| format!("{ms:.1}"));
+            [it.stage.to_owned(), it.waits.to_string(), mean, it.slowest.clone(), longest]
+        });
         let object =
             self.object.iter().map(|it| [it.server.clone(), ByteSize(it.bytes).to_string()]);
         let jobs =
             self.jobs.iter().map(|it| [it.user.clone(), it.job.clone(), it.requests.to_string()]);
-        let heading = ["METADATA SERVER", "REQUESTS/S", "CREATES/S", "RECALLS/S", "PENDING"];
+        let heading = [
+            "METADATA SERVER",
+            "REQUESTS/S",
+            "CREATES/S",
+            "RECALLS/S",
+            "PENDING",
+            "CREDIT",
+            "GRANTED",
+            "WANTED",
+        ];
         writeln!(f, "{}\n", table(heading, meta))?;
+        writeln!(
+            f,
+            "{}\n",
+            table(["WAIT", "WAITS/S", "MEAN MS", "SLOWEST", "ITS MEAN MS"], waits)
+        )?;
         writeln!(f, "{}\n", table(["OBJECT SERVER", "BYTES/S"], object))?;
         writeln!(f, "{}", table(["USER", "JOB", "REQUESTS/S"], jobs))
     }

@@ -116,6 +116,17 @@ fn top_shows_the_busy_job_and_the_servers_it_loads() {
             && column(&load["meta"], "creates").iter().any(|rate| rate.as_u64() > Some(0))
             && load["object"][0]["bytes"].as_u64() > Some(0)
     });
+    eventually("its waits are counted, and no others", PATIENCE, || {
+        let load = cluster.json("top --delay 1");
+        let waits = |stage: &str| {
+            let all = load["waits"].as_array().unwrap();
+            all.iter().find(|it| it["stage"] == stage).unwrap().clone()
+        };
+        ["queue_interactive", "queue_bulk", "create_plan"].iter().all(|it| waits(it)["waits"] != 0)
+            && waits("create_log")["mean_ms"].as_f64() > Some(0.0)
+            && waits("credit")["waits"] == 0
+            && load["meta"][0]["credit"]["window"] == 16 << 20
+    });
     File::create(cluster.mount(0).join("stop")).unwrap();
     assert!(job.wait().unwrap().success());
 }
