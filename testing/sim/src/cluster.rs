@@ -153,7 +153,7 @@ impl Cluster {
             session: shoal_session::Options { managers: self.managers(), route, name },
             // One small block lives with the inode, and more go to the object servers.
             data: shoal_file_data::Settings {
-                inline_bytes: SMALL_BLOCK_BYTES,
+                inline_bytes: Some(SMALL_BLOCK_BYTES),
                 ..Default::default()
             },
             pool: None,

@@ -15,7 +15,6 @@ pub use file::Error;
 pub use keys::{ClientKeys, Fingerprint, Key, ServerKeys, SessionSecret, random_bytes};
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
-use shoal_proto::data::INLINE_BYTES;
 use shoal_proto::map::Role;
 use shoal_proto::{NameKey, NodeId};
 
@@ -155,8 +154,8 @@ pub struct ClientConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct DataSettings {
     /// A commit of up to this many bytes carries them itself, and touches no object server.
-    /// More than the default counts as that.
-    pub inline_bytes: usize,
+    /// More than 64 KiB counts as that. Unless it is set, the client goes by the cluster's size.
+    pub inline_bytes: Option<usize>,
     /// Bounds written bytes that are not yet on the object servers. Parity comes on top, as does
     /// up to `inline_bytes` for each file.
     pub write_memory_bytes: usize,
@@ -167,7 +166,7 @@ pub struct DataSettings {
 impl Default for DataSettings {
     fn default() -> Self {
         Self {
-            inline_bytes: INLINE_BYTES as usize,
+            inline_bytes: None,
             write_memory_bytes: 512 << 20,
             read_memory_bytes: 256 << 20,
         }

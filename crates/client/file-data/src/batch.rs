@@ -89,7 +89,7 @@ impl Batch {
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let data = &self.0.data;
         let logged = self.0.state.lock().dirty.logged_bytes();
-        if logged > data.0.settings.inline_bytes {
+        if logged > data.inline_bytes() {
             self.send().await;
         }
         self.settle().await;
@@ -117,7 +117,7 @@ impl Batch {
         state.failed.map_or(Ok(()), Err)?;
 
         let logged = state.dirty.logged_bytes();
-        let may_stay_inline = logged + bytes.len() <= data.settings.inline_bytes;
+        let may_stay_inline = logged + bytes.len() <= self.0.data.inline_bytes();
         let limit = if may_stay_inline {
             usize::MAX
         } else {

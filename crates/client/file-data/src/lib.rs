@@ -50,11 +50,18 @@ struct Shared {
 impl Data {
     /// There must be only one for a session, since it numbers the session's objects. They are
     /// encoded, stored and read ahead by tasks of `pool`.
-    pub fn new(cluster: impl Cluster, mut settings: Settings, pool: Handle) -> Self {
-        settings.inline_bytes = settings.inline_bytes.min(INLINE_BYTES as usize);
+    pub fn new(cluster: impl Cluster, settings: Settings, pool: Handle) -> Self {
         let objects = Arc::new(Objects::new(Box::new(cluster)));
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
         Self(Arc::new(Shared { settings, memory, objects, reader, pool }))
+    }
+
+    /// The most bytes that a commit carries itself.
+    fn inline_bytes(&self) -> usize {
+        match self.0.settings.inline_bytes {
+            Some(bytes) => bytes.min(INLINE_BYTES as usize),
+            None => place::inline_bytes(&self.0.objects.map()),
+        }
     }
 }

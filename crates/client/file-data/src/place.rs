@@ -1,11 +1,16 @@
 //! How large an object is, which code it gets, and which servers. Nothing here does I/O.
 //!
-//! With the default layout a file widens by itself. A small object is a few copies; one of 1 MiB
-//! or more has eight data fragments; and each further object goes to the next group, so that a
-//! large file is on every server. Small objects keep to the same servers until they add up to a full
-//! one, since a connection costs more than they do.
+//! With the default layout a file widens by itself. A small object has six data fragments; one of
+//! 1 MiB or more has eight; and each further object goes to the next group, so that a large file is
+//! on every server.
+//!
+//! Small objects keep to the same servers until they add up to a full one. So the files of a node's
+//! ranks share connections, packets and syncs as if they were one object, while each is still read,
+//! repaired and deleted by itself.
 
-use shoal_proto::data::{BLOCK_BYTES, GroupId, Layout, MAX_FRAGMENT_BYTES, Placement};
+use shoal_proto::data::{
+    BLOCK_BYTES, GroupId, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, SMALL_COMMIT_BYTES,
+};
 use shoal_proto::group::{Group, losses_to_survive};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::{FileId, NodeId, SessionId};
@@ -14,8 +19,14 @@ use crate::health::Condition;
 
 const DEFAULT_STRIPE_BYTES: u32 = 1 << 20;
 const MOST_DATA_FRAGMENTS: usize = 8;
-/// An object is not cut into fragments smaller than this: each costs a request and a seek.
-const LEAST_FRAGMENT_BYTES: usize = 128 << 10;
+/// With so many, two parity fragments add a third. More would save little, and each costs a request
+/// and a seek, so an object has more only if they are of [`LARGE_FRAGMENT_BYTES`].
+const ENOUGH_DATA_FRAGMENTS: usize = 6;
+const LARGE_FRAGMENT_BYTES: usize = 128 << 10;
+/// What fits in one page of a server's disk, behind its label. A smaller fragment takes as much.
+const PAGE_FRAGMENT_BYTES: usize = 4096 - 128;
+/// How many lost disks the three replicas of a shard survive.
+const LOSSES_OF_A_SHARD: usize = 2;
 /// How many groups are tried for one that can take the whole code, before a narrower one will do.
 const GROUPS_TRIED: usize = 8;
 
@@ -67,6 +78,12 @@ pub enum Unplaceable {
     TooFewServers,
 }
 
+/// The most bytes that a commit should carry itself. Where an object would survive fewer losses
+/// than the shard does, that is as many as the shard takes.
+pub fn inline_bytes(map: &ClusterMap) -> usize {
+    (if parity(map) < LOSSES_OF_A_SHARD { INLINE_BYTES } else { SMALL_COMMIT_BYTES }) as usize
+}
+
 /// How many bytes of a file make a full object.
 pub fn object_bytes(map: &ClusterMap, layout: Layout) -> usize {
     let stripe = match layout.stripe_bytes {
@@ -86,7 +103,7 @@ pub fn choose(
     let groups = &map.groups.list;
     let parity = parity(map);
     let stripe = object_bytes(map, wish.layout) / widest(map, wish.layout);
-    let wanted = (wish.len / LEAST_FRAGMENT_BYTES.min(stripe)).clamp(1, widest(map, wish.layout));
+    let wanted = data_fragments(wish.len, stripe).clamp(1, widest(map, wish.layout));
     // A narrower code has larger fragments, and they have a limit.
     let fewest = wish.len.div_ceil(MAX_FRAGMENT_BYTES as usize);
 
@@ -172,6 +189,12 @@ impl Seating {
 fn first_group(session: SessionId, groups: usize) -> usize {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
     ((u128::from(session.0.wrapping_mul(GOLDEN_RATIO)) * groups as u128) >> 64) as usize
+}
+
+/// How many an object should have, if the cluster and the layout allow.
+fn data_fragments(len: usize, stripe: usize) -> usize {
+    let enough = len.div_ceil(PAGE_FRAGMENT_BYTES).min(ENOUGH_DATA_FRAGMENTS);
+    enough.max(len / LARGE_FRAGMENT_BYTES.min(stripe))
 }
 
 fn width(map: &ClusterMap) -> usize {

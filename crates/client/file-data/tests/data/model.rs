@@ -33,7 +33,7 @@ async fn run(seed: u64) {
     let stripe_bytes = random.choice([0, 16 << 10, 64 << 10]).unwrap();
     shard.file().layout = Layout { stripe_count: random.u16(0..4), stripe_bytes };
     let settings = Settings {
-        inline_bytes: random.choice([0, 4 * KIB, 64 * KIB]).unwrap(),
+        inline_bytes: random.choice([Some(0), None, Some(64 * KIB)]).unwrap(),
         write_memory_bytes: random.choice([200 * KIB, 64 * MIB]).unwrap(),
         read_memory_bytes: random.choice([200 * KIB, 64 * MIB]).unwrap(),
     };

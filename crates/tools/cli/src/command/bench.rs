@@ -11,7 +11,7 @@ use shoal_bench::crew::{self, Like, Part, Plan, Shape};
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
 use shoal_bench::{analysis, bandwidth, checkpoint, ops};
-use shoal_proto::data::INLINE_BYTES;
+use shoal_proto::data::SMALL_COMMIT_BYTES;
 
 use crate::output::Output;
 use crate::reach::Reach;
@@ -207,7 +207,7 @@ impl Load {
                     analysis: analysis.then(|| analysts.options()),
                     meter: Meter(job.cpu_of.clone()),
                 };
-                let plan = Plan { has_objects: bytes > INLINE_BYTES, ..job.plan()? };
+                let plan = Plan { has_objects: bytes > SMALL_COMMIT_BYTES, ..job.plan()? };
                 let report = plan.run(async |crew| options.conduct(crew).await).await?;
                 job.site.conclude(&report, report.errors)
             }
