@@ -38,18 +38,19 @@ for kib in ${sizes:-4 16 32 64 256 1024}; do
     "$shoal" status "${config[@]}" --wait 120 >/dev/null
     [ -z "${INLINE_BYTES:-}" ] || printf '\n[data]\ninline_bytes = %s\n' "$INLINE_BYTES" >>"$dir/client.toml"
 
-    idle=$(counters) && sleep 3 && before=$(counters)
+    sleep 2
+    before=$(counters)
     written=$(bench bandwidth --write-only)
     sleep $SETTLING_S
-    after=$(counters)
+    after=$(counters) && sleep 4 && idle=$(counters)
     read=$(bench bandwidth --read "$(jq -r .directory <<<"$written")")
     beside=$(bench checkpoint --analysis --analysis-files 20000 --analysis-rate 5000 --pause 2)
 
     jq -cs --argjson kib "$kib" --argjson ranks "$ranks" '
         def digits($n): . * pow(10; $n) | round / pow(10; $n);
         . as [$idle, $before, $after, $written, $read, $beside]
-        | (($after[0] - $before[0]) / ($before[0] - $idle[0])) as $idle_spans
-        | [range(1; 6) | ($after[.] - $before[.] - $idle_spans * ($before[.] - $idle[.])) / $ranks]
+        | (($after[0] - $before[0]) / ($idle[0] - $after[0])) as $idle_spans
+        | [range(1; 6) | ($after[.] - $before[.] - $idle_spans * ($idle[.] - $after[.])) / $ranks]
         | {kib: $kib, wire: (.[0] / 1024 / ([$kib, 1] | max) | digits(2)),
            meta_us: (.[1] / 1000 | round), meta_kib: (.[2] / 1024 | digits(1)),
            object_us: (.[3] / 1000 | round), object_kib: (.[4] / 1024 | round),

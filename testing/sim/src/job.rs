@@ -231,8 +231,8 @@ fn path(rank: Rank) -> String {
     format!("{}/{}", directory(rank.round), rank.number)
 }
 
-/// Most live with their inodes, and some go to the object servers.
+/// Most live with their inodes. The others go to the object servers, as copies or in a code.
 fn contents(Rank { round, number }: Rank) -> Vec<u8> {
-    let length = if number % 5 == 0 { 3 * SMALL_BLOCK_BYTES } else { SMALL_BLOCK_BYTES };
+    let length = [3, 1, 1, 17, 1][number % 5] * SMALL_BLOCK_BYTES;
     format!("{round:5}{number:5}").repeat(length / 10).into()
 }

@@ -165,11 +165,7 @@ pub struct DataSettings {
 
 impl Default for DataSettings {
     fn default() -> Self {
-        Self {
-            inline_bytes: None,
-            write_memory_bytes: 512 << 20,
-            read_memory_bytes: 256 << 20,
-        }
+        Self { inline_bytes: None, write_memory_bytes: 512 << 20, read_memory_bytes: 256 << 20 }
     }
 }
 

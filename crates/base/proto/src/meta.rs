@@ -236,7 +236,7 @@ pub enum SetTime {
 }
 
 /// Makes a session's writes to one file visible, all or none.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub mode: CommitMode,
     /// Ranges of offsets to make holes of, before the extents are laid down. In order, and disjoint.
@@ -248,6 +248,8 @@ pub struct Commit {
     /// The session gives up every object of this file with a serial below this that is not
     /// committed by now. A later commit that names one is refused, so they can be collected.
     pub abandon_below: u64,
+    /// For how long the shard may keep it back, so that others share its entry in the log.
+    pub linger_ms: u8,
 }
 
 impl Commit {
@@ -264,15 +266,13 @@ impl Commit {
 }
 
 /// How a commit's extents relate to the file as it then is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitMode {
+    #[default]
     Write,
     /// The same bytes in fewer extents: times and size stay. Refused with `EAGAIN` unless the
     /// segment is still at this version.
-    Compact {
-        segment: u64,
-        version: u64,
-    },
+    Compact { segment: u64, version: u64 },
 }
 
 /// Each [`Query`] and [`Change`] says which of these it gets.

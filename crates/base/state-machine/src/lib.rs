@@ -8,10 +8,15 @@
 mod memory;
 mod store;
 
+use std::time::Duration;
+
 #[cfg(feature = "fakes")]
 pub use memory::MemoryStore;
 use shoal_proto::{Term, Time, Timestamp};
 pub use store::{BULK, Empty, Read, Store, Visitor};
+
+/// A leading machine has a turn at least this often.
+pub const LEADER_TURN: Duration = Duration::from_millis(10);
 
 /// One replica of one Raft group's state, and the leader's duties on top of it.
 ///
@@ -38,8 +43,7 @@ pub trait Machine: Send + 'static {
 
     fn handle(&mut self, cx: &mut Context<'_, Self::Output>, input: Self::Input);
 
-    /// Ends a turn: the moment to act on timers, and to propose what the turn has gathered. While
-    /// leading there is a turn at least every 10 ms.
+    /// Ends a turn: the moment to act on timers, and to propose what the turn has gathered.
     fn flush(&mut self, cx: &mut Context<'_, Self::Output>);
 }
 

@@ -8,10 +8,16 @@ use shoal_proto::data::{Extent, Layout};
 use shoal_proto::meta::{Commit, CommitMode};
 use shoal_proto::{Capability, Errno};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use crate::dirty::Dirty;
 use crate::memory::Charge;
 use crate::{Data, place};
+
+/// A commit may linger at its shard for one part in this many of the time that it has waited for its
+/// objects. So the commits of a checkpoint share entries of the log, and a prompt one waits for none.
+const LINGER_SHARE: u128 = 16;
+const LONGEST_LINGER_MS: u8 = 100;
 
 /// Clones share one batch.
 #[derive(Clone)]
@@ -87,7 +93,7 @@ impl Batch {
 
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
     pub async fn finish(&self) -> Result<Commit, Errno> {
-        let data = &self.0.data;
+        let (data, began) = (&self.0.data, Instant::now());
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.inline_bytes() {
             self.send().await;
@@ -95,9 +101,14 @@ impl Batch {
         self.settle().await;
         let mut state = self.0.state.lock();
         state.failed.map_or(Ok(()), Err)?;
-        // Left at zero where there is nothing to give up, so that the shard stores nothing.
-        let abandon_below = if state.dirty.has_packs() { data.0.objects.next_serial() } else { 0 };
-        Ok(std::mem::take(&mut state.dirty).into_commit(self.0.mode, abandon_below))
+        let has_objects = state.dirty.has_packs();
+        let mut commit = std::mem::take(&mut state.dirty).into_commit(self.0.mode);
+        if has_objects {
+            commit.abandon_below = data.0.objects.next_serial();
+            let linger_ms = began.elapsed().as_millis() / LINGER_SHARE;
+            commit.linger_ms = linger_ms.min(LONGEST_LINGER_MS.into()) as u8;
+        }
+        Ok(commit)
     }
 
     /// Waits for the uploads under way, however they end.

@@ -148,7 +148,7 @@ impl Dirty {
 
     /// # Panics
     /// If a pack is not yet stored.
-    pub fn into_commit(mut self, mode: CommitMode, abandon_below: u64) -> Commit {
+    pub fn into_commit(mut self, mode: CommitMode) -> Commit {
         let stored = self.packs.iter().all(|pack| matches!(pack, Pack::Stored(_)));
         assert!(stored, "a commit may name only objects that are synced");
         let (log, logged) = self.take_log();
@@ -163,7 +163,7 @@ impl Dirty {
             holes: holes.map(|(range, _)| range.clone()).collect(),
             extents: inline.chain(packed).collect(),
             min_size: self.min_size,
-            abandon_below,
+            ..Commit::default()
         }
     }
 

@@ -281,7 +281,7 @@ impl Turn<'_, '_> {
         }
         self.poll_locks();
         self.redeliver();
-        self.leader.log.propose(self.cx.wall, self.cx.proposals);
+        self.leader.log.propose(now, self.cx.wall, self.cx.proposals);
         self.cx.outputs.extend(self.leader.tally.delays.take().map(Output::Waited));
     }
 

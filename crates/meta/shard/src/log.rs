@@ -1,9 +1,13 @@
 //! The leader's records, from proposal to application.
+//!
+//! An entry costs three servers a message and a sync, which is far more than a record does. Records
+//! of one turn share an entry, and so do those that come while one with leave to linger waits.
 
 use std::collections::VecDeque;
 
 use shoal_namespace::{Batch, Record};
-use shoal_proto::{Timestamp, codec};
+use shoal_proto::{Time, Timestamp, codec, mark};
+use shoal_state_machine::LEADER_TURN;
 
 use crate::Thresholds;
 use crate::waits::OpId;
@@ -14,10 +18,21 @@ const BATCH_BYTES: usize = 4 << 20;
 /// About what a record takes, without file data.
 const RECORD_BYTES: usize = 256;
 
+/// What the log must know of a record beside its content.
+#[derive(Clone, Copy, Default)]
+pub struct Handling {
+    /// How much file data it has.
+    pub bulk_bytes: u64,
+    /// Until when it may wait for others to share its entry.
+    pub lingers_until: Time,
+}
+
 pub struct Log {
     thresholds: Thresholds,
     /// Each with its bulk.
     unproposed: Vec<(Record, u64)>,
+    /// The earliest [`Handling::lingers_until`] among `unproposed`.
+    due: Option<Time>,
     /// For each record that is not yet applied, in order: who awaits it, and its bulk.
     unapplied: VecDeque<(Option<OpId>, u64)>,
     applied: u64,
@@ -28,27 +43,37 @@ pub struct Log {
 
 impl Log {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (unproposed, unapplied, queued_for_room) = Default::default();
-        Self { thresholds, unproposed, unapplied, applied: 0, bulk_bytes: 0, queued_for_room }
+        let (unproposed, due, unapplied, queued_for_room) = Default::default();
+        Self { thresholds, unproposed, due, unapplied, applied: 0, bulk_bytes: 0, queued_for_room }
     }
 
     /// Adds a record that nobody waits for.
     pub fn note(&mut self, record: Record) {
-        self.add(record, None, 0);
+        self.add(record, None, Handling::default());
     }
 
-    /// Adds a record with `bulk_bytes` of file data. [`Self::pop`] will name its `waiter`.
-    pub fn push(&mut self, record: Record, waiter: OpId, bulk_bytes: u64) {
-        self.add(record, Some(waiter), bulk_bytes);
+    /// [`Self::pop`] will name its `waiter`.
+    pub fn push(&mut self, record: Record, waiter: OpId, handling: Handling) {
+        self.add(record, Some(waiter), handling);
     }
 
-    fn add(&mut self, record: Record, waiter: Option<OpId>, bulk_bytes: u64) {
+    fn add(&mut self, record: Record, waiter: Option<OpId>, handling: Handling) {
+        let Handling { bulk_bytes, lingers_until } = handling;
+        self.due = Some(self.due.map_or(lingers_until, |due| due.min(lingers_until)));
         self.unproposed.push((record, bulk_bytes));
         self.unapplied.push_back((waiter, bulk_bytes));
         self.bulk_bytes += bulk_bytes;
     }
 
-    pub fn propose(&mut self, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+    /// Proposes every record, unless all of them can wait for the next turn.
+    pub fn propose(&mut self, now: Time, wall: Timestamp, proposals: &mut Vec<Vec<u8>>) {
+        if self.due.is_some_and(|due| due >= now + LEADER_TURN)
+            && self.unproposed.len() < self.thresholds.batch_records
+        {
+            mark!("a commit lingered for others to share its entry");
+            return;
+        }
+        self.due = None;
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
             encode(wall, records.by_ref().take(self.thresholds.batch_records).collect(), proposals);

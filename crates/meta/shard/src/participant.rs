@@ -14,6 +14,7 @@ use crate::claims::Age;
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
 use crate::leader::{Blocked, Op, Turn};
+use crate::log::Handling;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
@@ -150,7 +151,11 @@ impl Turn<'_, '_> {
             return Err(self.block_on(id, Event::Unclaimed(subject)));
         }
         part.stage = Stage::Preparing;
-        self.leader.log.push(Record::Prepare { txn: age.txn, steps: part.steps.clone() }, id, 0);
+        self.leader.log.push(
+            Record::Prepare { txn: age.txn, steps: part.steps.clone() },
+            id,
+            Handling::default(),
+        );
         Err(Blocked)
     }
 
@@ -226,7 +231,11 @@ impl Turn<'_, '_> {
             Stage::Resolving { .. } => {}
             Stage::Preparing | Stage::InDoubt { .. } => {
                 part.stage = Stage::Resolving { committed };
-                self.leader.log.push(Record::Resolve { txn: part.age.txn, committed }, id, 0);
+                self.leader.log.push(
+                    Record::Resolve { txn: part.age.txn, committed },
+                    id,
+                    Handling::default(),
+                );
             }
         }
         Err(Blocked)

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
 use shoal_proto::{NodeId, Term, Time, codec};
-use shoal_state_machine::Store;
+use shoal_state_machine::{LEADER_TURN, Store};
 
 use self::consistency::Consistency;
 use self::leader::Leadership;
@@ -431,7 +431,7 @@ impl Consensus {
             _ if self.is_finished() => now,
             _ if self.is_retired => now + timing::HOUSEKEEPING,
             _ if !self.applicable().is_empty() => now,
-            Some(leadership) => leadership.next_heartbeat.min(now + timing::LEADER_TURN),
+            Some(leadership) => leadership.next_heartbeat.min(now + LEADER_TURN),
             None if self.yielding.is_on => now + timing::HEARTBEAT,
             None if self.inquiry.is_some() => self.next_question,
             None if self.raft.promotable() => self.next_campaign.min(self.next_housekeeping),

@@ -53,8 +53,6 @@ pub const PIECE_RETRY: Duration = millis(1000);
 pub const LENDER_SILENCE: Duration = millis(10_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
-/// A leading machine is promised a turn this often.
-pub const LEADER_TURN: Duration = millis(10);
 
 const _: () = assert!(LEASE.as_millis() * 105 <= PROMISE.as_millis() * 95);
 // Nobody stands for election while it has promised not to, nor for one late heartbeat.

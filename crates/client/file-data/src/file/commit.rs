@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::data::Extent;
-use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
+use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
 
 use super::{FileData, Link, Unflushed};
@@ -62,9 +62,7 @@ impl FileData {
 
     async fn abandon(&self, link: &impl Link) {
         let abandon_below = self.data.0.objects.next_serial();
-        let (holes, extents) = (Vec::new(), Vec::new());
-        let nothing =
-            Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below };
+        let nothing = Commit { abandon_below, ..Commit::default() };
         if let Err(errno) = Box::pin(link.commit(nothing)).await {
             tracing::debug!(file = %self.file, %errno, "could not give up objects");
         }

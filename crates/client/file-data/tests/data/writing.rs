@@ -1,7 +1,9 @@
 //! What writes become, and when others see them.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
-use shoal_proto::data::{Layout, Object};
+use shoal_proto::data::{Extent, Layout, Object};
 use shoal_proto::lock::WHOLE_FILE;
 use shoal_proto::meta::CommitMode;
 
@@ -28,11 +30,12 @@ async fn a_small_file_is_one_commit_and_touches_no_object_server() {
 #[tokio::test(start_paused = true)]
 async fn the_code_widens_with_the_file_and_the_cluster() {
     let cases = [
-        (12, 100 * KIB, (1, 3)),
-        (12, 512 * KIB, (4, 6)),
+        (12, 10 * KIB, (3, 5)),
+        (12, 100 * KIB, (6, 8)),
+        (12, 512 * KIB, (6, 8)),
         (12, 8 * MIB, (8, 10)),
         (6, 2 * MIB, (3, 5)),
-        (3, 100 * KIB, (1, 2)),
+        (3, 100 * KIB, (2, 3)),
         (3, 2 * MIB, (2, 3)),
         (1, MIB, (1, 1)),
     ];
@@ -41,6 +44,43 @@ async fn the_code_widens_with_the_file_and_the_cluster() {
         Handle::open(&servers, &shard).save(0, &noise(1, len)).await;
         assert_eq!(shard.objects().iter().map(code).collect::<Vec<_>>(), [expected]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rank_of_32_kib_or_more_sends_the_shard_none_of_it_and_the_disks_a_third_more() {
+    for len in [32 * KIB, 64 * KIB, 68 * KIB, 256 * KIB, MIB, 8 * MIB + 32 * KIB] {
+        let (servers, shard, bytes) = (Servers::start(12), Shard::new(1), noise(1, len));
+        Handle::open(&servers, &shard).save(0, &bytes).await;
+
+        assert!(!shard.file().extents.values().any(Extent::is_inline), "{len}");
+        assert!(servers.bytes_written() * 100 <= len * 135, "{len}");
+        let object = shard.objects()[0];
+        (0..2).for_each(|index| servers.kill(servers.owner(object, index)));
+        Handle::open(&servers, &shard).assert_holds(&bytes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_file_stays_with_its_shard_where_an_object_would_survive_fewer_losses() {
+    for (count, objects) in [(1, 0), (5, 0), (6, 1)] {
+        let (servers, shard) = (Servers::start(count), Shard::new(1));
+        Handle::open(&servers, &shard).save(0, &noise(1, 64 * KIB)).await;
+        assert_eq!(shard.objects().len(), objects, "{count} servers");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_may_linger_only_for_a_small_part_of_the_time_that_its_objects_took() {
+    let (servers, shard) = (Servers::start(12), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    for seconds in [0.0, 0.5, 5.0] {
+        servers
+            .disks()
+            .for_each(|mut disk| disk.time_per_mib = Duration::from_secs_f64(8.0 * seconds));
+        handle.save(0, &noise(1, MIB)).await;
+    }
+    let lingers = Vec::from_iter(shard.file().commits.iter().map(|commit| commit.linger_ms));
+    assert_eq!(lingers, [0, 31, 100]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -210,7 +250,7 @@ async fn small_objects_share_their_servers_until_they_add_up_to_a_full_one() {
             .await;
         used.push(servers.disks().filter(|disk| disk.bytes_written > 0).count());
     }
-    assert!(matches!(used[..], [3, 4..=6]), "{used:?}");
+    assert!(matches!(used[..], [8, 9..=16]), "{used:?}");
 }
 
 #[tokio::test(start_paused = true)]

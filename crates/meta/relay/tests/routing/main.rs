@@ -46,7 +46,7 @@ fn commit(
 ) -> impl Future<Output = Outcome> + use<> {
     let capability = CapabilityKey([0; 32]).issue(session.id(), FileId::ROOT, Rights::WRITE);
     let (mode, holes) = (CommitMode::Write, Vec::new());
-    let commit = Commit { mode, holes, extents, min_size: 0, abandon_below: 0 };
+    let commit = Commit { mode, holes, extents, ..Commit::default() };
     let change =
         Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false };
     session.change(shard, Caller::root(), Vec::new(), change)

@@ -32,6 +32,7 @@ use crate::claims::{Age, ClaimSet, Subject};
 use crate::footprint::Footprint;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Op, Turn};
+use crate::log::Handling;
 use crate::peer::Message;
 use crate::waits::{Event, OpId};
 
@@ -92,6 +93,14 @@ impl Task {
     fn request_id(&self) -> Option<RequestId> {
         let &Self::Request { asker: Asker { session, seq }, slot, .. } = self else { return None };
         Some(RequestId { session, slot, seq })
+    }
+
+    /// For how long its record may wait for others.
+    fn linger(&self) -> Duration {
+        let Self::Request { change: Change::Commit { commit, .. }, .. } = self else {
+            return Duration::ZERO;
+        };
+        Duration::from_millis(commit.linger_ms.into())
     }
 
     /// The bytes of file data that it would put in the log.
@@ -334,9 +343,10 @@ impl Turn<'_, '_> {
         }
         (op.stage, op.logged) = (Stage::Logging(decision.clone()), self.cx.now);
         let bulk_bytes = if steps.is_empty() { 0 } else { op.task.bulk_bytes() };
+        let handling = Handling { bulk_bytes, lingers_until: op.began + op.task.linger() };
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };
-        self.leader.log.push(Record::Change(change), id, bulk_bytes);
+        self.leader.log.push(Record::Change(change), id, handling);
         Blocked
     }
 

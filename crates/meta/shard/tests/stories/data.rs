@@ -34,9 +34,7 @@ pub fn object(capability: Capability, serial: u64) -> Object {
 fn write(capability: Capability, object: Object, offset: u64, len: u32) -> Change {
     let extents = vec![Extent { offset, source: Source::Object { object, skip: 0, len } }];
     let abandon_below = object.id.serial + 1;
-    let commit =
-        Commit { mode: CommitMode::Write, holes: vec![], extents, min_size: 0, abandon_below };
-    creators(capability, commit)
+    creators(capability, Commit { extents, abandon_below, ..Commit::default() })
 }
 
 fn judge(world: &mut World, object: Object) -> Verdict {
@@ -118,4 +116,44 @@ fn one_sessions_capability_is_worthless_to_another() {
     let (mut world, file) = world_with_file();
     world.session = SessionId(2);
     assert_eq!(world.change(write(file, object(file, 0), 0, 1000)), Err(Errno::Denied.into()));
+}
+
+/// Begins a commit that only makes a new file longer.
+fn begin_lingering(world: &mut World, file: Capability, linger_ms: u8) -> Call {
+    let call = world.begin(creators(file, Commit { min_size: 1, linger_ms, ..Commit::default() }));
+    world.answer_recalls();
+    call
+}
+
+fn make_files<const N: usize>(world: &mut World) -> [Capability; N] {
+    let mut make = |number: usize| world.make(ROOT, &number.to_string(), Kind::File);
+    std::array::from_fn(|number| make(number).opened.unwrap().capability)
+}
+
+#[test]
+fn commits_that_may_linger_share_one_entry_of_the_log() {
+    let mut world = World::new(1, 1);
+    let (files, mut calls) = (make_files::<8>(&mut world), Vec::new());
+    let turns = world.measure(|world| {
+        for file in files {
+            calls.push(begin_lingering(world, file, 100));
+            world.tick();
+        }
+        world.pass(Duration::from_millis(60));
+    });
+    assert_eq!(turns.iter().filter(|turn| turn.logged_bytes > 0).count(), 1);
+    assert!(calls.iter().all(|call| world.poll(call).is_some_and(|it| it.result.is_ok())));
+}
+
+#[test]
+fn a_change_that_may_not_linger_takes_along_those_that_do() {
+    let mut world = World::new(1, 1);
+    let [patient, prompt] = make_files(&mut world);
+    let first = begin_lingering(&mut world, patient, 100);
+    world.tick();
+    assert!(world.poll(&first).is_none());
+
+    let second = begin_lingering(&mut world, prompt, 0);
+    world.tick();
+    assert!(world.poll(&first).is_some() && world.poll(&second).is_some());
 }

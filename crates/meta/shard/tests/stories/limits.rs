@@ -14,7 +14,7 @@ use crate::world::*;
 const RANGES: u64 = 90_000;
 
 pub fn commit(capability: Capability, holes: Vec<Range<u64>>, extents: Vec<Extent>) -> Change {
-    let commit = Commit { mode: CommitMode::Write, holes, extents, min_size: 0, abandon_below: 0 };
+    let commit = Commit { holes, extents, ..Commit::default() };
     creators(capability, commit)
 }
 
@@ -140,7 +140,7 @@ fn a_compaction_outlives_appends_but_no_write_among_what_it_read() {
 
         let (mode, extents) =
             (CommitMode::Compact { segment: 0, version }, vec![extent(object(file, 0), 0, 8)]);
-        let commit = Commit { mode, holes: Vec::new(), extents, min_size: 0, abandon_below: 0 };
+        let commit = Commit { mode, extents, ..Commit::default() };
         let refusal = world.change(creators(file, commit)).err();
         assert_eq!(refusal, (!succeeds).then_some(Errno::WouldBlock.into()));
     }

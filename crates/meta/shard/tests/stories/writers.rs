@@ -40,8 +40,7 @@ fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Q
 
 fn commit(capability: Capability, generation: Generation, is_last: bool) -> Change {
     let extents = vec![Extent { offset: 0, source: Source::Inline(Bytes::from("bytes")) }];
-    let commit =
-        Commit { mode: CommitMode::Write, holes: vec![], extents, min_size: 0, abandon_below: 0 };
+    let commit = Commit { extents, ..Commit::default() };
     Change::Commit { capability, commit, generation, is_last }
 }
 
