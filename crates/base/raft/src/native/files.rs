@@ -24,6 +24,7 @@ use super::folder::restart;
 const CACHED_FILES: usize = 3;
 const PIECE_BYTES: u64 = 1 << 20;
 const PAGE_BYTES: u64 = 4 << 10;
+static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
 /// How much is zeroed at a time, outside a burst.
 const STRETCH_BYTES: u64 = 2 << 20;
 
@@ -120,7 +121,12 @@ impl Cursor {
         let step = if self.burst.is_on(Instant::now()) { PAGE_BYTES } else { STRETCH_BYTES };
         let from = self.position.max(end - end % PAGE_BYTES);
         let until = end.next_multiple_of(step).min(self.file.file_size()? as u64);
-        self.file.0.write_all_at(&vec![0; until.saturating_sub(from) as usize], from)?;
+        // One page at a time. The kernel may cache a larger write as one folio, all of which each
+        // later sync would then count as dirty, and walk.
+        for page in (from - from % PAGE_BYTES..until).step_by(PAGE_BYTES as usize) {
+            let (start, end) = (page.max(from), until.min(page + PAGE_BYTES));
+            self.file.0.write_all_at(&ZEROS[..end.saturating_sub(start) as usize], start)?;
+        }
         self.zeroed_until = until;
         Ok(())
     }
