@@ -4,12 +4,12 @@
 #
 #   benchmarks/checkpoint-bytes.sh SHOAL DIR [CLIENTS] [KIB_OF_EACH_RANK...]
 #
-# DIR must not exist. It needs room for six times the largest checkpoint, of 21 ranks for each client.
-# INLINE_BYTES sets the clients' `inline_bytes`. Costs include opening the sessions, and the work
-# that is put off, but not what the servers spend when idle.
+# DIR must not exist. It needs room for six times the largest checkpoint, of RANKS (21) for each
+# client. INLINE_BYTES sets the clients' `inline_bytes`. Costs are for one rank. They include opening
+# the sessions and the work that is put off, but not what the servers spend when idle.
 . "$(dirname "$0")/common.sh"
 clients=${3:-600} sizes=${*:4}
-ranks=$((21 * clients))
+ranks=$((${RANKS:-21} * clients))
 isolate "$@"
 
 # Long enough for followers to apply, tables to be saved, and every fragment to be judged.

@@ -384,7 +384,13 @@ impl Writer<'_> {
         }
         attr.version += u64::from(alters);
 
-        inode.has_extras |= commit.abandon_below > 0;
+        let key = (file, session);
+        if commit.abandon_below > 0
+            && (!inode.has_extras || ABANDONED.get(self.store, &key) < Some(commit.abandon_below))
+        {
+            ABANDONED.put(self.store, &key, &commit.abandon_below);
+            inode.has_extras = true;
+        }
         let scattered = self.edit_content(&mut inode, |editor| {
             for hole in commit.holes {
                 editor.punch(hole.start..hole.end.min(old_size));
@@ -392,11 +398,6 @@ impl Writer<'_> {
             commit.extents.iter().for_each(|extent| editor.lay(extent));
         });
 
-        let key = (file, session);
-        if commit.abandon_below > 0 && ABANDONED.get(self.store, &key) < Some(commit.abandon_below)
-        {
-            ABANDONED.put(self.store, &key, &commit.abandon_below);
-        }
         if is_last && writers::deregister(self.store, &mut inode, writer) {
             self.discards.writers.push(WriterChange::Deregistered(file, session));
         }

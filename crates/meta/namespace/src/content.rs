@@ -120,10 +120,10 @@ pub fn check(
         return Err(Errno::Invalid.into());
     }
     // The collector may already have deleted an object that was given up or overwritten.
-    let is_safe = |id: &ObjectId| {
-        OBJECTS.get(view.0, id).is_some()
-            || id.session == session && !view.is_abandoned(*id) && GARBAGE.get(view.0, id).is_none()
-    };
+    let is_live = |id| inode.has_extras && OBJECTS.get(view.0, &id).is_some();
+    let is_spent =
+        |id| inode.has_extras && (view.is_abandoned(id) || GARBAGE.get(view.0, &id).is_some());
+    let is_safe = |&id: &ObjectId| is_live(id) || id.session == session && !is_spent(id);
     objects.iter().all(is_safe).then_some(()).ok_or(Errno::Stale.into())
 }
 
@@ -158,7 +158,7 @@ pub struct Editor<'a> {
     store: &'a mut dyn Store,
     inode: &'a mut Inode,
     budget: &'a mut Budget,
-    /// No segment is in the store. Saves a new file's first commit a read.
+    /// No segment is in the store. Saves a new file's first commit its reads.
     was_empty: bool,
     /// Those that have been touched, each with the objects of which it gained or lost bytes.
     segments: BTreeMap<u64, (Draft, BTreeSet<ObjectId>)>,
@@ -210,11 +210,12 @@ impl<'a> Editor<'a> {
     /// Writes the changes under the file's version, and adds the objects that are no longer
     /// needed to `garbage`. Returns the segments that are due for compaction.
     pub fn finish(self, garbage: &mut Vec<Object>) -> Vec<Scattered> {
-        let Self { store, inode, .. } = self;
+        let Self { store, inode, was_empty, .. } = self;
         inode.has_extras |= !self.references.is_empty() || !inode.dropped.is_empty();
         let mut thinned = BTreeSet::new();
         for (id, (object, change)) in self.references {
-            let before = OBJECTS.get(store, &id).map_or(0, |(_, bytes)| bytes);
+            let row = (!was_empty).then(|| OBJECTS.get(store, &id)).flatten();
+            let before = row.map_or(0, |(_, bytes)| bytes);
             match before.checked_add_signed(change).expect("only counted bytes are uncounted") {
                 0 => {
                     OBJECTS.delete(store, &id);

@@ -26,7 +26,7 @@ pub struct Inode {
     /// Links that are prepared. They commute, so only this keeps a crowd of them within the limit.
     pub(crate) reserved_links: u32,
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
-    /// inodes never do, and are deleted without searching for any.
+    /// inodes never do, and are first written, and deleted, without searching for any.
     pub(crate) has_extras: bool,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
     /// whose rows may still be stored. `attr.stored` counts their bytes until they are reclaimed.
