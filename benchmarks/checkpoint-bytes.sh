@@ -36,7 +36,7 @@ for kib in ${sizes:-4 16 32 64 256 1024}; do
     dir=$top/$kib config=(--config "$top/$kib/client.toml")
     "$shoal" local up --dir "$dir" --meta 4 --object 12 --mounts 0 >/dev/null
     "$shoal" status "${config[@]}" --wait 120 >/dev/null
-    [ -z "${INLINE_BYTES:-}" ] || printf '\n[data]\ninline_bytes = %s\n' "$INLINE_BYTES" >>"$dir/client.toml"
+    [ -z "${INLINE_BYTES:-}" ] || sed -i "/^\[data\]/a inline_bytes = $INLINE_BYTES" "$dir/client.toml"
 
     sleep 2
     before=$(counters)

@@ -233,6 +233,6 @@ fn path(rank: Rank) -> String {
 
 /// Most live with their inodes. The others go to the object servers, as copies or in a code.
 fn contents(Rank { round, number }: Rank) -> Vec<u8> {
-    let length = [3, 1, 1, 17, 1][number % 5] * SMALL_BLOCK_BYTES;
+    let length = [3, 1, 1, 33, 1][number % 5] * SMALL_BLOCK_BYTES;
     format!("{round:5}{number:5}").repeat(length / 10).into()
 }

@@ -1,8 +1,8 @@
 //! How large an object is, which code it gets, and which servers. Nothing here does I/O.
 //!
-//! With the default layout a file widens by itself. A small object has six data fragments; one of
-//! 1 MiB or more has eight; and each further object goes to the next group, so that a large file is
-//! on every server.
+//! With the default layout a file widens by itself. A tiny object is a few copies, a small one has
+//! six data fragments, and one of 1 MiB or more has eight. Each further object goes to the next group,
+//! so that a large file is on every server.
 //!
 //! Small objects keep to the same servers until they add up to a full one. So the files of a node's
 //! ranks share connections, packets and syncs as if they were one object, while each is still read,
@@ -23,8 +23,8 @@ const MOST_DATA_FRAGMENTS: usize = 8;
 /// and a seek, so an object has more only if they are of [`LARGE_FRAGMENT_BYTES`].
 const ENOUGH_DATA_FRAGMENTS: usize = 6;
 const LARGE_FRAGMENT_BYTES: usize = 128 << 10;
-/// What fits in one page of a server's disk, behind its label. A smaller fragment takes as much.
-const PAGE_FRAGMENT_BYTES: usize = 4096 - 128;
+/// A smaller object is copied, so that one request reads it. A code would save only a few pages.
+const LEAST_CODED_BYTES: usize = 32 << 10;
 /// How many lost disks the three replicas of a shard survive.
 const LOSSES_OF_A_SHARD: usize = 2;
 /// How many groups are tried for one that can take the whole code, before a narrower one will do.
@@ -193,7 +193,7 @@ fn first_group(session: SessionId, groups: usize) -> usize {
 
 /// How many an object should have, if the cluster and the layout allow.
 fn data_fragments(len: usize, stripe: usize) -> usize {
-    let enough = len.div_ceil(PAGE_FRAGMENT_BYTES).min(ENOUGH_DATA_FRAGMENTS);
+    let enough = if len < LEAST_CODED_BYTES { 1 } else { ENOUGH_DATA_FRAGMENTS };
     enough.max(len / LARGE_FRAGMENT_BYTES.min(stripe))
 }
 

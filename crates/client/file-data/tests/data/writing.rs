@@ -30,7 +30,7 @@ async fn a_small_file_is_one_commit_and_touches_no_object_server() {
 #[tokio::test(start_paused = true)]
 async fn the_code_widens_with_the_file_and_the_cluster() {
     let cases = [
-        (12, 10 * KIB, (3, 5)),
+        (12, 31 * KIB, (1, 3)),
         (12, 100 * KIB, (6, 8)),
         (12, 512 * KIB, (6, 8)),
         (12, 8 * MIB, (8, 10)),
