@@ -1,7 +1,8 @@
 //! What a replica needs from a disk.
 //!
 //! The log is the truth, and is synced before anything is acknowledged. The table is a cache of
-//! the log's effects: after a crash it is somewhat behind, and the log brings it up to date.
+//! the log's effects: after a crash it is somewhat behind, and the log brings it up to date. A
+//! leader's may be ahead, with entries that its followers have synced: the log then starts from it.
 //!
 //! No call here can fail. A disk that finds its log or its table damaged must restart the node
 //! without that part.

@@ -64,6 +64,22 @@ impl MemoryDisk {
         }
     }
 
+    /// Returns the size of the entries that wait, and a way to sync just those.
+    pub fn begin_sync(&self) -> (usize, impl FnOnce() + use<>) {
+        let (disk, groups) = (self.clone(), &self.0.lock().groups);
+        let writes = groups.values().flat_map(|group| &group.unsynced);
+        let bytes = writes.flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum();
+        let counts = Vec::from_iter(groups.iter().map(|(id, group)| (*id, group.unsynced.len())));
+        let finish = move || {
+            for (id, writes) in counts {
+                let mut group = disk.group(id);
+                group.sync(writes);
+                group.waker.iter().for_each(Waker::wake_by_ref);
+            }
+        };
+        (bytes, finish)
+    }
+
     /// Ready when there is something to sync.
     pub fn poll_unsynced(&self, cx: &mut Context<'_>) -> Poll<()> {
         let mut contents = self.0.lock();

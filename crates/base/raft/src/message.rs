@@ -146,7 +146,10 @@ pub(crate) struct Standing {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub term: u64,
+    /// As far as the receiver is known to have it.
     pub committed: u64,
+    /// The leader's commit index.
+    pub quorum_has: u64,
     /// No member needs the log up to here.
     pub everyone_has: u64,
     /// By the leader's clock, for it to read back.

@@ -120,7 +120,7 @@ impl<M: Machine> Replica<M> {
     }
 
     fn apply(&mut self, now: Time, wall: Timestamp) {
-        let entries = self.consensus.committed();
+        let entries = self.consensus.committed(now);
         for entry in &entries {
             if let Some(data) = self.consensus.apply(now, entry) {
                 let mut digest = *self.consensus.writes();

@@ -1,6 +1,7 @@
 //! What a replica can tell an operator.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::{Membership, NodeId, Term};
@@ -22,6 +23,11 @@ pub struct Status {
     pub differing: Vec<NodeId>,
     pub committed: u64,
     pub applied: u64,
+    /// How long its oldest unsynced write has waited.
+    pub sync_delay: Duration,
+    /// For how long it has lacked entries that its leader has committed. Only a follower that votes,
+    /// and is not recovering, has any.
+    pub lag: Duration,
     pub wait: Option<Wait>,
 }
 

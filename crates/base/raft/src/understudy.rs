@@ -56,7 +56,13 @@ mod tests {
     }
 
     fn of_a_leader() -> Understudy {
-        let heartbeat = Heartbeat { term: 2, committed: 1, everyone_has: 1, sent: Duration::ZERO };
+        let heartbeat = Heartbeat {
+            term: 2,
+            committed: 1,
+            quorum_has: 1,
+            everyone_has: 1,
+            sent: Duration::ZERO,
+        };
         let (sender, body) = (Incarnation(1), Body::Heartbeat(heartbeat));
         let line = Message { group: GroupId(0), sender, receiver: None, body };
         let mut understudy = Understudy::default();

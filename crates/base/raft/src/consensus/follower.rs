@@ -1,5 +1,7 @@
 //! What a replica takes from a leader: heartbeats, entries and snapshots.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType, Snapshot};
 use shoal_proto::{NodeId, Time, mark};
@@ -11,11 +13,12 @@ use crate::message::{Body, Echo, Heartbeat, Piece, Raft};
 
 impl Consensus {
     pub(super) fn handle_heartbeat(&mut self, now: Time, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, committed, everyone_has, sent } = heartbeat;
+        let Heartbeat { term, committed, quorum_has, everyone_has, sent } = heartbeat;
         if !self.hear_leader(now, from, term, committed) {
             return;
         }
         self.everyone_has = everyone_has;
+        self.lag.note(now, quorum_has, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
         let echo = Echo {
@@ -27,6 +30,14 @@ impl Consensus {
             is_leader_stood_down: self.is_stood_down(from),
         };
         self.outbox.send(from, Body::Echo(echo));
+    }
+
+    pub(super) fn lag(&self) -> Duration {
+        let is_following = self.leader().is_some_and(|leader| leader != self.me);
+        let is_recovering = !self.is_whole() || self.incoming.is_some();
+        let should_keep_up =
+            is_following && !is_recovering && self.applied.membership.voters.contains(&self.me);
+        if should_keep_up { self.lag.get() } else { Duration::ZERO }
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {

@@ -230,9 +230,11 @@ impl Consensus {
         self.everyone_has = members.iter().map(|node| self.matched(*node)).min().unwrap_or(0);
         for node in members {
             if node != self.me {
-                let committed = self.raft.raft_log.committed.min(self.matched(node));
+                let quorum_has = self.raft.raft_log.committed;
+                let committed = quorum_has.min(self.matched(node));
                 let (term, everyone_has) = (self.raft.term, self.everyone_has);
-                let heartbeat = Heartbeat { term, committed, everyone_has, sent: now.0 };
+                let heartbeat =
+                    Heartbeat { term, committed, quorum_has, everyone_has, sent: now.0 };
                 self.send_once_ballot_is_synced(node, Body::Heartbeat(heartbeat));
             }
         }
@@ -291,7 +293,7 @@ impl Consensus {
             Some(Step::HandOver(successor))
         } else if is_filling || self.is_stalled(now) {
             let fitter = leadership.followers_where(|follower| {
-                let is_ahead = follower.applied > Some(self.applied.position.index);
+                let is_ahead = follower.applied > Some(self.raft.raft_log.applied);
                 follower.caught_up_since.is_some()
                     && !follower.is_short_of_space
                     && (is_filling || is_ahead)

@@ -6,6 +6,7 @@
 mod consistency;
 mod election;
 mod follower;
+mod lag;
 mod leader;
 mod log;
 mod outbox;
@@ -26,6 +27,7 @@ use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::{LEADER_TURN, Store};
 
 use self::consistency::Consistency;
+use self::lag::Lag;
 use self::leader::Leadership;
 use self::log::{CachedLog, Horizon};
 use self::outbox::Outbox;
@@ -106,6 +108,7 @@ pub struct Consensus {
     next_housekeeping: Time,
     /// Since when the table has taken no entries.
     backlogged_since: Option<Time>,
+    lag: Lag,
     yielding: Yielding,
     consistency: Consistency,
 }
@@ -158,6 +161,7 @@ impl Consensus {
             horizon: Horizon::new(setup.limits.spare_log_bytes),
             next_housekeeping: now,
             backlogged_since: None,
+            lag: Lag::default(),
             yielding: Yielding::default(),
             consistency: Consistency::new(now),
         }
@@ -357,17 +361,28 @@ impl Consensus {
         self.outbox.drain(self.raft.store().synced())
     }
 
-    /// The next entries to apply: committed, and synced here, so that the table never leads the log.
-    pub fn committed(&self) -> Vec<Entry> {
-        let range = self.applicable();
+    /// The next entries to apply.
+    pub fn committed(&self, now: Time) -> Vec<Entry> {
+        let range = self.applicable(now);
         if range.is_empty() { Vec::new() } else { self.raft.store().read(range, APPLY_BYTES) }
     }
 
-    fn applicable(&self) -> std::ops::Range<u64> {
+    fn applicable(&self, now: Time) -> std::ops::Range<u64> {
         let log = &self.raft.raft_log;
         let is_held = self.is_retired || self.yielding.is_on || self.table.is_backlogged();
-        let last = if is_held { 0 } else { log.committed.min(log.persisted) };
+        let on_hand = if self.may_outrun_disk(now) { log.committed } else { log.persisted };
+        let last = if is_held { 0 } else { log.committed.min(on_hand) };
         self.applied.position.index + 1..last + 1
+    }
+
+    /// The followers can commit without the leader's disk, so a leader does not wait for one that is
+    /// late. A crash may then leave the table ahead of the log, which starts afresh from it as from a
+    /// snapshot. Earlier terms' entries and changes of membership do wait, and all once memory is full.
+    fn may_outrun_disk(&self, now: Time) -> bool {
+        self.leadership.is_some()
+            && self.raft.store().delay(now) >= timing::LATE_SYNC
+            && !self.raft.has_pending_conf()
+            && !self.raft.store().is_backlogged()
     }
 
     /// Counts an entry as applied, and returns it if it is for the machine.
@@ -417,11 +432,9 @@ impl Consensus {
     }
 
     fn report_applied(&mut self) {
-        let index = self.applied.position.index;
-        // An installed snapshot counts only once the log has been started afresh from it.
-        if index <= self.raft.raft_log.persisted {
-            self.raft.commit_apply(index);
-        }
+        // To raft-rs nothing is applied before it is synced, be it an entry or a snapshot.
+        let index = self.applied.position.index.min(self.raft.raft_log.persisted);
+        self.raft.commit_apply(index);
         self.raft.mut_store().evict(index);
     }
 
@@ -430,7 +443,7 @@ impl Consensus {
         match &self.leadership {
             _ if self.is_finished() => now,
             _ if self.is_retired => now + timing::HOUSEKEEPING,
-            _ if !self.applicable().is_empty() => now,
+            _ if !self.applicable(now).is_empty() => now,
             Some(leadership) => leadership.next_heartbeat.min(now + LEADER_TURN),
             None if self.yielding.is_on => now + timing::HEARTBEAT,
             None if self.inquiry.is_some() => self.next_question,
@@ -477,6 +490,8 @@ impl Consensus {
             differing: self.differing(),
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
+            sync_delay: self.raft.store().delay(now),
+            lag: self.lag(),
             wait: self.salvage_wait().or(wait),
         })
     }

@@ -45,6 +45,8 @@ pub const QUESTION: Duration = millis(200);
 pub const HOUSEKEEPING: Duration = millis(1000);
 /// How often the replicas compare digests.
 pub const CONSISTENCY_CHECK: Duration = millis(2000);
+/// How long a leader waits for its own disk to sync what its followers have.
+pub const LATE_SYNC: Duration = millis(100);
 /// A write that takes this long means that the disk has stalled.
 pub const STALL: Duration = millis(3000);
 /// How long a piece of a snapshot may go unanswered before it is sent again.

@@ -120,6 +120,22 @@ fn a_leader_whose_own_disk_has_stalled_hands_over() {
 }
 
 #[test]
+fn a_commit_needs_only_the_followers_disks_and_outlives_the_leaders_crash() {
+    let mut cluster = three();
+    cluster.run(1000);
+    cluster.nodes[0].is_disk_stalled = true;
+    cluster.run(2000);
+    assert!(cluster.run(500) > 0);
+    assert_eq!(cluster.terms.len(), 1);
+    assert!(cluster.status(0).unwrap().applied > cluster.logged(0).1);
+
+    cluster.crash(0);
+    cluster.nodes[0].is_disk_stalled = false;
+    cluster.start(0);
+    cluster.settle();
+}
+
+#[test]
 fn space_is_short_only_when_a_majority_lacks_it() {
     let mut cluster = three();
     cluster.nodes[0].disk.set_short_of_space(true);
