@@ -81,4 +81,4 @@ servers within 12 s. Four checkpoints of 3,000 clients on 8 metadata servers, wi
 
 A probe waits for the same link and the same threads as requests, so a thin link or a starved process should make a suspect in the same way.
 That is not measured. A probe touches no disk: a slow one needs its sync times compared with its peers', and then joins the same set on the map.
-Three seconds to suspect is also longer than a checkpoint.
+Three seconds to suspect is also longer than a checkpoint. [The sequel](slow-metadata-servers.md) takes this up.

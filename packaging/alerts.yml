@@ -56,6 +56,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} free" }
 
+      - alert: ShoalSlowServer
+        expr: shoal_server_slow == 1 and on (instance) shoal_manager_leading == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The {{ $labels.resource }} of {{ $labels.suspect }} is slower than its peers'" }
+
       - alert: ShoalSlowDisk
         expr: histogram_quantile(0.9, rate(shoal_log_sync_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -27,6 +27,8 @@ pub struct Cluster {
     shared_files: Option<SharedFiles>,
     /// How long a healthy disk takes to sync.
     pub sync_time: Millis,
+    /// For the clients that start from now on.
+    pub inline_bytes: usize,
     strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,
@@ -61,6 +63,8 @@ impl Cluster {
             world,
             servers,
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
+            // One small block lives with the inode, and more go to the object servers.
+            inline_bytes: SMALL_BLOCK_BYTES,
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
@@ -151,9 +155,8 @@ impl Cluster {
         let name = self.world.name(host).to_owned();
         let options = Options {
             session: shoal_session::Options { managers: self.managers(), route, name },
-            // One small block lives with the inode, and more go to the object servers.
             data: shoal_file_data::Settings {
-                inline_bytes: Some(SMALL_BLOCK_BYTES),
+                inline_bytes: Some(self.inline_bytes),
                 ..Default::default()
             },
             pool: None,

@@ -32,6 +32,8 @@ mod perform;
 mod server;
 mod shared_files;
 #[cfg(test)]
+mod slow;
+#[cfg(test)]
 mod starving;
 #[cfg(test)]
 mod user;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use shoal_config::{NodeConfig, ServerKeys};
@@ -63,8 +64,11 @@ pub struct Drive {
     map: Arc<Mutex<Option<Edition>>>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
+    /// In bytes a second, or 0 for no limit.
+    write_rate: Arc<AtomicU64>,
     is_starved: Arc<AtomicBool>,
     refuses_writes: Arc<AtomicBool>,
+    has_shipped_limits: Arc<AtomicBool>,
     strain: Option<Strain>,
 }
 
@@ -75,8 +79,10 @@ impl Drive {
             map: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
+            write_rate: Arc::default(),
             is_starved: Arc::default(),
             refuses_writes: Arc::default(),
+            has_shipped_limits: Arc::default(),
             strain: None,
         }
     }
@@ -91,8 +97,10 @@ impl Drive {
             map,
             fragments,
             sync_time: Arc::default(),
+            write_rate: Arc::default(),
             is_starved: Arc::default(),
             refuses_writes: Arc::default(),
+            has_shipped_limits: Arc::default(),
             strain: None,
         }
     }
@@ -104,6 +112,22 @@ impl Drive {
     pub fn set_sync_time(&self, time: Millis) {
         self.sync_time.store(time, Relaxed);
         self.fragments.set_latency(Duration::from_millis(time));
+    }
+
+    #[cfg(test)]
+    pub fn set_write_rate(&self, bytes_per_second: Option<u64>) {
+        self.write_rate.store(bytes_per_second.unwrap_or(0), Relaxed);
+    }
+
+    /// For a story with as much data as a real server has. It must come before the server runs.
+    #[cfg(test)]
+    pub fn use_shipped_limits(&self) {
+        self.has_shipped_limits.store(true, Relaxed);
+    }
+
+    /// `None` if the rate has no limit.
+    fn time_to_write(&self, bytes: usize) -> Option<Duration> {
+        (bytes as u64 * 1000).checked_div(self.write_rate.load(Relaxed)).map(Duration::from_millis)
     }
 
     /// Keeps its server's replicas from their turns, while the rest of that process runs.
@@ -143,8 +167,12 @@ impl Drive {
         loop {
             std::future::poll_fn(|cx| self.replicas.poll_unsynced(cx)).await;
             sleep(Duration::from_millis(self.sync_time.load(Relaxed))).await;
+            let (bytes, finish) = self.replicas.begin_sync();
+            if let Some(time) = self.time_to_write(bytes) {
+                sleep(time).await;
+            }
             if !self.refuses_writes.load(Relaxed) {
-                self.replicas.sync();
+                finish();
             }
         }
     }
@@ -175,6 +203,11 @@ impl Home for Drive {
 
     fn space(&self) -> Space {
         SPACE
+    }
+
+    async fn write_and_discard(&self, bytes: Bytes) -> std::io::Result<()> {
+        sleep(self.time_to_write(bytes.len()).unwrap_or_default()).await;
+        Ok(())
     }
 }
 
@@ -224,7 +257,11 @@ impl Platform for Tasks {
     }
 
     fn limits(&self) -> Limits {
-        Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, is_divergence_fatal: true }
+        let shipped = Limits { is_divergence_fatal: true, ..Limits::default() };
+        match self.drive.has_shipped_limits.load(Relaxed) {
+            true => shipped,
+            false => Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, ..shipped },
+        }
     }
 
     fn spawn(&self, _: GroupId, mut work: Work) -> Waker {

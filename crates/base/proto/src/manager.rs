@@ -5,7 +5,7 @@
 //! What every client needs it asks of a **deputy**: any metadata server, which asks the managers on
 //! behalf of many. Of the managers only the leader answers, except to say who the deputies are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::sync::Arc;
 
@@ -125,8 +125,8 @@ pub struct Heartbeat {
     /// The default, until it has had some.
     pub seen: Seen,
     pub space: Space,
-    /// The peers whose probes have been late or lost for seconds.
-    pub suspects: BTreeSet<NodeId>,
+    /// The peers that have worked badly for seconds.
+    pub suspects: BTreeMap<NodeId, Symptom>,
     pub report: Report,
 }
 
@@ -134,6 +134,35 @@ impl Heartbeat {
     pub fn disk_fault(&self) -> Option<&str> {
         let Report::Object(report) = &self.report else { return None };
         report.disk_fault.as_deref()
+    }
+}
+
+/// Why a peer is suspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Symptom {
+    /// Its probes are late or lost, which may be the fault of either end.
+    LateProbes,
+    /// By its own account it waits far longer for this than its peers do.
+    Slow(Resource),
+}
+
+/// What a metadata server's work waits for. A lack of one makes those after it seem slow too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    Cpu,
+    Disk,
+    Link,
+}
+
+impl Resource {
+    pub const ALL: [Self; 3] = [Self::Cpu, Self::Disk, Self::Link];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Cpu => "CPU",
+            Self::Disk => "disk",
+            Self::Link => "network link",
+        }
     }
 }
 
@@ -300,6 +329,8 @@ pub struct ServerStatus {
     pub space: Space,
     /// Why an object server's disk does not work, as last reported.
     pub disk_fault: Option<String>,
+    /// What its peers find slow about it.
+    pub slow: Option<Resource>,
     /// How many shard replicas or placement groups it has a part in.
     pub holds: u64,
     /// An object server's traffic since it started.

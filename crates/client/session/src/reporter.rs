@@ -17,7 +17,7 @@ use crate::{ManagerError, Prober, Uplink};
 /// act on one's orders *before* it looks at its state for the next.
 pub struct Reporter {
     uplink: Uplink,
-    prober: Prober,
+    prober: Arc<Prober>,
     id: NodeId,
     profile: Profile,
     seen: Seen,
@@ -38,7 +38,7 @@ impl Reporter {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
             uplink: Uplink::new(endpoint, &config.managers),
-            prober: Prober::start(endpoint, listener, config.id, config.role),
+            prober: Prober::start(endpoint, listener, config.id, config.role).into(),
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
             seen: Seen { formation, ..Seen::default() },
@@ -51,7 +51,7 @@ impl Reporter {
         &self.uplink
     }
 
-    pub fn prober(&self) -> &Prober {
+    pub fn prober(&self) -> &Arc<Prober> {
         &self.prober
     }
 

@@ -2,11 +2,11 @@
 
 use metrics::gauge;
 use shoal_proto::NodeId;
-use shoal_proto::manager::{ReplicaState, ServerStatus, ShardStatus, Status};
+use shoal_proto::manager::{ReplicaState, Resource, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
-use crate::links::BadLinks;
+use crate::links::{self, BadLinks};
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::watch::Watch;
@@ -15,6 +15,7 @@ use crate::watch::Watch;
 /// missing, however lately they were heard.
 pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &State) -> Status {
     let (map, holdings) = (&cluster.map, cluster.holdings());
+    let slow = links::slow_servers(map, fresh.servers.values().copied());
     let servers: Vec<_> = (map.nodes.iter())
         .map(|(&id, node)| ServerStatus {
             id,
@@ -22,6 +23,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             has_answered: fresh.servers.contains_key(&id),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
             disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
+            slow: slow.get(&id).copied(),
             holds: holdings.get(&id).copied().unwrap_or(0),
             served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
         })
@@ -44,8 +46,13 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
         })
         .collect();
     for (culprit, peers) in BadLinks::reported(map, fresh.servers.values().copied()).culprits(map) {
-        let (culprit, peers) = (cluster.names(&[culprit]), cluster.names(&Vec::from_iter(peers)));
-        problems.push(format!("packets are lost or slow between {culprit} and {peers}"));
+        let (name, peers) = (cluster.names(&[culprit]), cluster.names(&Vec::from_iter(peers)));
+        problems.push(match slow.get(&culprit) {
+            Some(resource) => {
+                format!("the {} of {name} is slower than its peers'", resource.name())
+            }
+            None => format!("packets are lost or slow between {name} and {peers}"),
+        });
     }
     for &server in map.stood_down.iter().filter(|&&server| map.is_up(server)) {
         let name = cluster.names(&[server]);
@@ -90,6 +97,13 @@ pub fn publish(status: &Status) {
     gauge!("shoal_problems").set(status.problems.len() as f64);
     gauge!("shoal_shards_without_leader").set(leaderless as f64);
     gauge!("shoal_sessions").set(status.sessions as f64);
+    let metas = status.servers.iter().filter(|server| server.node.role == Role::Meta);
+    for ServerStatus { node, slow, .. } in metas {
+        for resource in Resource::ALL {
+            let labels = [("suspect", node.name.clone()), ("resource", resource.name().into())];
+            gauge!("shoal_server_slow", &labels).set(u8::from(*slow == Some(resource)));
+        }
+    }
     publish_lead(true);
 }
 

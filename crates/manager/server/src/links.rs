@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use shoal_proto::NodeId;
-use shoal_proto::manager::Heartbeat;
+use shoal_proto::manager::{Heartbeat, Resource, Symptom};
 use shoal_proto::map::{ClusterMap, Role};
 
 /// At most one metadata server in so many is stood down. If it would take more, the trouble is
@@ -22,7 +22,7 @@ pub type Culprit = (NodeId, BTreeSet<NodeId>);
 
 impl BadLinks {
     pub fn reported<'a>(map: &ClusterMap, reports: impl Iterator<Item = &'a Heartbeat>) -> Self {
-        let pairs = reports.flat_map(|it| it.suspects.iter().map(|&peer| (it.id, peer)));
+        let pairs = reports.flat_map(|it| it.suspects.keys().map(|&peer| (it.id, peer)));
         Self(pairs.filter(|&(a, b)| a != b && map.is_up(a) && map.is_up(b)).collect())
     }
 
@@ -67,6 +67,22 @@ impl BadLinks {
         chosen.extend(map.stood_down.iter().filter(|id| is_meta(id) && !map.is_up(**id)));
         chosen
     }
+}
+
+/// The servers that are up and called slow, each with what most of its peers say is slow.
+pub fn slow_servers<'a>(
+    map: &ClusterMap,
+    reports: impl Iterator<Item = &'a Heartbeat>,
+) -> BTreeMap<NodeId, Resource> {
+    let mut votes = BTreeMap::<(NodeId, Resource), usize>::new();
+    for (&server, symptom) in reports.flat_map(|it| &it.suspects) {
+        if let (&Symptom::Slow(resource), true) = (symptom, map.is_up(server)) {
+            *votes.entry((server, resource)).or_default() += 1;
+        }
+    }
+    let mut votes = Vec::from_iter(votes);
+    votes.sort_by_key(|&(_, count)| count);
+    votes.into_iter().map(|(verdict, _)| verdict).collect()
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 //! What a metadata server keeps on its disk beside its replicas.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use shoal_proto::codec;
 use shoal_proto::manager::Space;
 use shoal_session::Edition;
@@ -21,6 +22,9 @@ pub trait Home {
 
     fn space(&self) -> Space;
 
+    /// Returns once the disk has synced these bytes, and keeps nothing.
+    fn write_and_discard(&self, bytes: Bytes) -> impl Future<Output = io::Result<()>>;
+
     /// A simulation shrinks them, to reach with few files what a server reaches with millions.
     fn thresholds(&self) -> Thresholds {
         Thresholds::SHIPPED
@@ -35,6 +39,7 @@ pub struct Directory {
 }
 
 const FILE: &str = "map";
+const SCRATCH_FILE: &str = "scratch";
 
 impl Directory {
     pub fn new(path: PathBuf) -> Self {
@@ -72,5 +77,16 @@ impl Home for Directory {
 
     fn space(&self) -> Space {
         shoal_node::space(&self.path)
+    }
+
+    async fn write_and_discard(&self, bytes: Bytes) -> io::Result<()> {
+        let path = self.path.join(SCRATCH_FILE);
+        let write = move || {
+            let mut file = std::fs::File::create(&path)?;
+            std::fs::remove_file(path)?;
+            file.write_all(&bytes)?;
+            file.sync_data()
+        };
+        tokio::task::spawn_blocking(write).await?
     }
 }

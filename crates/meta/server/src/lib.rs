@@ -9,6 +9,7 @@
 mod home;
 mod host;
 mod meter;
+mod monitor;
 mod steward;
 
 use std::sync::Arc;
@@ -53,10 +54,13 @@ pub async fn serve(
 
     let gossip = Gossip::new(&endpoint);
     let steward =
-        Steward::new(&endpoint, &listener, config, &host, &replicas, home, gossip.clone());
+        Steward::new(&endpoint, &listener, config, &host, &replicas, &home, gossip.clone());
     let deputy = Deputy::new(&endpoint, steward.uplink().clone(), gossip.clone());
     let (calls, maps) =
         (deputy.serve(listener.open(Lane::Deputy)), gossip.serve(listener.open(Lane::Gossip)));
-    tokio::join!(biased; host.peers.serve(&listener, &replicas), steward.run(), calls, maps);
+    let prober = steward.prober().clone();
+    let monitor = monitor::run(endpoint.env(), &prober, &replicas, &home);
+    let peers = host.peers.serve(&listener, &replicas);
+    tokio::join!(biased; peers, steward.run(), monitor, calls, maps);
     Ok(())
 }

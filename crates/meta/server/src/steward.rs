@@ -9,7 +9,7 @@ use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
 use shoal_rpc::{Endpoint, Listener};
-use shoal_session::{Edition, Gossip, Reporter, Uplink};
+use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::Home;
@@ -22,7 +22,7 @@ const CLIENT_BURST_BYTES: usize = 640 << 10;
 pub struct Steward<'a, H> {
     host: &'a Host,
     replicas: &'a Replicas<Shard>,
-    home: H,
+    home: &'a H,
     reporter: Reporter,
     gossip: Gossip,
     kept: Option<Edition>,
@@ -41,7 +41,7 @@ impl<'a, H: Home> Steward<'a, H> {
         config: &NodeConfig,
         host: &'a Host,
         replicas: &'a Replicas<Shard>,
-        home: H,
+        home: &'a H,
         gossip: Gossip,
     ) -> Self {
         let kept = home.recall();
@@ -68,6 +68,10 @@ impl<'a, H: Home> Steward<'a, H> {
 
     pub fn uplink(&self) -> &Uplink {
         self.reporter.uplink()
+    }
+
+    pub fn prober(&self) -> &Arc<Prober> {
+        self.reporter.prober()
     }
 
     pub async fn run(mut self) {

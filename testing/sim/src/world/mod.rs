@@ -48,6 +48,8 @@ struct Machine {
     clock: Arc<DriftingClock>,
     process: Option<Process>,
     is_paused: bool,
+    /// It runs only for the first tenth of each such period.
+    throttle: Option<Millis>,
 }
 
 struct Process {
@@ -104,7 +106,13 @@ impl World {
             rate: 1.0 + DRIFT * f64::from(self.rng.i8(-1..=1)),
             wall_offset_s: 1_800_000_000.into(),
         });
-        self.machines.push(Machine { name, clock, process: None, is_paused: false });
+        self.machines.push(Machine {
+            name,
+            clock,
+            process: None,
+            is_paused: false,
+            throttle: None,
+        });
         Host(self.machines.len() - 1)
     }
 
@@ -149,6 +157,12 @@ impl World {
         self.machines[host.0].is_paused = is_paused;
     }
 
+    /// Stops a host for nine tenths of each period.
+    #[cfg(test)]
+    pub fn set_throttle(&mut self, host: Host, period: Option<Millis>) {
+        self.machines[host.0].throttle = period;
+    }
+
     pub fn step_wall_clock(&mut self, host: Host, seconds: i64) {
         self.machines[host.0].clock.wall_offset_s.fetch_add(seconds, Relaxed);
     }
@@ -174,8 +188,10 @@ impl World {
         for host in self.network.deliver() {
             self.machines[host.0].process.iter_mut().for_each(|process| process.next_run = now);
         }
-        for Machine { name, process, is_paused, .. } in &mut self.machines {
-            if let Some(process) = process.as_mut().filter(|it| it.next_run <= now && !*is_paused) {
+        for Machine { name, process, is_paused, throttle, .. } in &mut self.machines {
+            let is_stopped =
+                *is_paused || throttle.is_some_and(|period| now % period >= period / 10);
+            if let Some(process) = process.as_mut().filter(|it| it.next_run <= now && !is_stopped) {
                 tracing::error_span!("", now, name).in_scope(|| process.run(now));
                 process.next_run = now + self.rng.u64(1..=self.slack);
             }

@@ -21,6 +21,8 @@ use super::{Host, Millis};
 
 /// The most that one packet carries, where that matters.
 const PACKET_BYTES: usize = 9000;
+/// The most that one connection sends through a capped link before the next has its turn.
+const TURN_BYTES: usize = 32 << 10;
 /// Linux's least retransmission timeout, which doubles with each loss in a row.
 const LEAST_RTO: Millis = 200;
 
@@ -51,11 +53,20 @@ struct State {
     /// Senders and receivers between which nothing passes.
     cuts: BTreeSet<(Host, Host)>,
     impairments: BTreeMap<(Host, Host), Impairment>,
+    caps: BTreeMap<Host, Cap>,
     dark: BTreeSet<Host>,
     digest: u64,
     /// How often each host has been connected to by each other.
     #[cfg(test)]
     connections: BTreeMap<(Host, Host), usize>,
+}
+
+/// A host's link of limited bandwidth. Its connections share it fairly, so a small message is prompt
+/// however much else waits.
+struct Cap {
+    bytes_per_milli: u64,
+    /// Until when it is taken, outward and inward, counted in bytes since the world began.
+    taken: [u64; 2],
 }
 
 struct Pipe {
@@ -68,12 +79,23 @@ struct Pipe {
     is_closed: bool,
     /// How often the first of `in_flight` has been lost.
     losses: u32,
+    /// So much has had its turn on a capped link, and arrives next.
+    booked: Option<usize>,
 }
 
 impl Pipe {
     fn new(from: Host, to: Host) -> Self {
         let (in_flight, arrived) = Default::default();
-        Self { from, to, in_flight, arrived, reader: None, is_closed: false, losses: 0 }
+        Self {
+            from,
+            to,
+            in_flight,
+            arrived,
+            reader: None,
+            is_closed: false,
+            losses: 0,
+            booked: None,
+        }
     }
 
     /// Takes what is due, as far as it fits in `room`.
@@ -106,6 +128,16 @@ impl State {
             Some(Impairment::Loss(percent)) => self.rng.u8(..100) < *percent,
             None => false,
         }
+    }
+
+    /// Takes the next turn on the capped links of both ends, and says when it is over.
+    fn book(&mut self, now: Millis, (from, to): (Host, Host), bytes: usize) -> Option<Millis> {
+        let ends = [from, to].into_iter().enumerate().filter_map(|(way, host)| {
+            let Cap { bytes_per_milli, taken } = self.caps.get_mut(&host)?;
+            taken[way] = taken[way].max(now * *bytes_per_milli) + bytes as u64;
+            Some(taken[way] / *bytes_per_milli)
+        });
+        ends.max()
     }
 
     fn send(&mut self, id: PipeId, segment: Bytes) {
@@ -143,6 +175,7 @@ impl Network {
             listeners: BTreeMap::new(),
             cuts: BTreeSet::new(),
             impairments: BTreeMap::new(),
+            caps: BTreeMap::new(),
             dark: BTreeSet::new(),
             digest: 0,
             #[cfg(test)]
@@ -168,6 +201,16 @@ impl Network {
         match impairment {
             Some(impairment) => impairments.insert((from, to), impairment),
             None => impairments.remove(&(from, to)),
+        };
+    }
+
+    /// Caps what a host sends, and what it receives.
+    #[cfg(test)]
+    pub fn set_bandwidth(&self, host: Host, bytes_per_second: Option<u64>) {
+        let caps = &mut self.0.lock().caps;
+        match bytes_per_second {
+            Some(rate) => caps.insert(host, Cap { bytes_per_milli: rate / 1000, taken: [0; 2] }),
+            None => caps.remove(&host),
         };
     }
 
@@ -215,9 +258,16 @@ impl Network {
                 continue;
             }
             let (link, due) = ((pipe.from, pipe.to), |it: &&(Millis, Bytes)| it.0 <= now);
-            let bytes = pipe.in_flight.iter().take_while(due).map(|(_, it)| it.len()).sum();
+            let bytes: usize = pipe.in_flight.iter().take_while(due).map(|(_, it)| it.len()).sum();
+            let (booked, turn) = (pipe.booked, TURN_BYTES.min(bytes).max(1));
+            let turn_ends = if booked.is_none() { state.book(now, link, turn) } else { None };
             let is_lost = state.drops(link.0, link.1, bytes);
             let pipe = state.pipes.get_mut(&id).expect("it was there just now");
+            pipe.booked = turn_ends.map(|_| turn);
+            if let Some(end) = turn_ends {
+                state.arrivals.insert((end, id));
+                continue;
+            }
             if is_lost {
                 state.arrivals.insert((now + (LEAST_RTO << pipe.losses.min(6)), id));
                 pipe.losses += 1;
@@ -225,7 +275,7 @@ impl Network {
             }
             pipe.losses = 0;
             let is_impaired = state.impairments.contains_key(&link);
-            let mut room = if is_impaired { PACKET_BYTES } else { usize::MAX };
+            let mut room = if is_impaired { PACKET_BYTES } else { booked.unwrap_or(usize::MAX) };
             while let Some(segment) = pipe.pop_due(now, &mut room) {
                 state.digest = xxh3_64_with_seed(&segment, state.digest ^ now);
                 pipe.arrived.push_back(segment);

@@ -1,0 +1,57 @@
+# Slow metadata servers
+
+## The problem
+
+Every rank waits for the slowest server. From the customer's measurements of c160246, with 403,200 ranks of 4 KiB on 32 servers:
+
+| one server | slowest create, s | slowest close, s |
+|---|---|---|
+| as the others | median 1.5 | median 3.1 |
+| dead | 2.4 | |
+| with a disk of 5 MiB/s | 2.6, 5.9 | 4.3, 6.9 |
+| with a link of 100 Mbit/s | 10.4, 11.2 | 13.3, 23.6 |
+
+All the while `status` said healthy. [Standing down](partial-faults.md) had the means to move leads and clients, but no way to see these.
+Its probes touch no disk. One of 16 KiB crosses a link of 100 Mbit/s in 3 ms, and TCP gives it a fair share even of a full one.
+A process that is stopped for 90 ms in every 100 answers within the 150 ms that a probe is allowed.
+
+## Seeing it
+
+Only the last was built. The others were judged on paper.
+
+| option | why not, or why |
+|---|---|
+| Compare the servers' request latencies | A hot directory, a lock or another shard makes a sound server slow. And one that is stood down has no requests. |
+| Large probes for all, all the time | 992 links, and 8 MiB on each to tell 100 Mbit/s from a noisy moment. |
+| Managers compare figures from heartbeats | They would need a memory of their own, which a new leader lacks. The probers already have one. |
+| **Each server measures three waits, and its probers compare them** | The counting, the vertex cover and the limit of a third are those for bad links. The figure that is late says what is slow. |
+
+Replication is a controlled experiment that runs anyway: both followers are sent the same entries at the same time, and the quicker one sets
+the commit index. So a follower's lag behind that index owes nothing to load, locks or hot spots. If all links are thin, commits are slow and nobody lags.
+It takes a lag behind two leaders, since one leader's thin link may serve its followers unevenly.
+
+The CPU's figure is the lateness of a timer on the heartbeat thread, which has precedence and nothing else to do. On the threads that serve requests it would have measured load.
+
+Probes are held against the lower quartile, but waits against the median, with the prober's own among them. A false verdict in mid-checkpoint costs a handover, and that is worse than a missed one.
+
+## Coming back
+
+A thin link looks well between checkpoints. Three ways to keep it from getting its leads back just in time for the next:
+
+| option | why not, or why |
+|---|---|
+| A penalty that doubles with each relapse | Checkpoints are half an hour apart. From one minute it takes five slow checkpoints to get there, and a server that was only paused is out for minutes. |
+| Restore it once it has kept up with a real burst | On an idle cluster it never returns, and the status is never healthy. |
+| **A load test of the suspected resource, while it is suspected** | No new timer decides anything: the test's time is just another wait. It costs 8 MiB every 2 s, on a server that leads nothing. |
+
+The test's pass mark is in effect absolute, since idle peers wait for nothing. Having them take the test too would cure that, at 31 times the cost.
+
+## A commit on the followers' disks
+
+raft-rs commits on any quorum, but we applied an entry only once the leader had synced it too, so that the table never led the log.
+A table that leads its log is what a crash in mid-snapshot leaves, and recovery already knew what to do. So a leader now applies ahead of its disk, as TiKV's can.
+
+At first it did so always. 140 simulator seeds passed, and all of Raft's own tests but one: in seed 110 of `nothing_is_lost_with_a_table_while_another_disk_is_old`
+a lost table was the last copy of some entries, which that test excuses in none of its first 150 seeds. A trace showed the [known cause](damage.md), a log cut
+beyond an absent member, met by a schedule that had been dealt afresh. But it drew our eye to a real cost: a log that starts afresh from its table gives up its spare entries, which are a second copy.
+That is no price to pay at every crash of a sound leader. So a leader goes ahead only of a sync that is 100 ms late.
