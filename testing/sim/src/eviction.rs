@@ -193,3 +193,16 @@ fn a_client_that_reaches_only_the_managers_loses_its_locks() {
         assert!(cluster.world.run_until(15_000, is_freed));
     });
 }
+
+#[test]
+fn the_managers_renew_no_lease_past_the_eviction_of_a_client_that_reaches_only_them() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        let session = victim.run(cluster, async |client| client.session());
+        cluster.part(&[victim.host], &cluster.hosts_of(Some(Role::Meta)));
+        let mut successor = other.begin(take_flock);
+        let is_freed = || successor.try_recv().is_ok_and(|it| it.is_ok());
+        assert!(cluster.world.run_until(65_000, is_freed));
+        assert!(!victim.run(cluster, async move |_| session.has_lease()));
+    });
+}

@@ -24,7 +24,7 @@ pub enum Request {
     OpenSession(Application),
     /// From a deputy. Answer: `Enrolled`, a session for each application.
     Enrol { opening: Vec<Application>, closing: Vec<SessionId> },
-    /// The asking session's heartbeat, when no relay can pass it on. Answer: `Done`.
+    /// The asking session's heartbeat, when no relay can pass it on. Answer: `Done`, or `Expiring`.
     KeepAlive,
     /// From the session itself, also to a deputy, or from an operator to evict it. Answer: `Done`.
     EndSession(SessionId),
@@ -80,13 +80,19 @@ pub enum Answer {
     Done,
     Deputies(Vec<String>),
     Enrolled(Vec<SessionId>),
-    Session { id: SessionId, secret: [u8; 32], map: Arc<ClusterMap> },
+    Session {
+        id: SessionId,
+        secret: [u8; 32],
+        map: Arc<ClusterMap>,
+    },
     Map(Arc<ClusterMap>),
     Update(Arc<MapUpdate>),
     Orders(Box<Orders<MapUpdate>>),
     Status(Box<Status>),
     Space(Capacity),
     Sessions(Vec<(SessionId, String)>),
+    /// The session's lease is not renewed: unless it reaches a relay, it is evicted before a new one would end.
+    Expiring,
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.

@@ -114,6 +114,8 @@ const _: () = assert!(fit(&[DOWN_AFTER, HANDSHAKE_TIMEOUT], GONE_AFTER));
 pub const HEARTBEAT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 6);
 /// How long a client may count on not having been evicted, from a heartbeat that was vouched for.
 pub const SESSION_LEASE: Duration = scale(EVICTION_TIMEOUT, 2, 3);
+/// The longest that it may last by another node's clock.
+pub const SESSION_LEASE_WITH_DRIFT: Duration = scale(SESSION_LEASE, 11, 10);
 /// How long a session lives on the heartbeats that it sends to the managers itself. One that reaches
 /// no metadata server can neither use its locks nor give them back.
 pub const UNRELAYED_TIMEOUT: Duration = scale(EVICTION_TIMEOUT, 2, 1);
@@ -125,7 +127,7 @@ pub const READER_GRACE: Duration = scale(EVICTION_TIMEOUT, 3, 2);
 
 // A relay may vouch for a heartbeat and then fail to pass it on, so the managers may count from the
 // one before. What is left is for clocks, and for changes on their way.
-const _: () = assert!(fit(&[HEARTBEAT_PERIOD, scale(SESSION_LEASE, 11, 10)], EVICTION_TIMEOUT));
+const _: () = assert!(fit(&[HEARTBEAT_PERIOD, SESSION_LEASE_WITH_DRIFT], EVICTION_TIMEOUT));
 // A client whose relay dies in silence finds another before its session lease ends.
 const _: () =
     assert!(fit(&[HEARTBEAT_PERIOD, CONNECTION_TIMEOUT, HEARTBEAT_PERIOD], SESSION_LEASE));

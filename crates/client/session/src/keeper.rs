@@ -70,8 +70,10 @@ async fn show_life(shared: Arc<Shared>) {
 /// the next goes to another.
 async fn tell_managers(shared: &Shared, managers: &Managers) {
     match managers.round(&Request::KeepAlive).await {
-        Ok(_) => {
-            shared.lease.send_modify(SessionLease::renew);
+        Ok(answer) => {
+            if answer == Answer::Done {
+                shared.lease.send_modify(SessionLease::renew);
+            }
             let known = shared.map.borrow().epoch;
             if let Ok(Answer::Update(update)) = managers.round(&Request::Map { known }).await {
                 shared.update_map(&update);

@@ -12,7 +12,7 @@ use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
-use shoal_proto::timeouts::DOWN_AFTER;
+use shoal_proto::timeouts::{DOWN_AFTER, SESSION_LEASE_WITH_DRIFT};
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
@@ -144,7 +144,7 @@ impl<Ticket> Lead<Ticket> {
                 self.hear(now, state, cluster, *heartbeat)
             }
             (Request::KeepAlive, Identity::Session(session)) => {
-                self.keep_alive(now, state, session).map(|()| Answer::Done)
+                self.keep_alive(now, state, session)
             }
             (Request::Map { .. }, _) if cluster.born() == 0 => Err(Refusal::NotReady),
             (Request::Map { known: 0 }, _) => Ok(Answer::Map(cluster.map.clone())),
@@ -184,10 +184,11 @@ impl<Ticket> Lead<Ticket> {
         self.updates.get_or_insert_with(|| Updates::new(map.clone())).since(known)
     }
 
-    fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Result<(), Refusal> {
+    fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Reply {
         state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
         self.watch.hear_session_directly(now, session);
-        Ok(())
+        let is_expiring = self.watch.is_overdue(now + SESSION_LEASE_WITH_DRIFT, session);
+        Ok(if is_expiring { Answer::Expiring } else { Answer::Done })
     }
 
     fn hear(&mut self, now: Time, state: &State, cluster: &Cluster, mut beat: Heartbeat) -> Reply {
