@@ -25,6 +25,9 @@ use crate::{
     Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
 
+/// A step that replaces no more file locks than this is charged to no budget.
+const FEW_LOCKS: usize = 8;
+
 /// One replica of a shard: the little that it keeps in memory beside its store.
 ///
 /// It does not know which steps are prepared. It is the leader that keeps conflicting records out
@@ -93,8 +96,8 @@ impl Namespace {
         records: Vec<Record>,
     ) -> (Vec<Applied>, Discards) {
         let header = self.header.unwrap_or_default();
-        let (discards, budget) = (Discards::default(), Budget::FULL);
-        let mut writer = Writer { shard: self, store, now, header, discards, budget };
+        let (discards, budget, lock_budget) = (Discards::default(), Budget::FULL, Budget::FULL);
+        let mut writer = Writer { shard: self, store, now, header, discards, budget, lock_budget };
         let applied = records.into_iter().map(|record| writer.apply(record)).collect();
         let Writer { header, discards, .. } = writer;
         self.replies.delete_forgotten(store);
@@ -112,6 +115,8 @@ struct Writer<'a> {
     header: Header,
     discards: Discards,
     budget: Budget,
+    /// For deleting file locks. It is overdrawn by at most one owner's.
+    lock_budget: Budget,
 }
 
 impl Writer<'_> {
@@ -149,6 +154,9 @@ impl Writer<'_> {
         if let Some(past) = request.and_then(|id| self.shard.recall(self.store, id)) {
             return past;
         }
+        if !steps.iter().all(|step| self.affords(step)) {
+            return Applied::Outdated;
+        }
         match self.check(&steps) {
             Ok(()) => {
                 for step in steps {
@@ -171,6 +179,13 @@ impl Writer<'_> {
             self.shard.replies.remember(self.store, request, &outcome);
         }
         Applied::Fresh(outcome)
+    }
+
+    /// An unlock is atomic, so one that this entry has no budget for is left whole to a later entry.
+    fn affords(&mut self, step: &Step) -> bool {
+        let Step::Lock(file, wanted) = step else { return true };
+        let rows = self.shard.locks.replaced_by(*file, *wanted);
+        rows <= FEW_LOCKS || self.lock_budget.spend(rows as u64)
     }
 
     fn prepare(&mut self, txn: TxnId, steps: Vec<Step>) -> Applied {

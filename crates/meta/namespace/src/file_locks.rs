@@ -94,6 +94,11 @@ impl FileLocks {
         if is_full { Err(Errno::NoLocks) } else { Ok(()) }
     }
 
+    /// How many rows [`Self::set`] would delete.
+    pub fn replaced_by(&self, file: FileId, wanted: HeldLock) -> usize {
+        self.touching(Owner::of(file, wanted), wanted.lock).len()
+    }
+
     /// Gives the owner of `wanted` that mode over that range, whatever it had there.
     pub fn set(&mut self, store: &mut dyn Store, file: FileId, wanted: HeldLock) {
         let owner = Owner::of(file, wanted);
@@ -195,9 +200,11 @@ fn overlay(touching: &[FileLock], new: FileLock) -> Vec<FileLock> {
 #[cfg(test)]
 mod tests {
     use LockMode::*;
+    use shoal_proto::{NameKey, Timestamp};
     use shoal_state_machine::MemoryStore;
 
     use super::*;
+    use crate::{Applied, Change, Namespace, Outcome, Record, Step};
 
     const FILE: FileId = FileId::ROOT;
 
@@ -250,6 +257,30 @@ mod tests {
         }
         assert_eq!(shard.set(lock(1, Unlocked, 1, 1)), Err(Errno::NoLocks));
         assert_eq!(shard.set(lock(1, Unlocked, 0, 2)), Ok(()));
+    }
+
+    #[test]
+    fn owners_that_each_end_many_locks_at_once_are_spread_over_several_entries() {
+        const LOCKS: u64 = 5000;
+        let mut store = MemoryStore::default();
+        let mut shard = Namespace::load(FILE.shard(), NameKey(0), &store);
+        let mut apply = |records| shard.apply(&mut store, Timestamp::default(), records).0;
+        let change = |wanted| {
+            let steps = [Step::Lock(FILE, wanted)].into_iter().collect();
+            Record::Change(Change { request: None, steps, outcome: Outcome::Done, decision: None })
+        };
+        let mut is_done = |records| {
+            Vec::from_iter(
+                apply(records).iter().map(|it| matches!(it, Applied::Fresh(Outcome::Done))),
+            )
+        };
+        is_done(vec![Record::Format]);
+        let locks = (0..3 * LOCKS).map(|nth| change(lock(nth % 3, Shared, nth, nth)));
+        assert!(!is_done(locks.collect()).contains(&false));
+
+        let unlock = |session| change(lock(session, Unlocked, 0, u64::MAX));
+        assert_eq!(is_done((0..4).map(unlock).collect()), [true, true, false, true]);
+        assert_eq!(is_done(vec![unlock(2), change(lock(3, Exclusive, 0, u64::MAX))]), [true; 2]);
     }
 
     #[test]
