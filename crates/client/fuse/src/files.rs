@@ -42,11 +42,13 @@ impl Volume {
         flags: i32,
     ) -> Result<Opened, Errno> {
         let (file, open) = (self.file(inode), convert::open_flags(flags));
-        let charge = self.users.get(caller.uid).charge_handle()?;
-        let file = match self.handoffs.take(thread, caller, file, open.rights) {
+        let user = self.users.get(caller.uid);
+        let charge = user.charge_handle()?;
+        let mut file = match self.handoffs.take(thread, caller, file, open.rights) {
             Some(file) => file,
             None => self.client().open(caller, file, open).await?,
         };
+        file.limit_locks(user.locks.clone());
         Ok(self.keep(thread, inode, file, flags, charge))
     }
 
@@ -61,14 +63,16 @@ impl Volume {
     ) -> Result<(Inode, Opened), Errno> {
         let create = Some(Create { mode, exclusive: flags & libc::O_EXCL != 0 });
         let open = OpenFlags { create, ..convert::open_flags(flags) };
-        let charge = self.users.get(caller.uid).charge_handle()?;
+        let user = self.users.get(caller.uid);
+        let charge = user.charge_handle()?;
         self.look_ahead(caller, dir);
         match self.client().open_at(caller, dir, name, open).await {
             // The kernel takes it for new, and so would not apply `fs.protected_regular`.
             Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
                 Err(Errno::Stale)
             }
-            Ok(file) => {
+            Ok(mut file) => {
+                file.limit_locks(user.locks.clone());
                 let inode = self.inode(file.attr());
                 let opened = self.keep(*thread, inode.attr.ino, file, flags, charge);
                 Ok((inode, opened))

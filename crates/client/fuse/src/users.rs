@@ -12,6 +12,8 @@ use tokio::sync::Semaphore;
 
 /// Open files and directories.
 const HANDLES: usize = 1 << 17;
+/// Locked ranges. All users of a mount together can then fill only a quarter of a shard's table.
+const LOCKS: usize = 1 << 18;
 /// Connections to the bypass.
 pub const CONNECTIONS: usize = 2048;
 /// Threads that read `/proc` where a process can make them wait.
@@ -24,6 +26,7 @@ pub struct Users {
     listing_bytes: usize,
     all_listings: Budget,
     all_handles: Budget,
+    all_locks: Budget,
     known: Mutex<HashMap<u32, Arc<User>>>,
 }
 
@@ -32,6 +35,7 @@ pub struct User {
     pub is_trusted: bool,
     pub listings: ListingMemory,
     pub connections: Budget,
+    pub locks: Budget,
     handles: Budget,
     blocking_threads: Arc<Semaphore>,
 }
@@ -43,6 +47,7 @@ impl Users {
             listing_bytes,
             all_listings: Budget::new(listing_bytes.saturating_mul(SHARES)),
             all_handles: Budget::new(HANDLES * SHARES),
+            all_locks: Budget::new(LOCKS * SHARES),
             known: Mutex::default(),
         }
     }
@@ -60,6 +65,7 @@ impl Users {
                 self.all_listings.share(self.listing_bytes),
             )),
             connections: unless_trusted(Budget::new(CONNECTIONS)),
+            locks: unless_trusted(self.all_locks.share(LOCKS)),
             handles: unless_trusted(self.all_handles.share(HANDLES)),
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREADS)),
         }

@@ -10,15 +10,24 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
-use shoal_proto::HashMap;
-use shoal_proto::lock::LockFamily;
+use shoal_proto::lock::{LockFamily, LockMode};
+use shoal_proto::{Errno, HashMap};
 use tokio::sync::OwnedMutexGuard;
+
+use crate::{Budget, Charge};
 
 pub type Owner = (LockFamily, u64);
 
 /// Tells apart the handles on one file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HandleId(pub u64);
+
+/// How some bytes are locked. Neighbours of two modes are two locks, here as at the shard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Hold {
+    pub handle: HandleId,
+    pub mode: LockMode,
+}
 
 /// Every `close` unlocks, and this is how we know that nearly none of them has to ask. Thousands of
 /// ranks may share a lock on one file, so no call looks at any owner or handle but its own.
@@ -35,7 +44,9 @@ struct Table {
 
 #[derive(Default)]
 struct Holding {
-    bytes: RangeInclusiveMap<u64, HandleId>,
+    bytes: RangeInclusiveMap<u64, Hold>,
+    /// One for each range in `bytes`, and during a turn for those that it may add.
+    charges: Vec<Charge>,
     /// Every handle in `bytes`, and those that once were.
     handles: BTreeSet<HandleId>,
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -59,7 +70,8 @@ impl HeldLocks {
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
         let table = self.0.lock();
-        let has_lock = |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| *it.1 == handle);
+        let has_lock =
+            |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| it.1.handle == handle);
         table.owners.get(&handle).into_iter().flatten().copied().filter(has_lock).collect()
     }
 
@@ -88,6 +100,9 @@ impl Drop for Turn<'_> {
         let mut table = self.locks.0.lock();
         let holding = table.holding(self.owner);
         holding.users -= 1;
+        if self.guard.is_some() {
+            holding.charges.truncate(holding.bytes.len());
+        }
         if holding.users == 0 && holding.bytes.is_empty() {
             for handle in table.holdings.remove(&self.owner).into_iter().flat_map(|it| it.handles) {
                 let owners = table.owners.get_mut(&handle).expect("the two indexes agree");
@@ -105,16 +120,35 @@ impl Turn<'_> {
         self.with(|bytes| bytes.overlaps(range))
     }
 
-    pub fn insert(&self, range: RangeInclusive<u64>, handle: HandleId) {
+    /// Pays for the most locks that giving `range` this mode can add: its own, and half of one that it
+    /// cuts in two. So to end whole locks is never refused.
+    pub fn reserve(
+        &self,
+        range: &RangeInclusive<u64>,
+        mode: LockMode,
+        budget: &Budget,
+    ) -> Result<(), Errno> {
         let mut table = self.locks.0.lock();
-        table.owners.entry(handle).or_default().insert(self.owner);
+        let Holding { bytes, charges, .. } = table.holding(self.owner);
+        let around = bytes.get_key_value(range.start());
+        let cuts = around
+            .is_some_and(|(held, _)| held.start() < range.start() && range.end() < held.end());
+        for _ in 0..u8::from(cuts) + u8::from(mode != LockMode::Unlocked) {
+            charges.push(budget.charge(1).ok_or(Errno::NoLocks)?);
+        }
+        Ok(())
+    }
+
+    pub fn insert(&self, range: RangeInclusive<u64>, hold: Hold) {
+        let mut table = self.locks.0.lock();
+        table.owners.entry(hold.handle).or_default().insert(self.owner);
         let holding = table.holding(self.owner);
-        holding.handles.insert(handle);
-        holding.bytes.insert(range, handle);
+        holding.handles.insert(hold.handle);
+        holding.bytes.insert(range, hold);
     }
 
     /// Returns what was there.
-    pub fn remove(&self, range: RangeInclusive<u64>) -> Vec<(RangeInclusive<u64>, HandleId)> {
+    pub fn remove(&self, range: RangeInclusive<u64>) -> Vec<(RangeInclusive<u64>, Hold)> {
         self.with(|bytes| {
             let held = bytes.overlapping(&range).map(|(held, by)| (held.clone(), *by)).collect();
             bytes.remove(range);
@@ -125,12 +159,16 @@ impl Turn<'_> {
     /// The widest ranges in which no handle but `handle` has a lock.
     pub fn free_of_others(&self, handle: HandleId) -> Vec<RangeInclusive<u64>> {
         let others: RangeInclusiveSet<u64> = self.with(|bytes| {
-            bytes.iter().filter(|(_, by)| **by != handle).map(|(range, _)| range.clone()).collect()
+            bytes
+                .iter()
+                .filter(|(_, by)| by.handle != handle)
+                .map(|(range, _)| range.clone())
+                .collect()
         });
         others.gaps(&(0..=u64::MAX)).collect()
     }
 
-    fn with<T>(&self, act: impl FnOnce(&mut RangeInclusiveMap<u64, HandleId>) -> T) -> T {
+    fn with<T>(&self, act: impl FnOnce(&mut RangeInclusiveMap<u64, Hold>) -> T) -> T {
         act(&mut self.locks.0.lock().holding(self.owner).bytes)
     }
 }

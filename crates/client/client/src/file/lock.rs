@@ -8,11 +8,17 @@ use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::meta::{Change, Query};
 
 use super::File;
-use super::held::Turn;
+use super::held::{Hold, Turn};
 use super::table::Binding;
+use crate::Budget;
 use crate::request::unpack;
 
 impl File {
+    /// Charges each range that is locked through this handle to `budget`. Beyond it, `ENOLCK`.
+    pub fn limit_locks(&mut self, budget: Budget) {
+        self.lock_budget = Some(budget);
+    }
+
     /// Takes, changes or ends a lock, or fails with `EAGAIN`. Whoever takes a lock reads all that
     /// was written under it before. Do not drop the future: the lock may be taken all the same.
     ///
@@ -25,11 +31,11 @@ impl File {
         }
         if lock.mode == LockMode::Unlocked {
             let binding = self.bound();
-            let turn = binding.inode.locks.turn((lock.family, lock.owner)).await;
+            let turn = self.turn(&binding, lock).await?;
             return binding.unlock(&turn, lock.first..=lock.last).await;
         }
         let binding = self.binding().await?;
-        binding.lock(lock).await?;
+        binding.lock(self.turn(&binding, lock).await?, lock).await?;
         self.catch_up().await?;
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
@@ -68,6 +74,14 @@ impl File {
         self.conflict(lock, false).await
     }
 
+    async fn turn<'a>(&self, binding: &'a Binding, lock: FileLock) -> Result<Turn<'a>, Errno> {
+        let turn = binding.inode.locks.turn((lock.family, lock.owner)).await;
+        if let Some(budget) = &self.lock_budget {
+            turn.reserve(&(lock.first..=lock.last), lock.mode, budget)?;
+        }
+        Ok(turn)
+    }
+
     async fn conflict(&self, lock: FileLock, wait: bool) -> Result<Option<HeldLock>, Errno> {
         let (file, binding) = (self.id(), self.bound());
         let query = Query::TestLock { file, lock, wait };
@@ -81,8 +95,7 @@ impl Binding {
         !self.inode.locks.owners(self.handle).is_empty()
     }
 
-    async fn lock(&self, lock: FileLock) -> Result<(), Errno> {
-        let turn = self.inode.locks.turn((lock.family, lock.owner)).await;
+    async fn lock(&self, turn: Turn<'_>, lock: FileLock) -> Result<(), Errno> {
         let range = lock.first..=lock.last;
         // Turning an exclusive lock into a shared one lets readers in.
         if lock.mode == LockMode::Shared && turn.overlaps(&range) {
@@ -90,7 +103,7 @@ impl Binding {
         }
         let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
         match result {
-            Ok(_) => turn.insert(range, self.handle),
+            Ok(_) => turn.insert(range, Hold { handle: self.handle, mode: lock.mode }),
             // As in Linux, a `flock` that cannot be converted is lost. Or two sharers that both
             // want the file alone would wait for each other for ever.
             Err(Errno::WouldBlock) if lock.family == LockFamily::Flock => {
@@ -111,7 +124,7 @@ impl Binding {
         let held = turn.remove(range);
         let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
         if result.is_err() && !self.has_ended() {
-            held.into_iter().for_each(|(range, handle)| turn.insert(range, handle));
+            held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
         }
         result.map(drop)
     }

@@ -21,8 +21,8 @@ use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
-use crate::Client;
 use crate::tenure::Tenure;
+use crate::{Budget, Client};
 use inode::Span;
 pub use open::{Create, OpenFlags, Opening};
 pub(crate) use permit::Permit;
@@ -41,6 +41,7 @@ pub struct File {
     attr: Attr,
     is_new: bool,
     opened_in: SessionId,
+    lock_budget: Option<Budget>,
     state: Mutex<State>,
 }
 
@@ -83,7 +84,7 @@ impl Client {
             run: 0..0,
         });
         self.begin_reporting(attr.file);
-        Ok(File { client: self.clone(), flags, attr, is_new, opened_in, state })
+        Ok(File { client: self.clone(), flags, attr, is_new, opened_in, lock_budget: None, state })
     }
 }
 

@@ -236,3 +236,28 @@ async fn a_client_whose_runtime_is_too_busy_for_heartbeats_is_not_evicted() {
     file.close().await.unwrap();
     assert_eq!(read(&reader, "/unflushed").await, b"kept");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn locks_beyond_a_budget_are_refused_and_whole_ones_can_always_be_ended() {
+    use LockMode::{Exclusive, Shared, Unlocked};
+    let cluster = cluster!();
+    let ([client], budget) = (clients(&cluster).await, shoal_client::Budget::new(3));
+    let mut file = open(&client, "/locked").await;
+    file.limit_locks(budget.clone());
+    let full = Err(Errno::NoLocks);
+    for (mode, first, last, result) in [
+        (Shared, 0, 9, Ok(())),
+        (Exclusive, 10, 19, Ok(())),
+        (Exclusive, 4, 5, full),
+        (Unlocked, 4, 5, Ok(())),
+        (Shared, 30, 39, full),
+        (Unlocked, 14, 15, full),
+        (Unlocked, 10, 19, Ok(())),
+        (Shared, 30, 39, Ok(())),
+    ] {
+        let lock = FileLock { first, last, ..lock(mode) };
+        assert_eq!(file.try_lock(lock).await, result, "{lock:?}");
+    }
+    file.close().await.unwrap();
+    assert!(budget.charge(3).is_some());
+}
