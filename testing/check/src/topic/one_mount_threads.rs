@@ -2,7 +2,8 @@
 //! Porcupine looks for an order that explains what they saw. Another client keeps asking for the
 //! file, so that commits also come at moments that no thread chose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation, check_operations_info_timeout};
@@ -100,16 +101,23 @@ impl LocalFile {
     }
 }
 
+/// A call, and the cells that it may show in any state, as the kernel served it while they changed.
+#[derive(Clone, Debug)]
+struct Step {
+    record: Record,
+    blurred: BTreeSet<u64>,
+}
+
 impl Model for LocalFile {
     type State = Self;
-    type Op = Record;
+    type Op = Step;
     type Metadata = ();
 
     fn init() -> Self {
         Self::default()
     }
 
-    fn step(file: &Self, record: &Record) -> (bool, Self) {
+    fn step(file: &Self, Step { record, blurred }: &Step) -> (bool, Self) {
         let (mut file, mut is_legal) = (file.clone(), true);
         let Action::Cells { cell_bytes, call, .. } = record.action else { return (true, file) };
         match call {
@@ -119,6 +127,14 @@ impl Model for LocalFile {
             Call::Append { stamp } => file.write(file.len, stamp),
             Call::Punch { cell } => drop(file.cells.remove(&cell)),
             Call::Size => is_legal = record.outcome.seen.got_size == Some(file.len * cell_bytes),
+            // The file may be growing too, so its end counts as holes.
+            Call::Read { first, len, .. } if !blurred.is_empty() => {
+                let found = record.outcome.cells.iter().chain(repeat(&HOLE));
+                let mut sharp =
+                    (first..first + len).zip(found).filter(|it| !blurred.contains(&it.0));
+                is_legal =
+                    sharp.all(|(cell, found)| file.cells.get(&cell).unwrap_or(&HOLE) == found);
+            }
             Call::Read { first, len, .. } => {
                 let cells = first..file.len.min(first + len);
                 let due = cells.map(|cell| file.cells.get(&cell).unwrap_or(&HOLE));
@@ -152,29 +168,47 @@ fn is_change(record: &Record) -> bool {
     }
 }
 
+/// The cells that were changing during a look into the page cache. `None` if nothing can be said of
+/// that look: it is for the size, or an append or a truncation may have changed any cell.
+fn changing_cells(subject: &Subject, look: &Record) -> Option<BTreeSet<u64>> {
+    let is_read = matches!(look.action, Action::Cells { call: Call::Read { .. }, .. });
+    let changes = subject.records.iter().filter(|it| is_change(it));
+    let cell = |change: &&Record| match change.action {
+        Action::Cells { call: Call::Write { cell, .. } | Call::Punch { cell }, .. } if is_read => {
+            Some(cell)
+        }
+        _ => None,
+    };
+    changes.filter(|it| it.start < look.end && look.start < it.acknowledged()).map(cell).collect()
+}
+
 pub fn judge(subject: &Subject, verdict: &mut Verdict) {
     let is_paged = subject.is_paged();
-    let overlaps_a_change = |look: &Record| {
-        let mut changes = subject.records.iter().filter(|it| is_change(it));
-        changes.any(|change| change.start < look.end && look.start < change.acknowledged())
+    let step = |&record: &&Record| {
+        let blurred = match record.action {
+            _ if is_change(record) => BTreeSet::new(),
+            Action::Cells { call: Call::Size | Call::Read { .. }, .. } if record.is_ok() => {
+                if is_paged {
+                    changing_cells(subject, record)?
+                } else {
+                    BTreeSet::new()
+                }
+            }
+            _ => return None,
+        };
+        Some(Operation::<LocalFile> {
+            client_id: None,
+            call_time: since(subject, record),
+            return_time: if record.is_ok() { record.end } else { NEVER },
+            op: Step { record: record.clone(), blurred },
+            metadata: None,
+        })
     };
-    let bears_on_it = |record: &&&Record| match record.action {
-        Action::Cells { call: Call::Size | Call::Read { .. }, .. } => {
-            record.is_ok() && !(is_paged && overlaps_a_change(record))
-        }
-        _ => is_change(record),
-    };
-    let step = |&record: &&Record| Operation::<LocalFile> {
-        client_id: None,
-        call_time: since(subject, record),
-        return_time: if record.is_ok() { record.end } else { NEVER },
-        op: record.clone(),
-        metadata: None,
-    };
-    let steps = Vec::from_iter(subject.records.iter().filter(bears_on_it).map(step));
+    let steps = Vec::from_iter(subject.records.iter().filter_map(step));
     verdict.count(SEARCHED, 1);
     if is_paged {
-        verdict.count(PAGED_LOOKS, steps.iter().filter(|it| !is_change(&it.op)).count() as u64);
+        verdict
+            .count(PAGED_LOOKS, steps.iter().filter(|it| !is_change(&it.op.record)).count() as u64);
     }
     match check_operations_info_timeout(&steps, SEARCH_LIMIT) {
         (CheckResult::Ok, _) => {}
@@ -182,7 +216,7 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
             verdict.broken(Promise::OneMount, format!("{}: the search gave up", subject.path));
         }
         (CheckResult::Illegal, search) => {
-            let why = super::first_unexplained(&steps, &search);
+            let why = super::first_unexplained(&steps, &search).map(|step| &step.record);
             verdict.contradicted(Promise::OneMount, "no order explains", why);
         }
     }

@@ -5,7 +5,7 @@ use shoal_bench::op::{Kind, Op};
 use super::*;
 use crate::action::{Action, Manner, Outcome};
 use crate::blocks::Run;
-use crate::cells::Call;
+use crate::cells::{Call, HOLE, TORN};
 use crate::history::{Disturbance, NEVER};
 
 const ARENA: &str = "/check-names/x";
@@ -320,4 +320,20 @@ fn a_history_does_not_pass_for_having_nothing_to_judge() {
     strange.op(Op::Stat { path: "/elsewhere/x".into() }, "ok");
     refused.call(Action::Inspect { path: LOG.into() }, "ENOENT");
     assert_eq!([empty.broken(), strange.broken(), refused.broken()], [[Promise::Exercised]; 3]);
+}
+
+#[test]
+fn a_paged_read_may_be_torn_only_where_a_write_overlaps_it() {
+    let cells =
+        |call| Action::Cells { path: "/check-one-mount-threads/x".into(), cell_bytes: 512, call };
+    for (found, broken) in [([5, TORN], &[][..]), ([HOLE, 6], &[Promise::OneMount])] {
+        let mut story = Story::default();
+        story.call(cells(Call::Open { creates: true, truncates: false }), "ok").outcome.is_paged =
+            true;
+        story.call(cells(Call::Write { cell: 0, stamp: 5 }), "ok");
+        story.call(cells(Call::Write { cell: 1, stamp: 6 }), "ok").end += 2 * SECOND;
+        story.call(cells(Call::Read { first: 0, len: 2, fresh: false }), "ok").outcome.cells =
+            found.into();
+        assert_eq!(story.broken(), broken);
+    }
 }
