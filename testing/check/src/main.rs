@@ -359,7 +359,7 @@ fn main() -> anyhow::Result<()> {
 
 impl Stage {
     fn play(self, scenario: impl FnOnce(&Path) -> Result<Verdict, Error>) -> anyhow::Result<()> {
-        sandbox::enter()?;
+        let _sandbox = sandbox::enter()?;
         conclude(self.output, scenario(&self.dir)?)
     }
 }

@@ -4,14 +4,12 @@
 //! past any signal, for requests that a killed daemon will never answer, and keeps the device open.
 //! Only another process can end that wait.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
-use rustix::fs::{Mode, OFlags, open, openat};
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Signal, set_parent_process_death_signal};
+use shoal_mounts::abort_switch;
 
 /// Signals that are meant for the daemon's whole group must leave it on guard.
 const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; read _";
@@ -25,17 +23,4 @@ pub fn start(minor: u32) -> io::Result<Child> {
     // SAFETY: the closure makes one system call, and neither allocates nor locks.
     unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
     shell.spawn()
-}
-
-/// It is in the `fusectl` file system, of which root gets a private mount if the system has none.
-fn abort_switch(minor: u32) -> io::Result<File> {
-    let (name, flags) = (format!("{minor}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
-    let switch = open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty());
-    let switch = switch.or_else(|_| {
-        let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&context)?;
-        let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        openat(root, name, flags, Mode::empty())
-    });
-    Ok(switch?.into())
 }

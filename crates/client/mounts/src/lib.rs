@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
+use rustix::fs::{Mode, OFlags, open, openat};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 /// A mount's type is `fuse.shoal`, and its source is the path of its client config.
 pub const SUBTYPE: &str = "shoal";
@@ -58,6 +61,29 @@ pub fn detach(mountpoint: &Path) -> io::Result<()> {
         }
         result => Ok(result?),
     }
+}
+
+impl Mounted {
+    /// Fails every call on it, now and for good. That also frees a killed daemon which waits for its own
+    /// answer. The mount stays in the tree, so that no program writes to the directory beneath.
+    pub fn abort(&self) -> io::Result<()> {
+        abort_switch(self.device.1)?.write_all(b"1")
+    }
+}
+
+/// The file to write to, to abort the connection of the mount with this minor number.
+///
+/// It is in the `fusectl` file system, of which root gets a private mount if the system has none.
+pub fn abort_switch(minor: u32) -> io::Result<File> {
+    let (name, flags) = (format!("{minor}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
+    let switch = open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty());
+    let switch = switch.or_else(|_| {
+        let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&context)?;
+        let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+        openat(root, name, flags, Mode::empty())
+    });
+    Ok(switch?.into())
 }
 
 /// The last name of every mount point in `table`, a `mountinfo`, that may lie in a Shoal mount.

@@ -234,9 +234,14 @@ impl Cluster {
     }
 
     fn wait_until_gone(&self, nodes: &[&Node], patience: Duration) -> Result<(), Error> {
-        let lingers = |node| self.daemon(node).is_some_and(|daemon| daemon.state() != State::Gone);
+        let state = |node| self.daemon(node).map_or(State::Gone, |daemon| daemon.state());
         poll(patience, || {
-            let node = nodes.iter().find(|node| lingers(node));
+            let node = nodes.iter().find(|node| state(node) != State::Gone);
+            if let Some(node) =
+                node.filter(|it| it.role == Role::Mount && state(it) == State::Dying)
+            {
+                abort(node.place.path());
+            }
             Ok(node.map(|node| format!("{} has not exited", node.name)))
         })
     }
@@ -277,4 +282,11 @@ fn clear(mountpoint: &Path) -> Result<(), Error> {
     let table = shoal_mounts::mounts().at("/proc/self/mountinfo")?;
     let mut leftovers = table.iter().filter(|mount| mount.mountpoint == mountpoint);
     leftovers.try_for_each(|_| shoal_mounts::detach(mountpoint).at(mountpoint))
+}
+
+/// A daemon that was killed together with its watchdog may not be able to exit without this. If it
+/// fails, the wait for that daemon tells.
+fn abort(mountpoint: &Path) {
+    let table = shoal_mounts::mounts().unwrap_or_default();
+    table.iter().filter(|mount| mount.mountpoint == mountpoint).for_each(|it| _ = it.abort());
 }

@@ -4,15 +4,33 @@
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use shoal_mounts::{Mounted, mounts};
+
 use super::run;
 use crate::Error;
 
 const MARK: &str = "SHOAL_CHECK_SANDBOX";
 
+/// Aborts the check's own mounts when it is dropped. The end of the namespaces kills their daemons
+/// together with their watchdogs, and would wait for ever for one that is dropping pages.
+#[must_use]
+pub struct Sandbox {
+    /// These are the machine's, and are served from outside.
+    inherited: Vec<Mounted>,
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        let is_own = |mount: &Mounted| self.inherited.iter().all(|it| it.device != mount.device);
+        mounts().into_iter().flatten().filter(is_own).for_each(|mount| _ = mount.abort());
+    }
+}
+
 /// Runs this program again, with the same arguments, in new namespaces. Returns only there.
-pub fn enter() -> Result<(), Error> {
+pub fn enter() -> Result<Sandbox, Error> {
     if std::env::var_os(MARK).is_some() {
-        return run(Command::new("ip").args(["link", "set", "lo", "up"]));
+        run(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+        return Ok(Sandbox { inherited: mounts()? });
     }
     let mut unshare = Command::new("unshare");
     unshare.args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]).env(MARK, "1");

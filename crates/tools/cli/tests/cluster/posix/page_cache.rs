@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use memmap2::{Mmap, MmapMut};
 use nix::fcntl::{FallocateFlags, fallocate};
-use shoal_testkit::{cluster, eventually};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{TestCluster, cluster, eventually};
 
 use super::on_both;
 
@@ -121,6 +123,28 @@ fn a_store_through_a_mapping_undoes_no_hole_in_other_bytes_of_its_page() {
 /// Each punch has a thread of the daemon wait in the kernel until the daemon has written a page back.
 #[test]
 fn a_daemon_that_is_killed_while_it_drops_pages_leaves_no_call_hanging() {
+    // Not by `shoal local`, which would abort the connection whether or not the watchdog does.
+    kill_while_dropping_pages(|cluster| kill(daemon(cluster), Signal::SIGKILL).unwrap());
+}
+
+#[test]
+fn a_daemon_that_is_killed_with_its_watchdog_can_be_started_again() {
+    kill_while_dropping_pages(|cluster| {
+        let daemon = daemon(cluster);
+        let mut processes = procfs::process::all_processes().unwrap().flatten();
+        let watchdog = processes.find(|it| it.stat().is_ok_and(|it| it.ppid == daemon.as_raw()));
+        for process in [Pid::from_raw(watchdog.unwrap().pid), daemon] {
+            kill(process, Signal::SIGKILL).unwrap();
+        }
+        cluster.local().start("mount0").unwrap();
+    });
+}
+
+fn daemon(cluster: &TestCluster) -> Pid {
+    Pid::from_raw(cluster.local().pid(cluster.node("mount0")).unwrap() as i32)
+}
+
+fn kill_while_dropping_pages(strike: impl Fn(&TestCluster)) {
     let cluster = cluster!(mounts: 1);
     let program = cluster.scratch("punch_and_store");
     let source = super::fixture("punch_and_store.c");
@@ -131,7 +155,7 @@ fn a_daemon_that_is_killed_while_it_drops_pages_leaves_no_call_hanging() {
         eventually("it stores", Duration::from_secs(60), || {
             fs::read(&path).is_ok_and(|bytes| bytes.first() > Some(&0))
         });
-        cluster.kill("mount0");
+        strike(&cluster);
         eventually("it ends", Duration::from_secs(60), || program.try_wait().unwrap().is_some());
         cluster.up();
     }
