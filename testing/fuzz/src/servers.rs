@@ -95,7 +95,8 @@ async fn introduce(stream: &mut Box<dyn Stream>, party: &Endpoint, lane: Lane) {
 
 async fn expect_service(session: &Endpoint) {
     let (target, outbox) = (Target::any(SERVER), Outbox::new(1));
-    outbox.send(&ToRelay::Heartbeat { epoch: 0 }, &Bytes::new()).expect("there is room");
+    let heartbeat = ToRelay::Heartbeat { epoch: 0, sent: Default::default() };
+    outbox.send(&heartbeat, &Bytes::new()).expect("there is room");
     let mut connection = session
         .dial(&target, Lane::Session, &outbox, CONNECTION_TIMEOUT)
         .await

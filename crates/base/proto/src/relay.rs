@@ -2,6 +2,8 @@
 //!
 //! Each is the head of a frame. What it carries is the payload, which a relay does not look into.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::flow::{Demand, Flow};
@@ -15,8 +17,9 @@ pub enum ToRelay {
     Request(Envelope),
     /// Carries [`Releases`](crate::lock::Releases).
     Release { shard: ShardId },
-    /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`.
-    Heartbeat { epoch: u64 },
+    /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`, which
+    /// repeats `sent`: the time on the session's clock.
+    Heartbeat { epoch: u64, sent: Duration },
     /// Answered with `Credit`, if any is wanted.
     Demand(Demand),
 }
@@ -47,7 +50,7 @@ pub enum FromRelay {
     Map,
     /// Not safe if the managers may be hearing other relays and not this one, and so be counting
     /// its sessions as silent.
-    Heartbeat { is_safe: bool },
+    Heartbeat { is_safe: bool, sent: Duration },
     /// A request waits for a leader that this relay has not heard for long. Another relay may.
     Stranded,
     /// This server works badly with others. Any other relay is better.

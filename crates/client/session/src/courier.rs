@@ -95,8 +95,8 @@ impl<W: Wires> Courier<W> {
         }
     }
 
-    pub fn send_heartbeat(&mut self) {
-        let head = ToRelay::Heartbeat { epoch: self.map.epoch };
+    pub fn send_heartbeat(&mut self, now: Time) {
+        let head = ToRelay::Heartbeat { epoch: self.map.epoch, sent: now.0 };
         self.wires.send(self.links.relay, head, &Bytes::new());
         // The last demand or its grant may have been lost, or the transfers under way be stuck.
         if self.account.is_waiting() {
@@ -310,7 +310,7 @@ impl<W: Wires> Courier<W> {
         (self.links.relay, self.links.relay_since) = (relay, now);
         self.connect(now, relay, pause);
         self.count_debt(now, relay, demands);
-        self.send_heartbeat();
+        self.send_heartbeat(now);
         if self.links.finds_no_relay() {
             self.with_account(now, |account| account.receive(0, false));
         }

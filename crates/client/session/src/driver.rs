@@ -184,11 +184,12 @@ impl Shared {
                 self.with(|courier, _| courier.wires.recalls.try_send((shard, recall)));
             }
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
-            FromRelay::Heartbeat { is_safe: true } => {
+            FromRelay::Heartbeat { is_safe: true, sent } => {
                 self.is_vouched_for.store(true, Relaxed);
-                self.lease.send_modify(SessionLease::renew);
+                let sent = Time(sent).min(self.endpoint.env().now());
+                self.lease.send_modify(|lease| lease.renew(sent));
             }
-            FromRelay::Heartbeat { is_safe: false } | FromRelay::StoodDown => {
+            FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
                 self.with(|courier, now| courier.flee(now, server));
             }
             FromRelay::Stranded => {

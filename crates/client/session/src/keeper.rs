@@ -11,7 +11,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::courier::Courier;
 use crate::driver::Shared;
-use crate::lease::SessionLease;
 use crate::{ManagerError, Managers};
 
 /// Shorter than any call waits for an answer, so a new call need not wake the keeper.
@@ -51,8 +50,7 @@ async fn show_life(shared: Arc<Shared>) {
     let (mut last_resort, mut is_in_danger) = (None, false);
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
-        shared.lease.send_modify(|lease| lease.note_heartbeat(shared.endpoint.env().now()));
-        shared.with(|courier, _| courier.send_heartbeat());
+        shared.with(Courier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
             let managers =
@@ -69,10 +67,11 @@ async fn show_life(shared: Arc<Shared>) {
 /// cost it its unflushed writes. A call that is cut short keeps its place in that manager's line, and
 /// the next goes to another.
 async fn tell_managers(shared: &Shared, managers: &Managers) {
+    let sent = shared.endpoint.env().now();
     match managers.round(&Request::KeepAlive).await {
         Ok(answer) => {
             if answer == Answer::Done {
-                shared.lease.send_modify(SessionLease::renew);
+                shared.lease.send_modify(|lease| lease.renew(sent));
             }
             let known = shared.map.borrow().epoch;
             if let Ok(Answer::Update(update)) = managers.round(&Request::Map { known }).await {

@@ -5,21 +5,18 @@ use shoal_proto::timeouts::SESSION_LEASE;
 
 /// It runs from the sending of the last heartbeat that a relay or the managers vouched for.
 pub struct SessionLease {
-    sent: Time,
     vouched: Time,
 }
 
 impl SessionLease {
     pub fn new(now: Time) -> Self {
-        Self { sent: now, vouched: now }
+        Self { vouched: now }
     }
 
-    pub fn note_heartbeat(&mut self, now: Time) {
-        self.sent = now;
-    }
-
-    pub fn renew(&mut self) {
-        self.vouched = self.sent;
+    /// `sent` is of the very heartbeat that was answered. An answer can wait out a pause, and by then
+    /// a later heartbeat may be on its way.
+    pub fn renew(&mut self, sent: Time) {
+        self.vouched = self.vouched.max(sent);
     }
 
     pub fn holds(&self, now: Time) -> bool {

@@ -234,7 +234,7 @@ impl Session {
     /// Sends a heartbeat out of turn. A relay that has died without a sound is found out only by
     /// speaking to it, and until then no recall arrives.
     pub fn check_relay(&self) {
-        self.0.shared.with(|courier, _| courier.send_heartbeat());
+        self.0.shared.with(|courier, now| courier.send_heartbeat(now));
     }
 
     pub fn id(&self) -> SessionId {
@@ -280,7 +280,7 @@ impl Session {
         for _ in 0..polls {
             let asking = self.0.refreshing.try_lock();
             if asking.is_ok() && maps.borrow().epoch < epoch {
-                self.0.shared.with(|courier, _| courier.send_heartbeat());
+                self.0.shared.with(|courier, now| courier.send_heartbeat(now));
             }
             if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
                 .await

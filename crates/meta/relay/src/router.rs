@@ -191,12 +191,13 @@ impl<W: Wires> Router<W> {
                     self.credit.demand(now, session, demand);
                     self.grant_credit(now);
                 }
-                ToRelay::Heartbeat { epoch } => {
+                ToRelay::Heartbeat { epoch, sent } => {
                     if let Some(update) = self.map.as_mut().and_then(|map| map.since(epoch)) {
                         let update = codec::encode(&update).into();
                         self.wires.send_client(session, FromRelay::Map, &update, None);
                     }
-                    self.tell(session, FromRelay::Heartbeat { is_safe: self.touch.is_safe(now) });
+                    let is_safe = self.touch.is_safe(now);
+                    self.tell(session, FromRelay::Heartbeat { is_safe, sent });
                 }
             }
         }
