@@ -59,14 +59,15 @@ waits for that, with the connection's `abort` file as its output. With the shell
 punches and stores hung in its first round, in `folio_wait_bit`. Armed, it passes its ten.
 
 **That does not cover a kill that takes the shell too,** as the end of a PID namespace or a `SIGKILL` to a whole cgroup does. We saw it once on 6.1:
-`shoal-check` gave up on a missing kernel module, its namespace ended, and a daemon stayed in `invalidate_inode_pages2_range`. Then it takes `umount -f`.
+`shoal-check` gave up on a missing kernel module, its namespace ended, and a daemon stayed in `invalidate_inode_pages2_range`. Then it takes `umount -f`,
+which `shoal local` and `shoal-check` [now do in effect](second-reading.md).
 
 ## What is left, and the check
 
 A cached call is not atomic, and cannot be made so (rows four and five). Neither is a read on ext4: beside a thread that kept
 overwriting 13,000 bytes, 79,737 of 100,000 reads there were torn. So on an old kernel `shared-files` opens half of its files with `O_DIRECT`,
 and judges those as ever. For the rest, a cell may be torn if a write to it was not yet promised to the reader, and one mount's reads
-and sizes count only if they overlap no change. On 6.6 and later it is unchanged.
+and sizes count only if they overlap no change. On 6.6 and later it is unchanged. ([Since then](second-reading.md), the other cells of such a read count too.)
 
 | Test, in `posix::page_cache` | c160246 on 6.18 | c160246 on 6.1 | now, on both |
 |---|---|---|---|

@@ -1,0 +1,55 @@
+# A second reading
+
+**The problem.** Eviction, extents, former owners, digests, standing down and the mount's guards were each written and tested by one
+person, as were the changes to the tests that judge them. So somebody who wrote none of it read it, asking of each argument
+what it takes for granted. This is [the first review](review.md)'s method, in less time: nearly all of it was reading.
+
+## What was found
+
+| finding | what it could cost | cure, and the test that failed without it |
+|---|---|---|
+| The managers renewed a session's lease for 20 s up to the moment at which they evicted it, at 60 s without a relay | The lease exists to end *before* the locks pass on. Its holder could go on changing guarded files on a shard that was cut off from the managers | They answer `Expiring` once a new lease would outlast the session. `the_managers_renew_no_lease_past_the_eviction_of_a_client_that_reaches_only_them` |
+| A relay's answer renewed the lease from the *latest* heartbeat, not from the one that it answered | The same, for a client that is paused with an answer in its socket, and beats again before it reads it | The answer repeats the time of its heartbeat, and the lease has one field less. No test: the simulator hands a woken process its messages before its timers, so our story passed without the cure |
+| An unlock of 65,536 ranges was known to be one entry's work. But an entry has many unlocks | No bound at all, short of the shard's four million locks | An entry has a budget for them. An unlock beyond it is left whole to a later entry. `owners_that_each_end_many_locks_at_once_are_spread_over_several_entries` |
+| A user's locks were charged to nobody | The daemon's memory, and `ENOLCK` for all users of the cluster once a shard was full | 262,144 ranges for each user. Ending a whole lock is never refused. `locks_beyond_a_budget_are_refused_and_whole_ones_can_always_be_ended`, in the library |
+| After a kill that took the watchdog too, `shoal local start` waited 180 s for the daemon and gave up | A mount that only an operator could free | It aborts the connection of a dying daemon, and `shoal-check` those of its own mounts before its namespaces end. `a_daemon_that_is_killed_with_its_watchdog_can_be_started_again` |
+
+The first two have one root: the lease's proof was written for one way of being evicted, and for answers that come in time.
+
+**Why not `umount -f`?** It takes an idle mount out of the tree, and programs would then write to the directory beneath. Nor may
+the harness force every Shoal mount that it sees: its namespace has copies of the machine's own, and a connection is shared by all copies.
+
+**Why not split a large unlock?** Between its parts another owner would see half of it. And a lower limit for each owner would
+not have bounded the entry.
+
+## The changed tests
+
+Each change to an existing test or judge was compared with what it replaced. One was weaker than it had to be. On a kernel before 6.6,
+a read through the page cache that overlapped *any* change was not judged at all, so it could have shown stale bytes in cells that nobody was writing.
+Now only the cells of overlapping writes and holes are left out (`a_paged_read_may_be_torn_only_where_a_write_overlaps_it`). A read
+that overlaps an append or a truncation is still passed over.
+
+- `--slack 4` in two cluster tests replaces forgiving every breach of `Prompt`. The program's own default is no slack.
+- fsx keeps its 45 minutes in all, as 27 ms for each operation, and now also fails after 60 s without one.
+- The test of settling now has a leader that lags where it had a shard without one. The old case is the rule that was withdrawn, and the new rule has its own test.
+- Our own cure blunted one. The watchdog's test killed its daemon through `shoal local`, which now does the watchdog's work too. It sends the signal itself.
+
+## Suspected, and sound
+
+- **A truncation's compaction beside an open writer.** It abandons nothing, and if the writer abandons *its* object, it is refused as stale.
+- **Dropped segments.** Each way into a draft empties a dropped one first, and every edit that drops has raised the version.
+- **Two tables given up at once.** It takes a quorum with one digest at one position, a disputed slice is checked again, and no check begins until all voters have caught up.
+- **The object index.** No punch precedes the journal's removal, also while the table is rewritten or given up.
+- **`/proc/TID/stack` takes the lock that `exec` holds.** But `exec` checks its files before it takes that lock.
+
+## Left
+
+- **A change that was begun under the lease can still be applied late** ([eviction](eviction.md)). To stop repeating it when the lease ends would only
+  shorten the window, since a relay holds a request for 20 s. The cure is the epoch barrier that was not built. It takes a shard that was
+  down through the eviction, comes back with a majority that hears no manager, and is reached by both holders.
+- **One unlock of 65,536 ranges** is still one entry. And the budget is an entry's: a replica may apply several in one turn. Our first
+  test measured a turn, and failed with the cure too.
+- **An audit sees only committed objects.** If all of an object's servers are written off between its put and a commit that waits for
+  an absent shard, the audit may come first, and release the former owners. We did not try to bring that about.
+- **Clients that reach only the managers** each hold back reclaiming for about 45 s in 60. Several, out of step, could do so for as long as their fault lasts.
+- **A `SIGKILL` to a mount's cgroup, or to `shoal-check` itself,** still takes `umount -f` or the abort file. The watchdog could outlive it only by leaving the cgroup.
