@@ -70,6 +70,25 @@ pub struct WriteLock {
     pub stamp: Stamp,
 }
 
+/// The records that a writer expects to write next: `count` more of the same length, each `stride`
+/// bytes after the last. Locking them ahead saves it a round trip for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ahead {
+    pub stride: u64,
+    pub count: u8,
+}
+
+impl Ahead {
+    /// Those that follow `first`, as far as a file can have them.
+    pub fn records(self, first: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+        let next = move |last: &Range<u64>| {
+            let end = last.end.checked_add(self.stride).filter(|end| *end <= WHOLE_FILE.end)?;
+            Some(last.start.checked_add(self.stride)?..end)
+        };
+        std::iter::successors(next(first), next).take(self.count.into())
+    }
+}
+
 /// Numbers the spells for which a session is registered as a file's writer. The session chooses
 /// them, and never uses one again after it has deregistered. So a late deregistration cannot end a
 /// newer spell, and a late commit cannot pass for one of it.

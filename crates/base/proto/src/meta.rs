@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
-    FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp, WriteLock,
+    Ahead, FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp, WriteLock,
 };
 use crate::{
     Access, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq, Rights,
@@ -110,10 +110,10 @@ pub enum Query {
     Attrs(Vec<FileId>),
     /// Up to `count` segments from index `first` on, as committed. Answer: `Segments`.
     Segments { capability: Capability, first: u64, count: u32 },
-    /// Takes the write lock on `bytes`, and on as many as are free of the `ahead` that follow. The
+    /// Takes the write lock on `bytes`, and on the records `ahead` as far as they are free. The
     /// first of a generation is logged, as the session's registration. Answer: `Locked`, or `EAGAIN`
     /// if that generation is over.
-    Write { capability: Capability, generation: Generation, bytes: Range<u64>, ahead: u64 },
+    Write { capability: Capability, generation: Generation, bytes: Range<u64>, ahead: Ahead },
     /// Waits until other sessions have committed all that a read of `bytes` would show, or have
     /// been evicted. Answer: `Node`.
     Flush { capability: Capability, bytes: Range<u64> },
@@ -295,6 +295,8 @@ pub enum Answer {
     Locked {
         attr: Attr,
         lock: WriteLock,
+        /// The records after its bytes that are locked too.
+        ahead: Ahead,
     },
     IsSilent(bool),
     /// The segments that have extents, from the first index asked for up to `next`.

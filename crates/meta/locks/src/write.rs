@@ -16,7 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use shoal_proto::lock::{Stamp, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{Ahead, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::{FileId, HashMap, SessionId, Term, Time};
 
 use file::FileLocks;
@@ -185,25 +185,26 @@ impl WriteLocks {
         self.effects.cleared.push(Obstacle::Earlier(id));
     }
 
-    /// Locks `bytes`, which a demand of this registered writer has just cleared, and what is free of
-    /// the `ahead` that follow. A writer that has no company gets the whole file.
+    /// Locks `bytes`, which a demand of this registered writer has just cleared, and the records
+    /// `ahead` up to the first that is taken. A writer that has no company gets the whole file.
     pub fn grant(
         &mut self,
         now: Time,
         file: FileId,
         session: SessionId,
         bytes: Range<u64>,
-        ahead: u64,
-    ) -> WriteLock {
+        ahead: Ahead,
+    ) -> (WriteLock, Ahead) {
         self.last_stamp.serial += 1;
         let stamp = self.last_stamp;
-        let bytes = self.change(file, |locks| locks.grant(session, bytes, ahead, stamp.serial));
+        let (bytes, ahead) =
+            self.change(file, |locks| locks.grant(session, bytes, ahead, stamp.serial));
         // Back-pressure: who adds to a full table commits, which frees all that it had.
         if self.ranges > self.room && self.files[&file].is_scattered(session) {
             shoal_proto::mark!("a writer added to a full table of write locks");
             self.recall(now, file, session, &WHOLE_FILE);
         }
-        WriteLock { file, bytes, stamp }
+        (WriteLock { file, bytes, stamp }, ahead)
     }
 
     /// Stops grants on a file that has just been cleared, until [`Self::lower_barrier`].

@@ -146,7 +146,7 @@ impl Turn<'_, '_> {
             }
             Query::Write { ref capability, generation, ref bytes, ahead } => {
                 let inode = self.opened(id, reader, capability, Rights::WRITE)?;
-                let lock = self.lock_for_writing(
+                let (lock, ahead) = self.lock_for_writing(
                     id,
                     reader,
                     &inode,
@@ -154,7 +154,7 @@ impl Turn<'_, '_> {
                     within_file(bytes)?,
                     ahead,
                 )?;
-                Answer::Locked { attr: inode.attr, lock }
+                Answer::Locked { attr: inode.attr, lock, ahead }
             }
             Query::Flush { ref capability, ref bytes } => {
                 Answer::Node(self.flushed(id, reader, capability, within_file(bytes)?)?)

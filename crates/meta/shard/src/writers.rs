@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use shoal_locks::{Demand, DemandId, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
-use shoal_proto::lock::{Generation, LockKey, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{Ahead, Generation, LockKey, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Errno, FileId, SessionId};
 use smallvec::smallvec;
@@ -69,8 +69,8 @@ impl Turn<'_, '_> {
         inode: &Inode,
         generation: Generation,
         bytes: Range<u64>,
-        ahead: u64,
-    ) -> Answering<WriteLock> {
+        ahead: Ahead,
+    ) -> Answering<(WriteLock, Ahead)> {
         let (file, session) = (inode.attr.file, reader.asker.session);
         // The last leader's cache locks cannot be recalled.
         if self.cx.now < self.leader.changes_from {

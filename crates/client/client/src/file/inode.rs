@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData};
-use shoal_proto::lock::{Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{Ahead, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
@@ -57,8 +57,7 @@ struct Writing {
 /// Which bytes a write needs the lock on.
 #[derive(Clone)]
 pub enum Span {
-    /// The second field is how many more it is likely to want.
-    Bytes(Range<u64>, u64),
+    Bytes(Range<u64>, Ahead),
     /// From the end of the file on. Whoever has those knows where the end is.
     Tail,
 }
@@ -140,7 +139,9 @@ impl OpenInode {
         loop {
             let (bytes, ahead) = match span.clone() {
                 Span::Bytes(bytes, ahead) => (bytes, ahead),
-                Span::Tail => (self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end, 0),
+                Span::Tail => {
+                    (self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end, Ahead::default())
+                }
             };
             if self.writing.lock().held.covers(&bytes) {
                 return Ok(gate);
@@ -155,7 +156,7 @@ impl OpenInode {
         &self,
         by: &Permit,
         bytes: Range<u64>,
-        ahead: u64,
+        ahead: Ahead,
         shares: u32,
     ) -> Result<SemaphorePermit<'_>, Errno> {
         let generation = {
@@ -169,9 +170,13 @@ impl OpenInode {
         let answer = by.query(query).await;
         let gate = self.enter(shares).await;
         if answer != Err(Errno::WouldBlock) {
-            let (attr, lock) = unpack!(answer?, Locked { attr, lock } => (attr, lock))?;
+            let (attr, lock, ahead) =
+                unpack!(answer?, Locked { attr, lock, ahead } => (attr, lock, ahead))?;
             self.data.follow(&attr).await;
-            self.writing.lock().held.accept(generation, lock);
+            let held = &mut self.writing.lock().held;
+            for bytes in ahead.records(&lock.bytes).chain([lock.bytes.clone()]) {
+                held.accept(generation, WriteLock { bytes, ..lock });
+            }
         }
         Ok(gate)
     }

@@ -7,12 +7,12 @@ mod keeper;
 mod latest;
 mod lock;
 mod open;
+mod pattern;
 mod permit;
 mod reports;
 mod table;
 mod write_lock;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,6 +25,7 @@ use crate::tenure::Tenure;
 use crate::{Budget, Client};
 use inode::Span;
 pub use open::{Create, OpenFlags, Opening};
+use pattern::Pattern;
 pub(crate) use permit::Permit;
 pub use reports::Reports;
 use table::Binding;
@@ -54,8 +55,7 @@ struct State {
     is_lost: bool,
     /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
     write_backs: usize,
-    /// The latest writes through this handle that have followed one another without a gap.
-    run: Range<u64>,
+    pattern: Pattern,
 }
 
 enum Edit<'a> {
@@ -81,7 +81,7 @@ impl Client {
             binding: Arc::new(binding),
             is_lost: false,
             write_backs: 0,
-            run: 0..0,
+            pattern: Pattern::default(),
         });
         self.begin_reporting(attr.file);
         Ok(File { client: self.clone(), flags, attr, is_new, opened_in, lock_budget: None, state })
@@ -245,8 +245,7 @@ impl File {
         }
     }
 
-    /// What an edit needs the write lock on, unless it changes nothing. A handle that writes straight
-    /// on asks for as much again as it has written so.
+    /// What an edit needs the write lock on, unless it changes nothing.
     fn span(&self, edit: &Edit<'_>) -> Result<Option<Span>, Errno> {
         let (start, len) = match *edit {
             Edit::Append(bytes) => return Ok((!bytes.is_empty()).then_some(Span::Tail)),
@@ -256,9 +255,7 @@ impl File {
         };
         let end =
             start.checked_add(len).filter(|end| *end <= MAX_FILE_BYTES).ok_or(Errno::TooLarge)?;
-        let run = &mut self.state.lock().run;
-        *run = if run.end == start { run.start } else { start }..end;
-        Ok((len > 0).then(|| Span::Bytes(start..end, start - run.start)))
+        Ok((len > 0).then(|| Span::Bytes(start..end, self.state.lock().pattern.note(start..end))))
     }
 }
 

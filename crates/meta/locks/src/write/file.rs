@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use shoal_proto::SessionId;
-use shoal_proto::lock::WHOLE_FILE;
+use shoal_proto::lock::{Ahead, WHOLE_FILE};
 
 use super::queue::Queue;
 
@@ -78,21 +78,20 @@ impl FileLocks {
     pub fn grant(
         &mut self,
         session: SessionId,
-        mut bytes: Range<u64>,
-        ahead: u64,
+        bytes: Range<u64>,
+        ahead: Ahead,
         serial: u64,
-    ) -> Range<u64> {
-        assert!(self.holders(&bytes).all(|it| it == session), "{bytes:?} were not cleared");
-        if self.demands.count() == 1 && self.holders(&WHOLE_FILE).all(|it| it == session) {
-            bytes = WHOLE_FILE;
+    ) -> (Range<u64>, Ahead) {
+        let is_free = |bytes: &Range<u64>| self.holders(bytes).all(|holder| holder == session);
+        assert!(is_free(&bytes), "{bytes:?} were not cleared");
+        let bytes =
+            if self.demands.count() == 1 && is_free(&WHOLE_FILE) { WHOLE_FILE } else { bytes };
+        let ahead =
+            Ahead { count: ahead.records(&bytes).take_while(is_free).count() as u8, ..ahead };
+        for record in ahead.records(&bytes).chain([bytes.clone()]) {
+            self.lock(session, record, serial);
         }
-        let ahead = bytes.end..bytes.end.saturating_add(ahead).min(WHOLE_FILE.end);
-        if !ahead.is_empty() {
-            let taken = self.owners.overlapping(&ahead).find(|(_, owner)| **owner != session);
-            bytes.end = taken.map_or(ahead.end, |(taken, _)| taken.start);
-        }
-        self.lock(session, bytes.clone(), serial);
-        bytes
+        (bytes, ahead)
     }
 
     fn lock(&mut self, session: SessionId, bytes: Range<u64>, serial: u64) {

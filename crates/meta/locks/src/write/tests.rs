@@ -23,7 +23,7 @@ fn stat() -> Demand<'static> {
 impl WriteLocks {
     fn take(&mut self, id: u64, by: SessionId, bytes: Range<u64>) -> Result<WriteLock, Obstacle> {
         self.clear(at(0), &demand(id, by, bytes.clone(), Purpose::Write))?;
-        let lock = self.grant(at(0), FILE, by, bytes, 0);
+        let (lock, _) = self.grant(at(0), FILE, by, bytes, Ahead::default());
         self.withdraw(FILE, DemandId(id));
         Ok(lock)
     }
@@ -75,7 +75,10 @@ fn a_grant_reaches_ahead_only_as_far_as_the_next_holder() {
     let mut table = shared();
     table.take(2, ONE, 50..60).unwrap();
     table.clear(at(0), &demand(3, TWO, 20..30, Purpose::Write)).unwrap();
-    assert_eq!(table.grant(at(0), FILE, TWO, 20..30, 1000).bytes, 20..50);
+    let (_, ahead) = table.grant(at(0), FILE, TWO, 20..30, Ahead { stride: 15, count: 9 });
+    assert_eq!(Vec::from_iter(ahead.records(&(20..30))), [Range { start: 35, end: 45 }]);
+    table.take(4, ONE, 30..35).unwrap();
+    assert_eq!(table.take(5, ONE, 44..46), Err(Obstacle::Holder(FILE, TWO)));
 }
 
 #[test]

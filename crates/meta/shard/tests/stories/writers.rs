@@ -35,7 +35,7 @@ fn inode(Capability { file, .. }: Capability, intent: Intent) -> Query {
 }
 
 fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Query {
-    Query::Write { capability, generation, bytes, ahead: 0 }
+    Query::Write { capability, generation, bytes, ahead: Default::default() }
 }
 
 fn commit(capability: Capability, generation: Generation, is_last: bool) -> Change {
