@@ -64,8 +64,9 @@ On the same busy machine that gave 170, 190 and 302 beside MooseFS's 238, 174 an
   can deadlock, if its reply was lost and the repeated request waits for the other client. So the client waits, but for one resend period at most.
 - **A release is older than the leader.** A copy of an old release could free bytes that the last leader had granted again since. Releases count only in their own term.
   A deregistration must count in any term, so it has a number of the client's own, the generation.
-- **A commit that timed out arrives.** Its client has let go by then, and it would land on the next holder's bytes. So the log refuses a commit of a generation
-  that has ended, and such a client deregisters instead of releasing.
+- **A commit that timed out arrives.** Its client has let go by then, and it would land on the next holder's bytes. So the log refuses a commit of a registration
+  that has ended, and such a client deregisters instead of releasing. We first told registrations apart by their generation. A review saw that a late copy of a request registers
+  an ended generation again, so the log now numbers them itself: a fencing token.
 
 ## One deadline for `ls -l`
 

@@ -443,6 +443,19 @@ fn the_dead_nodes_of_a_job_cost_one_deadline_together_and_nothing_once_they_are_
     });
 }
 
+#[test]
+fn the_dead_nodes_of_a_job_cost_a_serial_reader_one_deadline_each_until_they_are_evicted() {
+    tell(|cluster, writer, reader| {
+        let began = cluster.world.now();
+        for file in dead_ranks(cluster, 0..40) {
+            let cost = cost_of_stop(cluster, writer, reader, vec![file]);
+            assert!(cost < Duration::from_secs(2), "{cost:?}");
+        }
+        let total = Duration::from_millis(cluster.world.now() - began);
+        assert!(total < EVICTION_TIMEOUT + 2 * HEARTBEAT_PERIOD, "{total:?}");
+    });
+}
+
 /// The reader remembers that it was silent, and the other shards have not heard from it since.
 #[test]
 fn a_writer_that_has_woken_is_seen_at_once_on_every_shard() {

@@ -91,7 +91,7 @@ impl Ahead {
 
 /// Numbers the spells for which a session is registered as a file's writer. The session chooses
 /// them, and never uses one again after it has deregistered. So a late deregistration cannot end a
-/// newer spell, and a late commit cannot pass for one of it.
+/// newer spell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
@@ -99,6 +99,15 @@ impl Generation {
     /// What a create registers its session with, if it opens the file for writing.
     pub const CREATOR: Self = Self(0);
     pub const LAST: Self = Self(u64::MAX);
+}
+
+/// The number that the log gives a registration, and that each commit under it must quote. A generation
+/// would not do: a late copy of a request can register one again after it has ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencingToken(pub u64);
+
+impl FencingToken {
+    pub const CREATOR: Self = Self(0);
 }
 
 /// What a shard wants back. It is repeated until it comes, or its holder can use it no more.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
-    Ahead, FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp, WriteLock,
+    Ahead, FencingToken, FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp,
+    WriteLock,
 };
 use crate::{
     Access, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq, Rights,
@@ -170,9 +171,9 @@ pub enum Change {
     /// `None` removes the attribute. Answer: `Done`.
     SetXattr { file: FileId, name: Bytes, value: Option<Bytes>, mode: XattrMode },
     /// Answer: `Committed`, `EBUSY` if a segment has to be compacted first, or `ESTALE` if the session
-    /// is no writer of this `generation`. With `is_last` its success also deregisters the session,
+    /// is not registered under `token`. With `is_last` its success also deregisters the session,
     /// so that no reader has to ask.
-    Commit { capability: Capability, commit: Commit, generation: Generation, is_last: bool },
+    Commit { capability: Capability, commit: Commit, token: FencingToken, is_last: bool },
     /// Answer: `Done`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
     /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.
@@ -294,6 +295,7 @@ pub enum Answer {
     /// `attr` has every commit that others made under a lock on these bytes.
     Locked {
         attr: Attr,
+        token: FencingToken,
         lock: WriteLock,
         /// The records after its bytes that are locked too.
         ahead: Ahead,

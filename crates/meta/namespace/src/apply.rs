@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_proto::data::{Extent, SEGMENT_BYTES};
-use shoal_proto::lock::HeldLock;
+use shoal_proto::lock::{Generation, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered, SetTime};
 use shoal_proto::{
@@ -269,8 +269,8 @@ impl Writer<'_> {
     fn take(&mut self, step: Step) -> Option<Outcome> {
         match step {
             Step::Update(file, update) => return Some(self.update(file, update)),
-            Step::Commit { writer, commit, keeps_privileges, is_last } => {
-                let committed = self.commit(writer, commit, keeps_privileges, is_last);
+            Step::Commit { file, session, commit, keeps_privileges, is_last, .. } => {
+                let committed = self.commit(file, session, commit, keeps_privileges, is_last);
                 return Some(Outcome::Committed(committed));
             }
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
@@ -380,7 +380,8 @@ impl Writer<'_> {
 
     fn commit(
         &mut self,
-        writer @ Registration { file, session, .. }: Registration,
+        file: FileId,
+        session: SessionId,
         commit: Commit,
         keeps_privileges: bool,
         is_last: bool,
@@ -413,6 +414,7 @@ impl Writer<'_> {
             commit.extents.iter().for_each(|extent| editor.lay(extent));
         });
 
+        let writer = Registration { file, session, generation: Generation::LAST };
         if is_last && writers::deregister(self.store, &mut inode, writer) {
             self.discards.writers.push(WriterChange::Deregistered(file, session));
         }

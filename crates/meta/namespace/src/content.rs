@@ -7,17 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
-use shoal_proto::Errno;
 use shoal_proto::data::{
     Extent, INLINE_BYTES, MAX_FILE_BYTES, Object, ObjectId, SEGMENT_BYTES, Source,
 };
+use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
+use shoal_proto::{Errno, SessionId};
 use shoal_state_machine::Store;
 
 use crate::segment::{Draft, Root, Totals};
 use crate::step::Obstacle;
 use crate::tables::{GARBAGE, OBJECTS, SEGMENTS};
-use crate::{Inode, Registration, View};
+use crate::{Inode, View};
 
 /// A segment with more extents is due for compaction. Records of 47,008 bytes from many writers
 /// stay below this, at 714.
@@ -83,17 +84,19 @@ pub fn is_well_formed(commit: &Commit) -> bool {
         && commit.extents.iter().all(is_within_its_object)
 }
 
-/// Whether a writer may make this [well-formed](is_well_formed) commit. It came from a client, so
+/// Whether `session` may make this [well-formed](is_well_formed) commit. It came from a client, so
 /// nothing else in it is trusted.
 pub fn check(
     view: View<'_>,
     inode: &Inode,
-    Registration { session, generation, .. }: Registration,
+    session: SessionId,
+    token: FencingToken,
     commit: &Commit,
 ) -> Result<(), Obstacle> {
     let attr = &inode.attr;
     // A commit that its client gave up on may come after the locks that covered it have passed to others.
-    if commit.writes() && view.generation(inode, session) != Some(generation) {
+    if commit.writes() && view.registration(inode, session).is_none_or(|(_, valid)| token != valid)
+    {
         return Err(Errno::Stale.into());
     }
     let fits = |extent: &Extent| extent.offset <= MAX_FILE_BYTES && extent.end() <= MAX_FILE_BYTES;

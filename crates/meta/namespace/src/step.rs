@@ -4,14 +4,14 @@ use bytes::Bytes;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
-use shoal_proto::lock::{HeldLock, LockKey, LockMode};
+use shoal_proto::lock::{FencingToken, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
 
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
 use crate::segment::Root;
-use crate::{Fact, Probe, Registration, View, Writers, content};
+use crate::{Fact, Probe, View, Writers, content};
 
 /// The most that one inode's extended attributes may hold, names and values together.
 pub(crate) const XATTR_BYTES: usize = 128 << 10;
@@ -63,7 +63,9 @@ pub enum Step {
         mode: XattrMode,
     },
     Commit {
-        writer: Registration,
+        file: FileId,
+        session: SessionId,
+        token: FencingToken,
         commit: Commit,
         keeps_privileges: bool,
         /// The writer is deregistered.
@@ -154,9 +156,13 @@ impl Step {
             Self::Split { dir, version, .. } => {
                 holds(view.attr(*dir).is_some_and(|attr| attr.version == *version))
             }
-            Self::Commit { writer, commit, .. } => {
-                content::check(view, &view.inode(writer.file).ok_or(Errno::Stale)?, *writer, commit)
-            }
+            Self::Commit { file, session, token, commit, .. } => content::check(
+                view,
+                &view.inode(*file).ok_or(Errno::Stale)?,
+                *session,
+                *token,
+                commit,
+            ),
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
             }

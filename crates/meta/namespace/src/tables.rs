@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Extent, Object, ObjectId};
-use shoal_proto::lock::{Generation, HeldLock};
+use shoal_proto::lock::{FencingToken, Generation, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
@@ -28,7 +28,7 @@ pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
 /// By owner and first byte. They outlast their file, until their owner unlocks or is gone.
 pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
 /// Each file's registered writers, but for its creator.
-pub const WRITERS: Table<(FileId, SessionId), Generation> = Table::new(b'W');
+pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Table::new(b'W');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
 

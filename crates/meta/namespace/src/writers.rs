@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::lock::Generation;
+use shoal_proto::lock::{FencingToken, Generation};
 use shoal_proto::{FileId, SessionId};
 use shoal_state_machine::Store;
 
@@ -28,6 +28,8 @@ pub struct Writers {
     pub creator: Option<SessionId>,
     /// How many rows it has in `WRITERS`.
     pub others: u32,
+    /// That of the latest registration.
+    pub last_token: FencingToken,
 }
 
 /// What the log has done to a registration. Either way the session's earlier write locks are void.
@@ -38,10 +40,16 @@ pub enum WriterChange {
 }
 
 impl View<'_> {
-    /// The generation under which `session` is registered.
-    pub fn generation(self, inode: &Inode, session: SessionId) -> Option<Generation> {
+    /// How `session` is registered, if it is.
+    pub fn registration(
+        self,
+        inode: &Inode,
+        session: SessionId,
+    ) -> Option<(Generation, FencingToken)> {
         match inode.writers {
-            Writers { creator, .. } if creator == Some(session) => Some(Generation::CREATOR),
+            Writers { creator, .. } if creator == Some(session) => {
+                Some((Generation::CREATOR, FencingToken::CREATOR))
+            }
             Writers { others: 0, .. } => None,
             Writers { .. } => WRITERS.get(self.0, &(inode.attr.file, session)),
         }
@@ -61,10 +69,12 @@ impl View<'_> {
 
 /// Returns whether it was new. The caller stores the inode.
 pub fn register(store: &mut dyn Store, inode: &mut Inode, new: Registration) -> bool {
-    let is_new = View(store).generation(inode, new.session) < Some(new.generation);
+    let present = View(store).registration(inode, new.session);
+    let is_new = present.is_none_or(|(present, _)| present < new.generation);
     if is_new {
         deregister(store, inode, new);
-        WRITERS.put(store, &(new.file, new.session), &new.generation);
+        inode.writers.last_token.0 += 1;
+        WRITERS.put(store, &(new.file, new.session), &(new.generation, inode.writers.last_token));
         inode.writers.others += 1;
         inode.has_extras = true;
     }
@@ -74,8 +84,8 @@ pub fn register(store: &mut dyn Store, inode: &mut Inode, new: Registration) -> 
 /// Ends this generation or an earlier one, and returns whether there was one. The caller stores the
 /// inode.
 pub fn deregister(store: &mut dyn Store, inode: &mut Inode, last: Registration) -> bool {
-    let present = View(store).generation(inode, last.session);
-    let is_ended = present.is_some_and(|present| present <= last.generation);
+    let present = View(store).registration(inode, last.session);
+    let is_ended = present.is_some_and(|(present, _)| present <= last.generation);
     if is_ended && inode.writers.creator.take_if(|creator| *creator == last.session).is_none() {
         WRITERS.delete(store, &(last.file, last.session));
         inode.writers.others -= 1;

@@ -1,7 +1,7 @@
 //! What a list of steps touches: whose caches it spoils, and what it must have to itself.
 
 use shoal_locks::{Purpose, Scope};
-use shoal_namespace::{Probe, Registration, Step};
+use shoal_namespace::{Probe, Step};
 use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
@@ -81,9 +81,7 @@ impl Footprint {
                 self.claims.extend(parent.map(|_| (Subject::Parent(file), Exclusive)));
                 self.spoil([Inode(file)]);
             }
-            Step::Link(file)
-            | Step::SetXattr { file, .. }
-            | Step::Commit { writer: Registration { file, .. }, .. } => {
+            Step::Link(file) | Step::SetXattr { file, .. } | Step::Commit { file, .. } => {
                 self.claims.push((Subject::Node(file), Shared));
                 self.spoil([Inode(file)]);
             }

@@ -146,15 +146,7 @@ impl Turn<'_, '_> {
             }
             Query::Write { ref capability, generation, ref bytes, ahead } => {
                 let inode = self.opened(id, reader, capability, Rights::WRITE)?;
-                let (lock, ahead) = self.lock_for_writing(
-                    id,
-                    reader,
-                    &inode,
-                    generation,
-                    within_file(bytes)?,
-                    ahead,
-                )?;
-                Answer::Locked { attr: inode.attr, lock, ahead }
+                self.lock_for_writing(id, reader, &inode, generation, within_file(bytes)?, ahead)?
             }
             Query::Flush { ref capability, ref bytes } => {
                 Answer::Node(self.flushed(id, reader, capability, within_file(bytes)?)?)

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use shoal_locks::{Demand, DemandId, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
-use shoal_proto::lock::{Ahead, Generation, LockKey, WHOLE_FILE, WriteLock};
-use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::lock::{Ahead, Generation, LockKey, WHOLE_FILE};
+use shoal_proto::meta::{Answer, PAGE_ITEMS};
 use shoal_proto::{Errno, FileId, SessionId};
 use smallvec::smallvec;
 
@@ -18,7 +18,7 @@ impl Turn<'_, '_> {
     /// Whether a session other than this one may have unflushed writes. Whoever cached the inode
     /// then would not come and ask, and so not see them.
     pub fn has_other_writers(&self, inode: &Inode, session: SessionId) -> bool {
-        let Writers { creator, others } = inode.writers;
+        let Writers { creator, others, .. } = inode.writers;
         let is_other = |it| it != session && !self.namespace.fences().has_ended(it);
         // The table follows the log, so it knows no writer that the inode does not.
         (others > 0 || creator.is_some_and(is_other))
@@ -70,13 +70,13 @@ impl Turn<'_, '_> {
         generation: Generation,
         bytes: Range<u64>,
         ahead: Ahead,
-    ) -> Answering<(WriteLock, Ahead)> {
+    ) -> Answering {
         let (file, session) = (inode.attr.file, reader.asker.session);
         // The last leader's cache locks cannot be recalled.
         if self.cx.now < self.leader.changes_from {
             return Err(self.block_until(id, self.leader.changes_from).into());
         }
-        let registered = self.view().generation(inode, session);
+        let (registered, token) = self.view().registration(inode, session).unzip();
         if registered < Some(generation) && reader.registered_at.is_none() {
             self.leader.log.note(Record::Register(Registration { file, session, generation }));
             reader.registered_at = Some(self.leader.log.end());
@@ -90,10 +90,11 @@ impl Turn<'_, '_> {
         let holdings = &mut reader.holdings;
         self.clear(id, holdings, inode, bytes.clone(), Some(session), Purpose::Write)?;
         self.revoke(id, holdings, &smallvec![Scope::One(LockKey::Inode(file))], Some(session))?;
-        if is_registering {
+        let Some(token) = token.filter(|_| !is_registering) else {
             return Err(self.block_on(id, Event::Applied).into());
-        }
-        Ok(self.leader.write_locks.grant(self.cx.now, file, session, bytes, ahead))
+        };
+        let (lock, ahead) = self.leader.write_locks.grant(self.cx.now, file, session, bytes, ahead);
+        Ok(Answer::Locked { attr: inode.attr.clone(), token, lock, ahead })
     }
 
     fn clear(
@@ -129,7 +130,7 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// The locks end only once this has applied: from then on the log refuses that generation's
+    /// The locks end only once this has applied: from then on the log refuses that registration's
     /// commits, one of which may still be on its way.
     pub fn deregister(&mut self, writers: impl Iterator<Item = (FileId, SessionId, Generation)>) {
         let writers =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData};
-use shoal_proto::lock::{Ahead, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
@@ -110,8 +110,8 @@ impl OpenInode {
         self.writing.lock().permit.clone()
     }
 
-    pub(super) fn generation(&self) -> Generation {
-        self.writing.lock().held.generation()
+    pub(super) fn token(&self) -> FencingToken {
+        self.writing.lock().held.token()
     }
 
     pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool) {
@@ -170,12 +170,11 @@ impl OpenInode {
         let answer = by.query(query).await;
         let gate = self.enter(shares).await;
         if answer != Err(Errno::WouldBlock) {
-            let (attr, lock, ahead) =
-                unpack!(answer?, Locked { attr, lock, ahead } => (attr, lock, ahead))?;
+            let (attr, token, lock, ahead) = unpack!(answer?, Locked { attr, token, lock, ahead } => (attr, token, lock, ahead))?;
             self.data.follow(&attr).await;
             let held = &mut self.writing.lock().held;
             for bytes in ahead.records(&lock.bytes).chain([lock.bytes.clone()]) {
-                held.accept(generation, WriteLock { bytes, ..lock });
+                held.accept(generation, token, WriteLock { bytes, ..lock });
             }
         }
         Ok(gate)

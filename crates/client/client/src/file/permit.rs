@@ -68,10 +68,10 @@ impl Link for Permit {
 
     async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
         let open = self.tenure.files.get(self.capability.file);
-        let generation = open.as_ref().map(|open| open.generation()).unwrap_or_default();
+        let token = open.as_ref().map(|open| open.token()).unwrap_or_default();
         // A compaction may come before the writes, to make room for them.
         let is_last = self.is_closing && commit.writes();
-        let change = Change::Commit { capability: self.capability, commit, generation, is_last };
+        let change = Change::Commit { capability: self.capability, commit, token, is_last };
         // Root's commit leaves a setuid bit, so it must not carry another user's bytes.
         let writer = open.as_ref().filter(|_| self.caller.is_root()).and_then(|open| open.writer());
         let author = writer.as_ref().unwrap_or(self);

@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use shoal_proto::lock::{Generation, Stamp, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{FencingToken, Generation, Stamp, WHOLE_FILE, WriteLock};
 
 pub struct HeldBytes {
     generation: Generation,
     standing: Standing,
+    /// Of the registration, once that is known.
+    token: FencingToken,
     bytes: RangeSet<u64>,
     /// The latest stamp of any grant or recall.
     seen: Stamp,
@@ -29,18 +31,27 @@ enum Standing {
 impl HeldBytes {
     /// Nothing, in a generation that has never been used.
     pub fn none(generation: Generation) -> Self {
-        let (bytes, seen, released) = Default::default();
-        Self { generation, standing: Standing::Unregistered, bytes, seen, released }
+        let (token, bytes, seen, released) = Default::default();
+        Self { generation, standing: Standing::Unregistered, token, bytes, seen, released }
     }
 
     /// What a create grants.
     pub fn of_creator() -> Self {
         let bytes = RangeSet::from_iter([WHOLE_FILE]);
-        Self { standing: Standing::Registered, bytes, ..Self::none(Generation::CREATOR) }
+        Self {
+            standing: Standing::Registered,
+            token: FencingToken::CREATOR,
+            bytes,
+            ..Self::none(Generation::CREATOR)
+        }
     }
 
     pub fn generation(&self) -> Generation {
         self.generation
+    }
+
+    pub fn token(&self) -> FencingToken {
+        self.token
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,10 +79,15 @@ impl HeldBytes {
     }
 
     /// Takes in the answer to a request that was made in `generation`.
-    pub fn accept(&mut self, generation: Generation, WriteLock { bytes, stamp, .. }: WriteLock) {
+    pub fn accept(
+        &mut self,
+        generation: Generation,
+        token: FencingToken,
+        WriteLock { bytes, stamp, .. }: WriteLock,
+    ) {
         self.seen = self.seen.max(stamp);
         if generation == self.generation && stamp > self.released && !bytes.is_empty() {
-            self.standing = Standing::Registered;
+            (self.standing, self.token) = (Standing::Registered, token);
             self.bytes.insert(bytes);
         }
     }
@@ -105,6 +121,7 @@ mod tests {
     use super::*;
 
     const FIRST: Generation = Generation(1);
+    const TOKEN: FencingToken = FencingToken(1);
 
     fn stamp(term: u64, serial: u64) -> Stamp {
         Stamp { term: Term(term), serial }
@@ -117,10 +134,10 @@ mod tests {
     #[test]
     fn a_grant_that_its_own_recall_has_overtaken_does_not_count() {
         let mut held = HeldBytes::none(FIRST);
-        held.accept(FIRST, lock(0..10, stamp(1, 1)));
+        held.accept(FIRST, TOKEN, lock(0..10, stamp(1, 1)));
         assert!(held.release(10..30, stamp(1, 2)));
-        held.accept(FIRST, lock(10..20, stamp(1, 2)));
-        held.accept(FIRST, lock(20..30, stamp(1, 3)));
+        held.accept(FIRST, TOKEN, lock(10..20, stamp(1, 2)));
+        held.accept(FIRST, TOKEN, lock(20..30, stamp(1, 3)));
         assert!(held.covers(&(0..10)) && !held.covers(&(10..11)) && held.covers(&(20..30)));
     }
 
@@ -128,7 +145,7 @@ mod tests {
     fn an_old_leaders_grant_does_not_count_once_the_new_one_has_been_answered() {
         let mut held = HeldBytes::of_creator();
         held.release(WHOLE_FILE, stamp(2, 0));
-        held.accept(Generation::CREATOR, lock(0..10, stamp(1, 99)));
+        held.accept(Generation::CREATOR, TOKEN, lock(0..10, stamp(1, 99)));
         assert!(held.is_empty());
     }
 
@@ -138,7 +155,7 @@ mod tests {
         held.expect_registration();
         assert!(!held.release(WHOLE_FILE, stamp(1, 0)));
         assert_eq!(held.deregister(Generation(2)), FIRST);
-        held.accept(FIRST, lock(0..10, stamp(1, 5)));
+        held.accept(FIRST, TOKEN, lock(0..10, stamp(1, 5)));
         assert!(held.is_empty() && !held.may_be_registered());
     }
 }

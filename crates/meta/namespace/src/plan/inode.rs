@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
-use shoal_proto::lock::{FileLock, HeldLock};
+use shoal_proto::lock::{FencingToken, FileLock, HeldLock};
 use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
 use crate::step::{XATTR_BYTES, without_privileges};
-use crate::{Outcome, Registration, Step, Summary, Update, content};
+use crate::{Outcome, Step, Summary, Update, content};
 
 impl Planner<'_> {
     pub(super) fn set_attr(
@@ -111,12 +111,13 @@ impl Planner<'_> {
 
     pub(super) fn commit(
         &mut self,
-        writer: Registration,
+        session: SessionId,
         shown: &Capability,
+        token: FencingToken,
         commit: &Commit,
         is_last: bool,
     ) -> Planned {
-        self.setting.capability_key.check(writer.session, shown, Rights::WRITE)?;
+        self.setting.capability_key.check(session, shown, Rights::WRITE)?;
         require(content::is_well_formed(commit), Errno::Invalid)?;
         if !commit.extents.is_empty() {
             self.needs_space()?;
@@ -129,7 +130,14 @@ impl Planner<'_> {
             require(content::fits_its_segments(view, &inode, commit), Errno::Busy)?;
         }
         let keeps_privileges = self.caller.is_root();
-        self.here(Step::Commit { writer, commit: commit.clone(), keeps_privileges, is_last })
+        self.here(Step::Commit {
+            file: shown.file,
+            session,
+            token,
+            commit: commit.clone(),
+            keeps_privileges,
+            is_last: is_last && commit.writes(),
+        })
     }
 
     pub(super) fn lock(&mut self, session: SessionId, file: FileId, lock: FileLock) -> Planned {

@@ -17,7 +17,7 @@ use shoal_proto::{
 };
 pub use stripes::MAX_NAMES_TO_SPLIT;
 
-use crate::{Fact, Outcome, Probe, Registration, Step, Summary, View};
+use crate::{Fact, Outcome, Probe, Step, Summary, View};
 
 /// What other shards have said.
 pub type Heard = HashMap<(ShardId, Probe), Fact>;
@@ -79,10 +79,8 @@ impl Setting<'_> {
             Change::SetXattr { file, name, value, mode } => {
                 planner.set_xattr(*file, name, value.as_ref(), *mode)
             }
-            Change::Commit { capability, commit, generation, is_last } => {
-                let writer =
-                    Registration { file: capability.file, session, generation: *generation };
-                planner.commit(writer, capability, commit, *is_last)
+            Change::Commit { capability, commit, token, is_last } => {
+                planner.commit(session, capability, *token, commit, *is_last)
             }
             Change::Lock { file, lock } => planner.lock(session, *file, *lock),
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),

@@ -12,7 +12,7 @@ use shoal_config::RoutePolicy;
 use shoal_proto::data::Extent;
 use shoal_proto::flow::Class;
 use shoal_proto::lock::{
-    FileLock, Generation, LockFamily, LockKey, LockMode, Recall, Release, Releases, Stamp,
+    FencingToken, FileLock, LockFamily, LockKey, LockMode, Recall, Release, Releases, Stamp,
 };
 use shoal_proto::meta::{
     Answer, Body, Change, Commit, CommitMode, FromShard, NewNode, Query, Refusal, XattrMode,
@@ -48,7 +48,7 @@ fn commit(
     let (mode, holes) = (CommitMode::Write, Vec::new());
     let commit = Commit { mode, holes, extents, ..Commit::default() };
     let change =
-        Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false };
+        Change::Commit { capability, commit, token: FencingToken::CREATOR, is_last: false };
     session.change(shard, Caller::root(), Vec::new(), change)
 }
 

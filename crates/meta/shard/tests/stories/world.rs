@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_namespace::View;
-use shoal_proto::lock::{Generation, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{FencingToken, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::*;
 use shoal_proto::*;
 use shoal_shard::{Config, Input, Output, Shard, Thresholds};
@@ -115,7 +115,7 @@ pub fn create(dir: FileId, text: &str, kind: Kind) -> Change {
 
 /// A commit by the session that created the file.
 pub fn creators(capability: Capability, commit: Commit) -> Change {
-    Change::Commit { capability, commit, generation: Generation::CREATOR, is_last: false }
+    Change::Commit { capability, commit, token: FencingToken::CREATOR, is_last: false }
 }
 
 pub fn rename(dir: FileId, from: &str, to_dir: FileId, to: &str) -> Change {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use shoal_proto::data::{Extent, Source};
-use shoal_proto::lock::{Generation, LockKey, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{FencingToken, Generation, LockKey, Releases, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::*;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE, WRITER_DEADLINE};
 use shoal_proto::*;
@@ -38,10 +38,10 @@ fn write(capability: Capability, generation: Generation, bytes: Range<u64>) -> Q
     Query::Write { capability, generation, bytes, ahead: Default::default() }
 }
 
-fn commit(capability: Capability, generation: Generation, is_last: bool) -> Change {
+fn commit(capability: Capability, token: FencingToken, is_last: bool) -> Change {
     let extents = vec![Extent { offset: 0, source: Source::Inline(Bytes::from("bytes")) }];
     let commit = Commit { extents, ..Commit::default() };
-    Change::Commit { capability, commit, generation, is_last }
+    Change::Commit { capability, commit, token, is_last }
 }
 
 impl World {
@@ -108,14 +108,14 @@ fn a_leader_that_is_full_of_waiters_still_serves_the_writer_that_they_wait_for()
 
     let extents = world.ask_as(CREATOR, Query::Segments { capability: file, first: 0, count: 1 });
     assert!(matches!(world.poll(&extents).unwrap().result, Ok(Answer::Segments { .. })));
-    world.change(commit(file, Generation::CREATOR, true)).unwrap();
+    world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
 }
 
 #[test]
 fn nobody_is_asked_about_a_file_whose_last_commit_has_closed_it() {
     let (mut world, file, _) = shared_file();
     world.session = CREATOR;
-    world.change(commit(file, Generation::CREATOR, true)).unwrap();
+    world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
     world.fail_over(SHARD);
     let stat = world.ask_as(READER, inode(file, Intent::Stat));
     assert!(world.poll(&stat).is_some() && world.recalled().is_empty());
@@ -194,14 +194,22 @@ fn a_late_deregistration_ends_no_later_generation() {
 }
 
 #[test]
-fn a_commit_that_comes_after_its_generation_has_ended_is_refused() {
-    let (mut world, file, other) = shared_file();
-    world.query(SHARD, write(other, FIRST, 0..5)).unwrap();
-    world.release(SHARD, OTHER, Releases::Files(vec![(file.file, FIRST)]));
-    assert_eq!(world.change(commit(other, FIRST, false)), Err(Errno::Stale.into()));
-    world.query(SHARD, write(other, Generation(2), 0..5)).unwrap();
-    assert_eq!(world.change(commit(other, FIRST, false)), Err(Errno::Stale.into()));
-    world.change(commit(other, Generation(2), false)).unwrap();
+fn a_commit_that_comes_after_its_registration_has_ended_is_refused() {
+    // A late copy of the first request registers the same generation again.
+    for next in [FIRST, Generation(2)] {
+        let (mut world, file, other) = shared_file();
+        let register = |world: &mut World, generation| {
+            let answer = world.query(SHARD, write(other, generation, 0..5));
+            let Ok(Answer::Locked { token, .. }) = answer else { panic!("{answer:?}") };
+            token
+        };
+        let old = register(&mut world, FIRST);
+        world.release(SHARD, OTHER, Releases::Files(vec![(file.file, FIRST)]));
+        assert_eq!(world.change(commit(other, old, false)), Err(Errno::Stale.into()));
+        let new = register(&mut world, next);
+        assert_eq!(world.change(commit(other, old, false)), Err(Errno::Stale.into()));
+        world.change(commit(other, new, false)).unwrap();
+    }
 }
 
 #[test]
