@@ -14,7 +14,7 @@ The aim is 85% of what fio gets from the same disk, for at most 0.5 CPU-seconds 
 | io_uring | Sites turn it off, and a blocked thread for each 4 MiB costs little. Not built. |
 | **A segment for each batch in flight** | The rule for recovery stays as it was, file by file. |
 
-A second batch starts only once enough is waiting, so a trickle of small puts still shares syncs and one segment.
+A second batch starts only once it is full, so a trickle of small puts still shares syncs and one segment.
 Two puts of one fragment can now be in flight at once. The first to be synced stays, and the other is punched.
 
 ## Direct I/O without a copy
@@ -44,9 +44,27 @@ quiet virtual machine (AMD EPYC, ext4 on a virtio disk). The CPU is all of the s
 | | GB/s | CPU-seconds a GB | Puts of 12,000 bytes a second (one run) |
 |---|---|---|---|
 | one batch, page cache (be0a455) | 0.27, 1.15, 1.39 | 3.65, 0.91, 0.77 | 33,000 |
-| eight batches, direct | 3.63, 3.66, 3.62 | 0.55, 0.56, 0.53 | 112,000 |
+| eight batches, direct (A below) | 3.63, 3.66, 3.62 | 0.55, 0.56, 0.53 | 112,000 |
 
-The first run of the first row was also the first to touch that machine's memory.
+The 0.27 was that machine's first run, and is not explained.
+
+That still missed the limit on CPU. Three changes were tried on d423a60, each on top of the last. On another such
+machine, three rounds of 12 GiB, in turn with fio:
+
+| | GB/s | CPU-seconds a GB |
+|---|---|---|
+| fio, direct, 8 jobs, `fdatasync` after each 4 MiB | 1.94, 1.59, 1.56 | |
+| fio, direct, `libaio` at depth 32, one sync at the end | 2.01, 1.52, 1.98 | |
+| A: a further batch from 1 MiB on, four network threads | 3.60, 2.63, 2.77 | 0.63, 0.58, 0.56 |
+| B: only full batches | 3.23, 3.08, 2.50 | 0.56, 0.55, 0.56 |
+| **C: two network threads** (kept) | 3.56, 2.81, 2.56 | 0.485, 0.506, 0.494 |
+| D: four batches in flight | 2.91, 2.62, 2.52 | 0.48, 0.51, 0.52 |
+
+So the limit on CPU is met in the median, with no margin. In B, 23% of it was the kernel's copy from the socket, 12% the
+frame's checksum, 9% the blocks', and about 17% waking threads. Keeping freed memory from the kernel changed nothing (0.54).
+
+Every variant beat fio, which says more of this virtual disk than of the server; we did not find out why. **4.2 GB/s was
+never seen**, and no real disk or network was tried. Whether two threads can receive that much is open.
 
 ## Two tests that were wrong
 

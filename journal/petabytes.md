@@ -66,7 +66,7 @@ then put every fragment in the set to be judged. Both now go page by page, and w
 | | Fragments | Serves after a kill | Most memory after it | Most while storing |
 |---|---|---|---|---|
 | index in memory (a57aa84) | 3 million, of 1,000 bytes | 5.2 s | 645 MiB | 864 MiB |
-| index on disk | 20 million phantoms and 200,000 real | 3.9 s | 349 MiB | 470 MiB |
+| index on disk, with [direct I/O](disk-speed.md) | 20 million phantoms and 200,000 real | 3.9 s | 349 MiB | 470 MiB |
 
 No disk at hand held 20 million, even of one page each. A **phantom** is in the index, and its segment (one
 of 317,000) is an empty file. A start reads no closed segment, so it does the same work; the journal was almost

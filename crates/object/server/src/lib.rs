@@ -38,8 +38,8 @@ use store::Store;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-/// Each receives and checks 1.5 to 3 GB/s.
-const NETWORK_THREADS: usize = 4;
+/// Four were no faster, and spent a tenth more CPU.
+const NETWORK_THREADS: usize = 2;
 /// About how long a server waits before it opens a session, so that thousands do not at once.
 const SESSION_PAUSE: Duration = Duration::from_secs(2);
 

@@ -18,10 +18,8 @@ use super::segment::{self, BATCH_BYTES, Record, SEGMENT_BYTES, SegmentId};
 use super::{Store, is_full};
 use crate::disk::{Disk, on_disk};
 
-/// While one batch is copied and another synced, the rest keep the disk's queue full.
+/// While some batches are synced, the rest keep the disk's queue full.
 pub const BATCHES_AT_ONCE: usize = 8;
-/// Less than this is not worth a sync of its own, and waits for the batches in flight.
-const LEAST_CONCURRENT_BYTES: u64 = 1 << 20;
 
 pub(super) struct Put {
     pub part: Part,
@@ -53,10 +51,11 @@ impl Batch {
         self.bytes < BATCH_BYTES
     }
 
+    /// One that is not full waits for those in flight, since each costs a sync.
     fn may_start(&self, in_flight: usize) -> bool {
         match in_flight {
             0 => !self.puts.is_empty(),
-            1..BATCHES_AT_ONCE => self.bytes >= LEAST_CONCURRENT_BYTES,
+            1..BATCHES_AT_ONCE => !self.has_room(),
             _ => false,
         }
     }
