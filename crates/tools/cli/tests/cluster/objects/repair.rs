@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use shoal_local::{Cluster, Shape};
+use shoal_proto::data::Layout;
+use shoal_proto::meta::SetAttr;
 use shoal_testkit::{cluster, run};
 
 use super::*;
@@ -173,6 +175,29 @@ fn rot_that_a_reader_meets_is_read_around_and_mended() {
     // The next scrub is further off than this.
     eventually("mended", PATIENCE, || flips.iter().any(Flip::is_punched_out));
     assert!(used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
+}
+
+#[test]
+fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
+    // Stripes so small that each server has fragments enough for an index.
+    const BYTES: u64 = 160 * MIB;
+    let cluster = cluster!(object: 3);
+    let user = User::of(&cluster);
+    let layout = Some(Layout { stripe_count: 0, stripe_bytes: 16 << 10 });
+    let narrow =
+        user.client.paths(&user.caller).set_attr("/", SetAttr { layout, ..SetAttr::default() });
+    user.runtime.block_on(narrow).unwrap();
+    user.write(0, 0, BYTES).unwrap();
+    let index = cluster.node("object0").place.path().join("index");
+    eventually("an index", PATIENCE, || index.exists());
+
+    let damaged = fs::File::options().write(true).open(&index).unwrap();
+    damaged.write_all_at(&[0xff; 4096], 4096).unwrap();
+    User::of(&cluster).check(0, 0, BYTES).unwrap();
+    eventually("thrown away", PATIENCE, || damaged.metadata().unwrap().nlink() == 0);
+    assert_whole_once_healthy(&cluster);
+    cluster.kill("object1");
+    User::of(&cluster).check(0, 0, BYTES).unwrap();
 }
 
 /// Configures more object servers, and starts none.
