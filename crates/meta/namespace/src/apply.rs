@@ -11,7 +11,7 @@ use shoal_proto::lock::{Generation, HeldLock};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered, SetTime};
 use shoal_proto::{
-    Access, Attr, Entry, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
+    Access, Attr, Entry, Errno, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
 };
 use shoal_state_machine::{Read, Store};
 
@@ -230,6 +230,7 @@ impl Writer<'_> {
     /// may have gone meanwhile. That is no harm to a step which only expects it.
     fn has_kept(&self, step: &Step) -> bool {
         matches!(step, Step::Expect(_, Fact::Node(Some(node))) if node.is_unlinked)
+            || matches!(step, Step::Expect(_, Fact::Linkable(Err(Errno::NotFound))))
             || step.check(self.view(), &self.shard.locks).is_ok()
     }
 

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Layout;
 use shoal_proto::meta::DirView;
-use shoal_proto::{Access, Attr, Entry, FileId, Kind, Name, Stripes};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Kind, Name, Stripes};
 
 use crate::View;
 
@@ -19,7 +19,8 @@ pub enum Probe {
     /// Whether this shard's stripe of a directory has no names.
     Empty(FileId),
     Parent(FileId),
-    HasMostLinks(FileId),
+    /// What kind of inode a new link would name, or why it can have none.
+    Linkable(FileId),
 }
 
 /// The answer to the [`Probe`] of the same name.
@@ -29,7 +30,7 @@ pub enum Fact {
     Name(Option<Entry>),
     Empty(bool),
     Parent(Option<FileId>),
-    HasMostLinks(bool),
+    Linkable(Result<Kind, Errno>),
 }
 
 /// All that the rules need to know of an inode.
@@ -67,9 +68,18 @@ impl Probe {
             Self::Name(dir, name) => Fact::Name(view.entry(*dir, name)),
             Self::Empty(dir) => Fact::Empty(view.attr(*dir).is_none_or(|attr| attr.size == 0)),
             Self::Parent(dir) => Fact::Parent(view.attr(*dir).and_then(|attr| attr.parent)),
-            Self::HasMostLinks(file) => {
-                Fact::HasMostLinks(view.attr(*file).is_some_and(|attr| attr.links >= MAX_LINKS))
-            }
+            Self::Linkable(file) => Fact::Linkable(match view.attr(*file) {
+                None => Err(Errno::Stale),
+                Some(Attr { kind: Kind::Directory, .. }) => Err(Errno::NotPermitted),
+                Some(Attr { links: 0, .. }) => Err(Errno::NotFound),
+                Some(Attr { links: MAX_LINKS.., .. }) => Err(Errno::TooManyLinks),
+                Some(Attr { kind, .. }) => Ok(kind),
+            }),
         }
+    }
+
+    /// The answer, if it is nearly always the same.
+    pub(crate) fn guess(&self) -> Option<Fact> {
+        matches!(self, Self::Linkable(_)).then_some(Fact::Linkable(Ok(Kind::File)))
     }
 }

@@ -39,7 +39,7 @@ impl Footprint {
     fn add(&mut self, step: &Step, name_key: NameKey) {
         use LockKey::{Inode, Subdirs};
         match *step {
-            Step::Expect(Probe::Node(file) | Probe::HasMostLinks(file), _) => {
+            Step::Expect(Probe::Node(file) | Probe::Linkable(file), _) => {
                 self.claims.push((Subject::Node(file), Shared));
             }
             Step::Expect(Probe::Parent(dir), _) => self.claims.push((Subject::Parent(dir), Shared)),

@@ -70,7 +70,7 @@ impl Turn<'_, '_> {
         for probe in &op.probes {
             let key = match *probe {
                 Probe::Name(dir, ref name) => LockKey::Name(dir, self.config.name_key.hash(name)),
-                Probe::Node(file) | Probe::HasMostLinks(file) => LockKey::Access(file),
+                Probe::Node(file) | Probe::Linkable(file) => LockKey::Access(file),
                 Probe::Empty(dir) | Probe::Parent(dir) => LockKey::Inode(dir),
             };
             self.await_outcome(id, key, op.horizon)?;

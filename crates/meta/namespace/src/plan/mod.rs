@@ -46,6 +46,8 @@ pub struct Setting<'a> {
     pub capability_key: &'a CapabilityKey,
     pub view: View<'a>,
     pub heard: &'a Heard,
+    /// Whether to save the round trip for a fact that can be guessed. It is checked like any other.
+    pub may_guess: bool,
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
@@ -170,6 +172,8 @@ impl Planner<'_> {
     fn ask(&mut self, shard: ShardId, probe: Probe) -> Planned<Fact> {
         let fact = if shard == self.setting.shard {
             probe.read(self.setting.view)
+        } else if let Some(guess) = probe.guess().filter(|_| self.setting.may_guess) {
+            guess
         } else {
             self.gather([(shard, probe.clone())])?;
             self.setting.heard[&(shard, probe.clone())]

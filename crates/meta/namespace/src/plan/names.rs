@@ -69,13 +69,9 @@ impl Planner<'_> {
 
     pub(super) fn link(&mut self, dir: FileId, name: &Name, file: FileId) -> Planned {
         let place = self.vacant_place(dir, name)?;
-        self.gather([Probe::Node(file), Probe::HasMostLinks(file)].map(|it| (file.shard(), it)))?;
-        let node = self.node(file)?;
-        require(node.kind != Kind::Directory, Errno::NotPermitted)?;
-        require(!node.is_unlinked, Errno::NotFound)?;
-        require(!ask!(self, file.shard(), HasMostLinks(file)), Errno::TooManyLinks)?;
+        let kind = ask!(self, file.shard(), Linkable(file))?;
         self.steps.push((file.shard(), Step::Link(file)));
-        self.bind(&place, Some(Entry { file, kind: node.kind }));
+        self.bind(&place, Some(Entry { file, kind }));
         Ok(Outcome::Done)
     }
 
@@ -214,6 +210,7 @@ mod tests {
                 capability_key: &CapabilityKey([0; 32]),
                 view: View(&store),
                 heard: &Heard::default(),
+                may_guess: false,
                 now,
                 serial,
                 is_short_of_space: false,

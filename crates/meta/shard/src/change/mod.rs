@@ -260,6 +260,7 @@ impl Turn<'_, '_> {
             capability_key: &self.config.capability_key,
             view: self.view(),
             heard: op.inquiry.as_ref().map_or(&nothing, |inquiry| &inquiry.heard),
+            may_guess: op.attempts == 0,
             now: self.cx.wall,
             serial: op.serial,
             is_short_of_space: self.cx.is_short_of_space,

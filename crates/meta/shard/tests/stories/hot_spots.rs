@@ -44,6 +44,27 @@ fn hundreds_of_links_to_one_file_come_and_go_in_the_time_of_a_few() {
 }
 
 #[test]
+fn a_link_asks_the_inodes_shard_nothing_first_and_is_right_whatever_is_there() {
+    let mut world = World::new(4, 1);
+    let mut dirs = (0..).map(|at| world.mkdir(ROOT, &format!("d{at}")));
+    let dir = dirs.find(|dir| dir.shard() != ROOT.shard()).unwrap();
+    let [file, fifo, gone] = [("file", Kind::File), ("fifo", Kind::Fifo), ("9", Kind::File)]
+        .map(|(text, kind)| world.make(ROOT, text, kind).attr.file);
+    world.change(unlink(ROOT, 9)).unwrap();
+    world.assert_sound();
+
+    world.peer_messages = 0;
+    world.change(link(dir, 0, file)).unwrap();
+    world.assert_sound();
+    assert_eq!(world.peer_messages, 4, "prepare, vote, commit and acknowledgement");
+    world.change(link(dir, 1, fifo)).unwrap();
+    assert_eq!(world.view(dir.shard()).entry(dir, &name("1")).unwrap().kind, Kind::Fifo);
+    assert_eq!(world.change(link(dir, 2, gone)), Err(Errno::NotFound.into()));
+    assert_eq!(world.change(link(dir, 3, ROOT)), Err(Errno::NotPermitted.into()));
+    world.assert_sound();
+}
+
+#[test]
 fn a_crowd_of_links_stops_exactly_at_the_limit_though_the_leader_changes() {
     let mut world = World::new(4, 1);
     let file = world.make(ROOT, "input", Kind::File).attr.file;
