@@ -28,10 +28,22 @@ pub enum Mode {
     Shared,
     /// Takes a link away. That may be the last, on which a shared claimant rests.
     Unlinking,
+    /// Rests on how many names a stripe has, which its shared claimants alter.
+    Counting,
 }
 
 impl Mode {
-    const ALL: [Self; 3] = [Self::Exclusive, Self::Shared, Self::Unlinking];
+    const ALL: [Self; 4] = [Self::Exclusive, Self::Shared, Self::Unlinking, Self::Counting];
+
+    /// The mode for a change that needs both. One that counts names and alters any removes their
+    /// stripe, and claims that exclusively.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            _ if self == other => self,
+            (Self::Shared, Self::Counting) | (Self::Counting, Self::Shared) => Self::Counting,
+            _ => Self::Exclusive,
+        }
+    }
 
     fn conflicts_with(self, other: Self) -> bool {
         self != other || self == Self::Exclusive

@@ -6,7 +6,7 @@ use shoal_proto::lock::LockKey;
 use shoal_proto::{FileId, Kind, NameKey};
 use smallvec::SmallVec;
 
-use crate::claims::Mode::{Exclusive, Shared, Unlinking};
+use crate::claims::Mode::{Counting, Exclusive, Shared, Unlinking};
 use crate::claims::{ClaimSet, Subject};
 
 pub type Scopes = SmallVec<[Scope; 4]>;
@@ -28,8 +28,8 @@ impl Footprint {
         footprint.spoils.dedup();
         footprint.claims.sort_unstable();
         footprint.claims.dedup_by(|(subject, mode), (kept_subject, kept_mode)| {
-            if subject == kept_subject && mode != kept_mode {
-                *kept_mode = Exclusive;
+            if subject == kept_subject {
+                *kept_mode = kept_mode.and(*mode);
             }
             subject == kept_subject
         });
@@ -46,9 +46,8 @@ impl Footprint {
             Step::Expect(Probe::Name(dir, ref name), _) => {
                 self.claims.push((Subject::Name(dir, name_key.hash(name)), Shared));
             }
-            Step::Expect(Probe::Empty(dir), _) | Step::Pin(dir) => {
-                self.claims.push((Subject::Node(dir), Exclusive));
-            }
+            Step::Expect(Probe::Empty(dir), _) => self.claims.push((Subject::Node(dir), Counting)),
+            Step::Pin(dir) => self.claims.push((Subject::Node(dir), Exclusive)),
             Step::Bind { dir, ref name, from, .. } => {
                 let hash = name_key.hash(name);
                 self.claims.push((Subject::Name(dir, hash), Exclusive));

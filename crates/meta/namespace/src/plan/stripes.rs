@@ -47,8 +47,10 @@ impl Planner<'_> {
     pub(super) fn remove_stripes(&mut self, dir: FileId) -> Planned<()> {
         self.gather([(dir.shard(), Probe::Node(dir)), (dir.shard(), Probe::Empty(dir))])?;
         let stripes = self.node(dir)?.stripes;
+        // One stripe nearly always suffices for a refusal.
+        require(ask!(self, dir.shard(), Empty(dir)), Errno::NotEmpty)?;
         self.gather(stripes.shards(dir).map(|shard| (shard, Probe::Empty(dir))))?;
-        for shard in stripes.shards(dir) {
+        for shard in stripes.shards(dir).skip(1) {
             require(ask!(self, shard, Empty(dir)), Errno::NotEmpty)?;
         }
         self.steps.extend(stripes.shards(dir).map(|shard| (shard, Step::RemoveStripe(dir))));

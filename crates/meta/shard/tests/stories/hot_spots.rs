@@ -109,3 +109,25 @@ fn links_that_race_with_the_removal_of_the_last_names_never_revive_the_file() {
     }
     assert_eq!(endings.len(), 2, "the race was never close");
 }
+
+/// As when each rank removes its own file, and then tries whether it was the last.
+#[test]
+fn a_crowd_is_told_all_at_once_that_a_directory_is_not_empty() {
+    let mut world = World::new(8, 1);
+    let dir = world.split_dir(ROOT, "scratch");
+    (0..100).for_each(|at| drop(world.make(dir, &at.to_string(), Kind::File)));
+    world.assert_sound();
+
+    world.peer_messages = 0;
+    let rmdir = Change::RemoveDir { dir: ROOT, name: name("scratch"), only: None };
+    let (results, ticks) = at_a_barrier(&mut world, vec![rmdir.clone(); 300]);
+    assert!(results.iter().all(|result| *result == Err(Errno::NotEmpty.into())));
+    let each = world.peer_messages / results.len();
+    assert!(ticks < 20 && each <= 6, "{ticks} ticks, and {each} messages for each");
+
+    let both = (0..100).flat_map(|at| [unlink(dir, at), rmdir.clone()]);
+    let (results, _) = at_a_barrier(&mut world, both);
+    let removals = results.iter().filter(|result| result.is_ok()).count() - 100;
+    assert_eq!(removals + usize::from(world.change(rmdir).is_ok()), 1);
+    world.assert_sound();
+}
