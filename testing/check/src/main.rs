@@ -78,6 +78,15 @@ enum Check {
         #[arg(long, value_name = "LIBRARY")]
         preload: Option<PathBuf>,
     },
+    /// One node's link after another flips a bit in 1% of its packets, for 15 s.
+    FlippedBits {
+        #[command(flatten)]
+        stage: Stage,
+        #[arg(long, default_value_t = 8)]
+        count: usize,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Files are read before their writers close them, while metadata servers stop.
     LiveWriters {
         #[command(flatten)]
@@ -300,6 +309,9 @@ fn main() -> anyhow::Result<()> {
             let faults =
                 Faults { count, seed, is_brief: brief, repertoire, preload: preload.as_deref() };
             stage.play(|dir| scenario::faults(dir, faults))
+        }
+        Check::FlippedBits { stage, count, seed } => {
+            stage.play(|dir| scenario::flipped_bits(dir, count, seed))
         }
         Check::LiveWriters { stage, count, preload, seed } => {
             stage.play(|dir| scenario::live_writers(dir, count, preload.as_deref(), seed))

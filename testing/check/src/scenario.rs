@@ -4,6 +4,7 @@
 mod attrition;
 mod contention;
 mod faults;
+mod flipped_bits;
 mod live_writers;
 mod managers_away;
 mod overlapping_writes;
@@ -20,6 +21,7 @@ mod vouch;
 pub use self::attrition::attrition;
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
+pub use self::flipped_bits::flipped_bits;
 pub use self::live_writers::live_writers;
 pub use self::managers_away::managers_away;
 pub use self::overlapping_writes::overlapping_writes;

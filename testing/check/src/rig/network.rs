@@ -50,6 +50,23 @@ impl Cut {
             Packets::LargerThan(bytes) => format!("meta length > {bytes}"),
             Packets::Percent(percent) => format!("numgen random mod 100 < {percent}"),
         };
+        Self::with_rule(&format!("{only} drop"), victim, others, direction)
+    }
+
+    /// Flips a bit in one of every hundred packets with data, to or from `victim`. The loopback
+    /// device verifies no checksum, so they arrive.
+    pub fn noisy(victim: IpAddr) -> Result<Self, Error> {
+        // The hundredth byte of the segment lies behind the longest header of TCP.
+        let rule = "meta length > 120 numgen random mod 100 < 1 @th,800,8 set @th,800,8 ^ 1";
+        Self::with_rule(rule, victim, &[], Direction::Both)
+    }
+
+    fn with_rule(
+        rule: &str,
+        victim: IpAddr,
+        others: &[IpAddr],
+        direction: Direction,
+    ) -> Result<Self, Error> {
         let table = format!("cut{}", CUTS.fetch_add(1, Ordering::Relaxed));
         let others = match others {
             [] => format!("!= {victim}"),
@@ -60,10 +77,10 @@ impl Cut {
         };
         let mut rules = String::from("type filter hook input priority 0;");
         if direction != Direction::Outward {
-            rules += &format!(" ip daddr {victim} ip saddr {others} {only} drop;");
+            rules += &format!(" ip daddr {victim} ip saddr {others} {rule};");
         }
         if direction != Direction::Inward {
-            rules += &format!(" ip saddr {victim} ip daddr {others} {only} drop;");
+            rules += &format!(" ip saddr {victim} ip daddr {others} {rule};");
         }
         run(Command::new("nft").arg(format!("table ip {table} {{ chain input {{ {rules} }}; }}")))?;
         Ok(Self(table))

@@ -23,16 +23,18 @@ const RESUME_LIMIT: Duration = Duration::from_secs(15);
 /// So long that a call which is held up in its first seconds would break the limit.
 const LASTS: Duration = Duration::from_secs(25);
 /// They take turns, so that a short run has each.
-const KINDS: [Kind; 7] = {
+const KINDS: [Kind; 8] = {
     let [all, large, some] = [Packets::All, Packets::LargerThan(1500), Packets::Percent(30)];
-    use Kind::*;
-    [Drops(all), Drops(large), Drops(some), DiskErrors, Drops(all), Drops(large), Drops(some)]
+    let [all, large, some] = [Kind::Drops(all), Kind::Drops(large), Kind::Drops(some)];
+    let log = Kind::DiskErrors(&[Role::Manager, Role::Meta, Role::Meta]);
+    [all, large, some, log, all, large, some, Kind::DiskErrors(&[Role::Object])]
 };
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
     Drops(Packets),
-    DiskErrors,
+    /// On a server of one of these roles.
+    DiskErrors(&'static [Role]),
 }
 
 /// Plays the scenario in `dir`.
@@ -44,7 +46,7 @@ pub fn partial_faults(dir: &Path, count: usize, seed: u64) -> Result<Verdict, Er
         sleep(Duration::from_secs(2));
         match kind {
             Kind::Drops(packets) => drop_packets(&rig, &company, packets, random)?,
-            Kind::DiskErrors => fail_disk(&rig, random)?,
+            Kind::DiskErrors(roles) => fail_disk(&rig, roles, random)?,
         }
         if !rig.heal()? {
             break;
@@ -93,8 +95,8 @@ fn drop_packets(
 }
 
 /// A server may stop for it, as it then is no worse than dead.
-fn fail_disk(rig: &Rig, random: &mut SmallRng) -> Result<(), Error> {
-    let victim = draw_server(rig, &[Role::Manager, Role::Meta, Role::Meta], random);
+fn fail_disk(rig: &Rig, roles: &[Role], random: &mut SmallRng) -> Result<(), Error> {
+    let victim = draw_server(rig, roles, random);
     let what = format!("{}: disk errors", victim.role.name());
     rig.disturb(&what, &victim.name, Excuse::Nothing, || {
         let brake = rig.cluster.pid(victim).map(Brake::fail).transpose()?;

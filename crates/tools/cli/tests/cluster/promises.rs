@@ -98,6 +98,11 @@ fn work_goes_on_while_a_link_or_a_disk_half_works() {
 }
 
 #[test]
+fn bits_that_flip_on_the_wire_reach_no_answer_and_no_disk() {
+    check("flipped-bits --count 2");
+}
+
+#[test]
 fn a_crowd_comes_stays_and_leaves_and_nobody_is_taken_for_dead() {
     check("rush --clients 400 --meta 3 --object 6");
 }
