@@ -301,6 +301,7 @@ impl<M: Machine> Worker<M> {
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
         let now = platform.env().now();
+        self.inputs.pass_time(now);
         placement.into_iter().for_each(|placement| replica.place(placement));
         hearsay.iter().for_each(|membership| replica.hear_of(membership));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));

@@ -1,18 +1,25 @@
-//! The inputs that wait for a group, and whose turn is next: fair queueing by flow.
+//! The inputs that wait for a group, and whose turn is next.
+//!
+//! It is that of the job which has lately had the fewest: *least attained service*. Jobs that keep
+//! a group busy so get equal shares, and a burst or a lone request goes ahead of them all. Plain turns
+//! would not do, since one job's inputs may cost many times another's.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use shoal_proto::HashMap;
-use shoal_proto::flow::Flow;
+use shoal_proto::flow::{Flow, JobId};
+use shoal_proto::{HashMap, Time};
 
+/// What a job has had counts half after this long. It is about the longest that a newcomer can keep
+/// a busy job waiting, and enough for a checkpoint's creates.
+const HALF_LIFE: Duration = Duration::from_secs(2);
 /// How many inputs may wait in a queue that has no rival. With rivals it has its share of this, so
 /// a flood is refused and the others are not.
 const MOST_QUEUED: usize = 1 << 17;
 /// How many of each queue are taken ahead of a turn.
 const BATCH: usize = 1024;
 
-/// Which of a group's queues an input waits in. All but `Control` take turns, so that none of them
-/// waits behind a flood in another.
+/// Which of a group's queues an input waits in. None waits behind a flood in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Queue {
     /// Goes first, and is taken even while the log is behind. For inputs that others wait on.
@@ -22,16 +29,50 @@ pub enum Queue {
     Write(Flow),
 }
 
+/// A job's reads are counted apart from its writes. The queues of one account take turns.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Account {
+    Reads(JobId),
+    Writes(JobId),
+}
+
+impl Queue {
+    fn account(self) -> Option<Account> {
+        match self {
+            Self::Control => None,
+            Self::Read(flow) => Some(Account::Reads(flow.job)),
+            Self::Write(flow) => Some(Account::Writes(flow.job)),
+        }
+    }
+}
+
 pub struct Inputs<Input> {
     /// None is empty.
     queues: HashMap<Queue, VecDeque<Input>>,
-    /// The keys of `queues`, in the order of their turns.
-    rota: VecDeque<Queue>,
+    /// The keys of `queues`, in the order of what their accounts had had when they lined up.
+    rota: VecDeque<(Queue, Option<u64>)>,
+    served: HashMap<Account, u64>,
+    halved: Time,
 }
 
 impl<Input> Inputs<Input> {
     pub fn new() -> Self {
-        Self { queues: HashMap::default(), rota: VecDeque::new() }
+        let (queues, rota, served, halved) = Default::default();
+        Self { queues, rota, served, halved }
+    }
+
+    /// Forgets some of what each job has had.
+    pub fn pass_time(&mut self, now: Time) {
+        let halvings = (now - self.halved).div_duration_f32(HALF_LIFE) as u32;
+        if halvings > 0 {
+            self.halved = now;
+            let lined_up = self.rota.iter_mut().flat_map(|(_, served)| served);
+            self.served
+                .values_mut()
+                .chain(lined_up)
+                .for_each(|it| *it = it.unbounded_shr(halvings));
+            self.served.retain(|_, served| *served > 0);
+        }
     }
 
     /// Says whether it is the first in its queue, or gives it back if that is full.
@@ -47,7 +88,7 @@ impl<Input> Inputs<Input> {
 
     /// Takes a turn's worth of each queue from `waiting`.
     pub fn refill(&mut self, waiting: &mut Self) {
-        waiting.rota.retain(|queue| {
+        waiting.rota.retain(|(queue, _)| {
             let (batch, rest) = (self.open(*queue), waiting.queues.get_mut(queue));
             let rest = rest.expect("the rota names only queues that are there");
             batch.extend(rest.drain(..rest.len().min(BATCH - batch.len())));
@@ -61,37 +102,43 @@ impl<Input> Inputs<Input> {
     }
 
     pub fn pop(&mut self, log_has_room: bool) -> Option<(Queue, Input)> {
-        let queue = self.rota.remove(self.next(log_has_room)?)?;
+        let (queue, _) = self.rota.remove(self.next(log_has_room)?)?;
         let inputs = self.queues.get_mut(&queue)?;
         let input = inputs.pop_front()?;
+        if let Some(account) = queue.account() {
+            *self.served.entry(account).or_default() += 1;
+        }
         if inputs.is_empty() {
             self.queues.remove(&queue);
         } else {
-            join(&mut self.rota, queue);
+            self.line_up(queue);
         }
         Some((queue, input))
     }
 
     fn next(&self, log_has_room: bool) -> Option<usize> {
-        self.rota.iter().position(|queue| log_has_room || !matches!(queue, Queue::Write(_)))
+        self.rota.iter().position(|(queue, _)| log_has_room || !matches!(queue, Queue::Write(_)))
     }
 
     /// The caller leaves something in it.
     fn open(&mut self, queue: Queue) -> &mut VecDeque<Input> {
-        self.queues.entry(queue).or_insert_with(|| {
-            join(&mut self.rota, queue);
-            VecDeque::new()
-        })
+        if !self.queues.contains_key(&queue) {
+            self.line_up(queue);
+        }
+        self.queues.entry(queue).or_default()
     }
-}
 
-fn join(rota: &mut VecDeque<Queue>, queue: Queue) {
-    if queue == Queue::Control { rota.push_front(queue) } else { rota.push_back(queue) }
+    /// `Control` has no account, and `None` sorts first.
+    fn line_up(&mut self, queue: Queue) {
+        let served = queue.account().map(|it| self.served.get(&it).copied().unwrap_or(0));
+        let place = self.rota.partition_point(|(_, other)| *other <= served);
+        self.rota.insert(place, (queue, served));
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::flow::{Class, JobId};
+    use shoal_proto::flow::Class;
 
     use super::Queue::Control;
     use super::*;
@@ -129,6 +176,19 @@ mod tests {
             drain(&mut inputs, true),
             [Control, Control, FLOOD, LONE, READ, FLOOD, LONE, LONE]
         );
+    }
+
+    #[test]
+    fn a_burst_goes_ahead_of_a_busy_job_until_it_has_had_as_much_as_that_has_lately() {
+        for (half_lives, ahead) in [(0, 100), (2, 25), (64, 0)] {
+            let mut inputs = queued(&[FLOOD; 300]);
+            (0..100).for_each(|_| _ = inputs.pop(true));
+            inputs.pass_time(Time(HALF_LIFE * half_lives));
+            (0..200).for_each(|_| _ = inputs.push(OTHER_JOB, OTHER_JOB));
+            let order = drain(&mut inputs, true);
+            assert_eq!(order[..ahead], vec![OTHER_JOB; ahead]);
+            assert_eq!(order[ahead..ahead + 100], [FLOOD, OTHER_JOB].repeat(50));
+        }
     }
 
     #[test]
