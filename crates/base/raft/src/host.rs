@@ -309,18 +309,22 @@ impl<M: Machine> Worker<M> {
             replica.vouch(now);
         }
         let has_room = replica.has_room();
-        let (mut end, mut delays) = (None, Delays::default());
+        let (mut end, mut last, mut delays) = (None, None, Delays::default());
         let inputs = std::iter::from_fn(|| {
-            let now = self.inputs.has_next(has_room).then(|| platform.env().now())?;
+            let now = platform.env().now();
+            if let Some((queue, began)) = last.take() {
+                self.inputs.charge(queue, now - began);
+            }
             let is_in_time = now < *end.get_or_insert(now + TURN);
             let (queue, (arrived, input)) = is_in_time.then(|| self.inputs.pop(has_room))??;
             if let Queue::Read(flow) | Queue::Write(flow) = queue {
                 delays[WaitKind::Queue(flow.class)].note(now - arrived);
             }
+            last = Some((queue, now));
             Some(input)
         });
         let deadline = replica.turn(now, platform.env().wall(), inputs);
-        if end.is_some() {
+        if delays != Delays::default() {
             self.owner.dequeued(&delays);
         }
 

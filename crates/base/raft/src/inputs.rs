@@ -1,8 +1,8 @@
 //! The inputs that wait for a group, and whose turn is next.
 //!
-//! It is that of the job which has lately had the fewest: *least attained service*. Jobs that keep
-//! a group busy so get equal shares, and a burst or a lone request goes ahead of them all. Plain turns
-//! would not do, since one job's inputs may cost many times another's.
+//! It is that of the job which has lately had least of the group's thread: *least attained service*.
+//! Jobs that keep it busy so get equal shares of its time, however much their inputs differ in cost,
+//! and a burst or a lone request goes ahead of them all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +13,8 @@ use shoal_proto::{HashMap, Time};
 /// What a job has had counts half after this long. It is about the longest that a newcomer can keep
 /// a busy job waiting, and enough for a checkpoint's creates.
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// What every input is charged besides its time, so that queues take turns by a clock that stands.
+const LEAST_COST: Duration = Duration::from_micros(1);
 /// How many inputs may wait in a queue that has no rival. With rivals it has its share of this, so
 /// a flood is refused and the others are not.
 const MOST_QUEUED: usize = 1 << 17;
@@ -50,8 +52,8 @@ pub struct Inputs<Input> {
     /// None is empty.
     queues: HashMap<Queue, VecDeque<Input>>,
     /// The keys of `queues`, in the order of what their accounts had had when they lined up.
-    rota: VecDeque<(Queue, Option<u64>)>,
-    served: HashMap<Account, u64>,
+    rota: VecDeque<(Queue, Option<Duration>)>,
+    served: HashMap<Account, Duration>,
     halved: Time,
 }
 
@@ -63,15 +65,15 @@ impl<Input> Inputs<Input> {
 
     /// Forgets some of what each job has had.
     pub fn pass_time(&mut self, now: Time) {
-        let halvings = (now - self.halved).div_duration_f32(HALF_LIFE) as u32;
+        let halvings = (now - self.halved).div_duration_f32(HALF_LIFE).min(64.0) as i32;
         if halvings > 0 {
             self.halved = now;
             let lined_up = self.rota.iter_mut().flat_map(|(_, served)| served);
             self.served
                 .values_mut()
                 .chain(lined_up)
-                .for_each(|it| *it = it.unbounded_shr(halvings));
-            self.served.retain(|_, served| *served > 0);
+                .for_each(|it| *it = it.div_f64(2f64.powi(halvings)));
+            self.served.retain(|_, served| *served >= LEAST_COST);
         }
     }
 
@@ -105,15 +107,21 @@ impl<Input> Inputs<Input> {
         let (queue, _) = self.rota.remove(self.next(log_has_room)?)?;
         let inputs = self.queues.get_mut(&queue)?;
         let input = inputs.pop_front()?;
-        if let Some(account) = queue.account() {
-            *self.served.entry(account).or_default() += 1;
-        }
-        if inputs.is_empty() {
+        let is_empty = inputs.is_empty();
+        self.charge(queue, LEAST_COST);
+        if is_empty {
             self.queues.remove(&queue);
         } else {
             self.line_up(queue);
         }
         Some((queue, input))
+    }
+
+    /// Notes the time that one of this queue's inputs took.
+    pub fn charge(&mut self, queue: Queue, cost: Duration) {
+        if let Some(account) = queue.account() {
+            *self.served.entry(account).or_default() += cost;
+        }
     }
 
     fn next(&self, log_has_room: bool) -> Option<usize> {
@@ -130,7 +138,7 @@ impl<Input> Inputs<Input> {
 
     /// `Control` has no account, and `None` sorts first.
     fn line_up(&mut self, queue: Queue) {
-        let served = queue.account().map(|it| self.served.get(&it).copied().unwrap_or(0));
+        let served = queue.account().map(|it| self.served.get(&it).copied().unwrap_or_default());
         let place = self.rota.partition_point(|(_, other)| *other <= served);
         self.rota.insert(place, (queue, served));
     }
@@ -189,6 +197,19 @@ mod tests {
             assert_eq!(order[..ahead], vec![OTHER_JOB; ahead]);
             assert_eq!(order[ahead..ahead + 100], [FLOOD, OTHER_JOB].repeat(50));
         }
+    }
+
+    #[test]
+    fn jobs_share_the_time_and_not_the_turns() {
+        let mut inputs = queued(&[FLOOD, OTHER_JOB].repeat(1000));
+        let mut cheap = 0;
+        for _ in 0..1100 {
+            match inputs.pop(true).unwrap() {
+                (FLOOD, _) => inputs.charge(FLOOD, 9 * LEAST_COST),
+                _ => cheap += 1,
+            }
+        }
+        assert!((995..=1000).contains(&cheap), "{cheap}");
     }
 
     #[test]
