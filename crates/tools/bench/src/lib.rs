@@ -24,6 +24,9 @@ pub use crate::crew::Crew;
 pub use crate::generator::GeneratorLoad;
 pub use crate::tally::Percentiles;
 
+/// Names the job that a process's load is accounted to.
+const JOB_VARIABLE: &str = "SLURM_JOB_ID";
+
 /// Why a benchmark could not be run. A wrong answer is a result, not one of these.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -14,8 +14,8 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::wire::{Hello, Wire};
-use super::{Assignment, Plan};
-use crate::Error;
+use super::{Assignment, Plan, Shape};
+use crate::{Error, JOB_VARIABLE};
 
 /// How long the parts of a run wait for each other.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -85,6 +85,11 @@ async fn spawn(assignment: Assignment, preload: Option<&Path>) -> io::Result<Chi
     let has_mount = assignment.clients.iter().any(|(_, mount)| mount.is_some());
     if let Some(library) = preload.filter(|_| has_mount) {
         command.env("LD_PRELOAD", library.canonicalize()?);
+    }
+    // The library's clients and the mounts of all parts are one job, and a run beside it is another.
+    if std::env::var_os(JOB_VARIABLE).is_none() {
+        let Shape { clients, ranks } = assignment.shape;
+        command.env(JOB_VARIABLE, format!("bench-{clients}x{ranks}"));
     }
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut input = child.stdin.take().expect("it was piped");

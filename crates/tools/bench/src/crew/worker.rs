@@ -69,14 +69,13 @@ struct Worker {
 pub async fn work(assignment: Assignment) -> Result<(), Error> {
     let Assignment { config, conductor, shape, clients, like, replay } = assignment;
     let mut wire = muster::dial(&conductor).await?;
-    // All parts of a run come to the same name, and a run beside it probably to another.
-    let job = format!("bench-{}x{}", shape.clients, shape.ranks);
-    let library = async || Library::connect(&config).await.map(|it| it.in_job(job.clone()));
     let connect = async |(client, mount)| {
         let door = match (mount, like) {
             (Some(mount), _) => Door::Mount(Arc::new(Mount(mount))),
-            (None, Like::Library) => Door::Library(library().await?),
-            (None, Like::Mount) => Door::LikeMount(LikeMount::new(library().await?).into()),
+            (None, Like::Library) => Door::Library(Library::connect(&config).await?),
+            (None, Like::Mount) => {
+                Door::LikeMount(LikeMount::new(Library::connect(&config).await?).into())
+            }
         };
         Ok::<_, Error>((client, Rc::new(door)))
     };

@@ -14,8 +14,8 @@ use shoal_proto::meta::{RenameMode, SetAttr, XattrMode};
 use shoal_proto::{Caller, Rights};
 
 use super::{Calls, DIRECTORY_MODE, FILE_MODE, MoreCalls, Opening, Status};
-use crate::Error;
 use crate::op::Kind;
+use crate::{Error, JOB_VARIABLE};
 
 /// Clones are the same client.
 #[derive(Clone)]
@@ -27,13 +27,11 @@ pub struct Library {
 impl Library {
     pub async fn connect(config: &Path) -> Result<Self, Error> {
         let client = Client::connect(&ClientConfig::load(config)?).await?;
-        Ok(Self { client, caller: Caller::new(geteuid().as_raw(), getegid().as_raw()) })
-    }
-
-    /// Has its load accounted to this job, unless it runs in one of Slurm's.
-    pub fn in_job(mut self, name: String) -> Self {
-        self.caller.job = std::env::var("SLURM_JOB_ID").unwrap_or(name).into();
-        self
+        let job = std::env::var(JOB_VARIABLE).unwrap_or_default().into();
+        Ok(Self {
+            client,
+            caller: Caller { job, ..Caller::new(geteuid().as_raw(), getegid().as_raw()) },
+        })
     }
 
     pub async fn disconnect(&self) {
