@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::{Caller, Errno, HashMap};
+use tokio::time::timeout;
 
 use crate::users::Users;
 
@@ -31,7 +33,7 @@ pub struct Thread {
 
 /// Completes a [`Thread`] with its supplementary groups and its job.
 #[derive(Default)]
-pub struct Callers(Mutex<HashMap<Thread, Known>>);
+pub struct Callers(Arc<Mutex<HashMap<Thread, Known>>>);
 
 #[derive(Clone)]
 struct Known {
@@ -54,17 +56,29 @@ impl Callers {
     }
 
     async fn learn(&self, users: &Users, thread: Thread) -> Result<Caller, Errno> {
-        let (mut known, user) = (Known::read(thread)?, users.get(thread.uid));
-        let job = user.run_blocking(move || batch_job(thread));
-        if let Ok(Some(job)) = tokio::time::timeout(JOB_PATIENCE, job).await {
-            known.caller.job = job;
-        }
+        let (known, user, all) = (Known::read(thread)?, users.get(thread.uid), self.0.clone());
+        self.remember(thread, known.clone());
+        // A job that is learned late still counts for the thread's next requests. On a busy node the
+        // ranks of a checkpoint would otherwise be taken for another job.
+        let note_job = move || {
+            let job = batch_job(thread)?;
+            all.lock().get_mut(&thread)?.caller.job = job.clone();
+            Some(job)
+        };
+        let job =
+            tokio::spawn(timeout(TRUSTED_FOR, async move { user.run_blocking(note_job).await }));
+        Ok(match timeout(JOB_PATIENCE, job).await {
+            Ok(Ok(Ok(Some(job)))) => Caller { job, ..known.caller },
+            _ => known.caller,
+        })
+    }
+
+    fn remember(&self, thread: Thread, known: Known) {
         let mut all = self.0.lock();
         if all.len() >= MOST_REMEMBERED {
             all.clear();
         }
-        all.insert(thread, known.clone());
-        Ok(known.caller)
+        all.insert(thread, known);
     }
 }
 
