@@ -1,5 +1,7 @@
 # A crowd takes turns at the object servers
 
+*[Credit](credit.md) has since replaced this.*
+
 **The problem.** At full scale, a checkpoint of 68 KiB files on 300 object servers never finished. It made 1.2
 million connections, and the managers logged some 19,000 evictions. Load alone must never do
 that. A limit on dials in each process (2bfc151) had not helped. There turned out to be two collapses, and

@@ -1,5 +1,7 @@
 # A checkpoint's data waits in its clients
 
+*[Credit](credit.md) has since replaced this.*
+
 **The problem.** Three targets were missed at full scale: analysis beside a checkpoint, real mounts, and
 files too large for the inode. One experiment tied them together. On 6 metadata servers and 8 client
 machines, each as loaded as in the full run, we made the checkpoint's files empty (the analysis tree was
