@@ -9,8 +9,9 @@ use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags};
 use shoal_proto::manager::{Resource, Status};
 use shoal_proto::map::Role;
+use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, NodeId};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -145,6 +146,32 @@ fn a_server_with_a_disk_of_5_mib_a_second_is_stood_down_until_it_is_well() {
 #[test]
 fn a_server_with_a_tenth_of_its_cpu_is_stood_down_until_it_is_well() {
     a_slow_server_is_stood_down_until_it_is_well(Resource::Cpu);
+}
+
+#[test]
+fn creates_wait_for_no_lease_when_a_server_gets_its_leads_back() {
+    let story = || {
+        let mut site = Site::open();
+        let victim = site.metas()[0];
+        site.set_slow(victim, Resource::Cpu, true);
+        site.cluster.world.run_for(10_000);
+        let while_slow = site.status().shards;
+        site.set_slow(victim, Resource::Cpu, false);
+        let mut longest = site.users[1].begin(async |client| {
+            let mut longest = Duration::ZERO;
+            for number in 0..200 {
+                longest = longest.max(write(client, format!("/{number}")).await.create);
+                sleep(Duration::from_millis(50)).await;
+            }
+            longest
+        });
+        assert!(site.cluster.world.run_until(60_000, || !longest.is_empty()));
+        assert_ne!(site.status().shards[0], while_slow[0]);
+        longest.try_recv().unwrap()
+    };
+    let longest = panics::catch(story).unwrap();
+    println!("the longest create: {longest:?}");
+    assert!(longest < LEASE / 4, "{longest:?}");
 }
 
 #[test]

@@ -93,10 +93,8 @@ impl<M: Machine> Replica<M> {
         let (machine, mut cx) = self.enter(now, wall);
         inputs.for_each(|input| machine.handle(&mut cx, input));
         machine.flush(&mut cx);
-        if !self.proposals.is_empty() {
-            assert!(self.office.is_some(), "only a leading machine proposes");
-            self.consensus.propose(self.proposals.drain(..));
-        }
+        assert!(self.proposals.is_empty() || self.office.is_some(), "only a leader proposes");
+        self.propose();
         self.consensus.write(now);
         self.consensus.deadline(now)
     }
@@ -119,6 +117,12 @@ impl<M: Machine> Replica<M> {
         self.consensus.status(now)
     }
 
+    fn propose(&mut self) {
+        if !self.proposals.is_empty() {
+            self.consensus.propose(self.proposals.drain(..));
+        }
+    }
+
     fn apply(&mut self, now: Time, wall: Timestamp) {
         let entries = self.consensus.committed(now);
         for entry in &entries {
@@ -138,11 +142,18 @@ impl<M: Machine> Replica<M> {
 
     fn follow_office(&mut self, now: Time, wall: Timestamp) {
         let office = self.consensus.office();
+        let successor = self.consensus.take_successor();
         if self.office.take_if(|held| Some(*held) != office).is_some() {
+            if successor.is_some() {
+                let (machine, mut cx) = self.enter(now, wall);
+                machine.hand_over(&mut cx);
+                self.propose();
+            }
             let (machine, mut cx) = self.enter(now, wall);
             machine.follow(&mut cx);
             self.proposals.clear();
         }
+        successor.into_iter().for_each(|successor| self.consensus.transfer(now, successor));
         if let (None, Some(term)) = (self.office, office) {
             self.office = office;
             let vacant_since = self.consensus.vacant_since();

@@ -37,6 +37,10 @@ pub trait Machine: Send + 'static {
     /// No earlier leader has been [confirmed](Context::is_confirmed) after `vacant_since`.
     fn lead(&mut self, cx: &mut Context<'_, Self::Output>, term: Term, vacant_since: Time);
 
+    /// This leader is about to hand over, and [`Self::follow`] comes next. What it proposes now is
+    /// the last of its term.
+    fn hand_over(&mut self, _cx: &mut Context<'_, Self::Output>) {}
+
     /// This replica has stopped leading; its unapplied proposals may or may not commit. Called
     /// before any other leader's entry is applied, and before leadership is handed over.
     fn follow(&mut self, cx: &mut Context<'_, Self::Output>);

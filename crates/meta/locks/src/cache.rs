@@ -96,6 +96,10 @@ pub struct CacheLocks {
     owing: BTreeSet<SessionId>,
     /// Locks that another shard granted, and when their holders' leases are surely over.
     inherited: BTreeMap<(LockKey, SessionId), Time>,
+    /// Locks that the last leader granted and handed over. They cannot be recalled, and are surely
+    /// over at `handed_over_until`.
+    handed_over: BTreeSet<LockKey>,
+    handed_over_until: Time,
     /// How many changes are under way in each scope.
     withheld: HashMap<Scope, u32>,
     cleared: Vec<Scope>,
@@ -116,6 +120,8 @@ impl CacheLocks {
             recalled: BTreeSet::new(),
             owing: BTreeSet::new(),
             inherited: BTreeMap::new(),
+            handed_over: BTreeSet::new(),
+            handed_over_until: Time::default(),
             withheld: HashMap::default(),
             cleared: Vec::new(),
             poll_at: None,
@@ -216,6 +222,7 @@ impl CacheLocks {
         let (first, last) = scope.keys().into_inner();
         let range = (first, Round(0), SessionId(0))..=(last, round, SessionId(u64::MAX));
         self.recalled.range(range).next().is_none()
+            && self.handed_over.range(first..=last).next().is_none()
             && self
                 .inherited
                 .range((first, SessionId(0))..=(last, SessionId(u64::MAX)))
@@ -234,6 +241,29 @@ impl CacheLocks {
         if self.inherited.remove(&(key, holder)).is_some() {
             self.cleared.extend(Scope::around(key));
         }
+    }
+
+    /// Every lock that some client may trust at `now`, for a successor. `None` if they are over `most`.
+    pub fn hand_over(&self, now: Time, most: usize) -> Option<BTreeSet<LockKey>> {
+        let is_leased = |session| self.leases.get(session).is_some_and(|lease| now < lease.ends);
+        let held = self.held.keys().filter(|(_, session)| is_leased(session));
+        let mut keys = (held.chain(self.inherited.keys()).map(|&(key, _)| key))
+            .chain(self.owed().map(|(key, _)| key))
+            .chain(self.handed_over.iter().copied());
+        keys.try_fold(BTreeSet::new(), |mut locks, key| {
+            locks.insert(key);
+            (locks.len() <= most).then_some(locks)
+        })
+    }
+
+    /// Takes what the last leader's [`Self::hand_over`] returned, and when its leases are over.
+    pub fn take_over(&mut self, locks: BTreeSet<LockKey>, until: Time) {
+        (self.handed_over, self.handed_over_until) = (locks, until);
+    }
+
+    /// When the last leader's locks end, if any are left.
+    pub fn handed_over_until(&self) -> Option<Time> {
+        (!self.handed_over.is_empty()).then_some(self.handed_over_until)
     }
 
     pub fn release(&mut self, session: SessionId, Release { key, stamp }: Release) {
@@ -260,6 +290,10 @@ impl CacheLocks {
             let owing = self.owing.clone().into_iter();
             self.poll_at =
                 owing.filter_map(|session| self.pursue(now, session, &mut effects)).min();
+        }
+        if self.handed_over_until().is_some_and(|until| until <= now) {
+            let ended = std::mem::take(&mut self.handed_over);
+            self.cleared.extend(ended.into_iter().flat_map(Scope::around));
         }
         if self.sweep_at <= now {
             self.sweep_at = now + SWEEP_PERIOD;

@@ -136,6 +136,7 @@ impl Writer<'_> {
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
+            Record::Handover(_) => {}
             Record::Accessed(readings) => {
                 for reading in readings {
                     if let Some(mut inode) = self.view().inode(reading.file) {

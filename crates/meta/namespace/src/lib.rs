@@ -21,8 +21,8 @@ mod writers;
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
 pub use record::{
-    Applied, Batch, Change, Decision, Discards, Outcome, Prepared, Reading, Record, RequestId,
-    Ticket, TxnId,
+    Applied, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Reading, Record,
+    RequestId, Ticket, TxnId,
 };
 pub use step::{Inode, Step, Update};
 pub use view::{Leftovers, View};

@@ -1,13 +1,14 @@
 //! What a shard's log holds, and what comes of applying it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Object;
-use shoal_proto::lock::Stamp;
+use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
-use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Timestamp};
+use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
 use crate::{Registration, Step, WriterChange};
 
@@ -46,6 +47,16 @@ pub enum Record {
     Register(Registration),
     /// Ends these generations, or earlier ones.
     Deregister(Vec<Registration>),
+    /// Changes nothing, and is read only by the next leader.
+    Handover(Handover),
+}
+
+/// The last record of a leader that gives way on purpose.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub term: Term,
+    /// Every cache lock on this shard that a client may still trust.
+    pub locks: BTreeSet<LockKey>,
 }
 
 /// A file was opened for reading.

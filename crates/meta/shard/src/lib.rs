@@ -18,6 +18,7 @@ mod change;
 mod claims;
 mod collector;
 mod footprint;
+mod handover;
 mod heat;
 mod holdings;
 mod leader;
@@ -35,7 +36,7 @@ mod writers;
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
-use shoal_namespace::{Batch, Namespace};
+use shoal_namespace::{Batch, Handover, Namespace, Record};
 use shoal_proto::load::Delays;
 use shoal_proto::lock::Recall;
 use shoal_proto::map::Fences;
@@ -97,12 +98,14 @@ pub struct Shard {
     /// The latest that this replica has heard. They may have settled while the shard had no leader,
     /// so they must be in the log before any change that this replica takes as leader.
     fences: Arc<Fences>,
+    /// From the last entry that was applied, if that was one.
+    handover: Option<Handover>,
 }
 
 impl Shard {
     pub fn new(config: Config) -> Self {
         let namespace = Namespace::load(config.id, config.name_key, &Empty);
-        Self { config, namespace, leader: None, fences: Arc::default() }
+        Self { config, namespace, leader: None, fences: Arc::default(), handover: None }
     }
 
     fn turn<'a, 'cx>(&'a mut self, cx: &'a mut Context<'cx, Output>) -> Option<Turn<'a, 'cx>> {
@@ -121,6 +124,10 @@ impl Machine for Shard {
 
     fn apply(&mut self, cx: &mut Context<'_, Output>, entry: &[u8]) {
         let Batch { wall, records } = codec::decode(entry).expect("the log holds only batches");
+        self.handover = match records.last() {
+            Some(Record::Handover(handover)) => Some(handover.clone()),
+            _ => None,
+        };
         let (applied, discards) = self.namespace.apply(cx.store, wall, records);
         if let Some(mut turn) = self.turn(cx) {
             turn.on_applied(applied, discards);
@@ -129,9 +136,15 @@ impl Machine for Shard {
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
         self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since));
-        let fences = self.fences.clone();
-        self.turn(cx).expect("just now").take_over(fences);
+        let (fences, handover) = (self.fences.clone(), self.handover.take());
+        let mut turn = self.turn(cx).expect("just now");
+        turn.take_over(fences);
+        handover.into_iter().for_each(|handover| turn.heed_handover(handover));
         cx.outputs.push(Output::Leading(term));
+    }
+
+    fn hand_over(&mut self, cx: &mut Context<'_, Output>) {
+        self.turn(cx).expect("only a leader hands over").hand_over();
     }
 
     fn follow(&mut self, cx: &mut Context<'_, Output>) {

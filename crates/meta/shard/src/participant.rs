@@ -53,6 +53,10 @@ impl Part {
         self.ticket.is_some()
     }
 
+    pub fn brings_locks(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Inherit(_)))
+    }
+
     fn spoiled_keys(&self) -> impl Iterator<Item = LockKey> {
         let keys = self.footprint.spoils.iter();
         keys.filter_map(|scope| if let Scope::One(key) = scope { Some(*key) } else { None })

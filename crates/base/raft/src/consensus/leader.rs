@@ -19,6 +19,8 @@ pub struct Leadership {
     elected: Time,
     /// Once set, it never again trusts its lease: the successor's election may come at any time.
     leaving_by: Option<Time>,
+    /// Chosen, and not yet told.
+    successor: Option<NodeId>,
     pub next_heartbeat: Time,
     followers: BTreeMap<NodeId, Follower>,
     /// The commit index at the last two samples, the older first.
@@ -57,6 +59,7 @@ impl Leadership {
             term: last.term,
             elected: now,
             leaving_by: None,
+            successor: None,
             next_heartbeat: now,
             followers: BTreeMap::new(),
             commits: [last.index; 2],
@@ -144,7 +147,17 @@ impl Consensus {
         voters.len() - voters.iter().filter(is_short).count() < quorum(voters.len())
     }
 
-    /// Only while in office.
+    /// Who is to take over, if that was decided in this turn. [`Self::transfer`] must follow.
+    pub fn take_successor(&mut self) -> Option<NodeId> {
+        self.leadership.as_mut()?.successor.take()
+    }
+
+    /// Has the successor stand for election as soon as it holds every entry.
+    pub fn transfer(&mut self, now: Time, successor: NodeId) {
+        self.step(now, successor, super::message(MessageType::MsgTransferLeader, 0));
+    }
+
+    /// Only while in office, or just before a transfer.
     pub fn propose(&mut self, proposals: impl Iterator<Item = Vec<u8>>) {
         self.append(proposals.map(|data| {
             assert!(!data.is_empty(), "an empty entry is how raft-rs opens a term");
@@ -333,7 +346,7 @@ impl Consensus {
             Step::HandOver(successor) => {
                 let leadership = self.leadership.as_mut().expect("checked above");
                 leadership.leaving_by = Some(now + timing::HANDOVER);
-                self.step(now, successor, super::message(MessageType::MsgTransferLeader, 0));
+                leadership.successor = Some(successor);
             }
         }
     }

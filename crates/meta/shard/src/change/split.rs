@@ -113,6 +113,10 @@ impl Turn<'_, '_> {
         (dir, stripes): (FileId, Stripes),
         elsewhere: &mut BTreeMap<ShardId, Vec<Step>>,
     ) -> Result<(), Blocked> {
+        // The last leader did not say who holds its locks, so they cannot be passed on.
+        if let Some(until) = self.leader.cache_locks.handed_over_until() {
+            return Err(self.block_until(id, until));
+        }
         // Every create conflicts with this one. It is likely back long before its lease is over.
         let attributes = Scope::One(LockKey::Inode(dir));
         if self.leader.cache_locks.owed_in(attributes).next().is_some() {

@@ -56,6 +56,55 @@ fn a_new_leader_waits_out_the_leases_that_it_knows_nothing_of() {
 }
 
 #[test]
+fn after_a_handover_only_what_conflicts_waits_for_the_old_leases_even_after_a_second() {
+    for handovers in 1..=2 {
+        let mut world = world_with_holder();
+        (0..handovers).for_each(|_| world.hand_over(ShardId(0), 1));
+        let (conflicting, unrelated) =
+            (world.begin(unlink()), world.begin(create(ROOT, "other", Kind::File)));
+        world.pass(LEASE / 10);
+        assert!(world.poll(&unrelated).is_some());
+        world.pass(LEASE * 9 / 10);
+        assert!(world.poll(&conflicting).is_none());
+        world.pass(LEASE / 5);
+        assert_eq!(world.poll(&conflicting).unwrap().result, Ok(Answer::Done));
+    }
+}
+
+#[test]
+fn a_handover_spares_no_wait_if_another_leader_may_have_granted_locks_before_or_after() {
+    let stories: [fn(&mut World); 2] = [
+        |world| world.hand_over(ShardId(0), 2),
+        |world| {
+            world.fail_over(ShardId(0));
+            world.hand_over(ShardId(0), 1);
+        },
+    ];
+    for story in stories {
+        let mut world = world_with_holder();
+        story(&mut world);
+        let call = world.begin(create(ROOT, "other", Kind::File));
+        world.pass(LEASE);
+        assert!(world.poll(&call).is_none());
+    }
+}
+
+#[test]
+fn a_split_does_not_go_ahead_of_locks_that_were_handed_over() {
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "dir");
+    world.pass(2 * LEASE);
+    let others = std::mem::replace(&mut world.session, HOLDER);
+    assert_eq!(world.lookup(dir, "absent"), None);
+    world.session = others;
+    world.hand_over(dir.shard(), 1);
+    let split = world.begin(Change::Split { dir, stripes: 0 });
+    world.pass(LEASE);
+    assert!(world.poll(&split).is_none());
+    assert!(world.finish(&split).0.is_ok());
+}
+
+#[test]
 fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it() {
     let mut world = World::new(1, 1);
     let dirs = ["a", "b"].map(|text| (name(text), world.mkdir(ROOT, text)));

@@ -178,6 +178,19 @@ impl World {
         });
     }
 
+    /// The leader gives way on purpose, and the next is elected so many terms later.
+    pub fn hand_over(&mut self, id: ShardId, terms: u64) {
+        let server = &mut self.servers[usize::from(id.0)];
+        server.term.0 += terms;
+        let term = server.term;
+        self.turn(id, |shard, cx| {
+            shard.hand_over(cx);
+            shard.follow(cx);
+            std::mem::take(cx.proposals).iter().for_each(|entry| shard.apply(cx, entry));
+            shard.lead(cx, term, cx.now);
+        });
+    }
+
     /// The shard has no leader until the next [`Self::fail_over`].
     pub fn depose(&mut self, id: ShardId) {
         self.turn(id, |shard, cx| shard.follow(cx));

@@ -1,0 +1,39 @@
+//! A planned change of leader, which spares most changes the wait for the last leader's leases.
+//!
+//! A new leader cannot recall the cache locks of the last, so it waits until they have lapsed. If the
+//! last has logged which they are, only the changes that conflict with them need wait.
+
+use shoal_namespace::{Handover, Record};
+use shoal_proto::{Term, mark};
+
+use crate::leader::{Op, Turn};
+
+/// About a megabyte, which may have to cross a slow link. With more, every change waits.
+const MOST_LOCKS: usize = 50_000;
+
+impl Turn<'_, '_> {
+    /// Logs the locks that are out, if this leader knows them all. It must grant none afterwards.
+    pub fn hand_over(&mut self) {
+        let (leader, now) = (&mut *self.leader, self.cx.now);
+        // Another shard's locks enter the table only once their record has applied.
+        let awaits_locks =
+            leader.ops.values().any(|op| matches!(&**op, Op::Part(part) if part.brings_locks()));
+        if now >= leader.changes_from
+            && !awaits_locks
+            && let Some(locks) = leader.cache_locks.hand_over(now, MOST_LOCKS)
+        {
+            leader.log.note(Record::Handover(Handover { term: leader.term(), locks }));
+            leader.log.propose(now, self.cx.wall, self.cx.proposals);
+        }
+    }
+
+    /// For a new leader. The record is complete only if no other leader can have come in between.
+    pub fn heed_handover(&mut self, Handover { term, locks }: Handover) {
+        let leader = &mut *self.leader;
+        if Term(term.0 + 1) == leader.term() {
+            mark!("a new leader was told of the last one's locks");
+            let until = std::mem::replace(&mut leader.changes_from, self.cx.now);
+            leader.cache_locks.take_over(locks, until);
+        }
+    }
+}
