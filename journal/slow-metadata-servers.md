@@ -55,3 +55,34 @@ At first it did so always. 140 simulator seeds passed, and all of Raft's own tes
 a lost table was the last copy of some entries, which that test excuses in none of its first 150 seeds. A trace showed the [known cause](damage.md), a log cut
 beyond an absent member, met by a schedule that had been dealt afresh. But it drew our eye to a real cost: a log that starts afresh from its table gives up its spare entries, which are a second copy.
 That is no price to pay at every crash of a sound leader. So a leader goes ahead only of a sync that is 100 ms late.
+
+## A handover that waits for no lease
+
+A new leader cannot recall the last one's cache locks, so it changed nothing for 1.1 s. That was paid twice for each slow server, and again
+whenever leads were evened out. In the simulator the longest create during a return of the lead was 1,179 ms. It is now 19 ms.
+
+| option | why not, or why |
+|---|---|
+| Stop renewing leases for 1.1 s, and then hand over | A slow leader stays that much longer, and meanwhile no client can cache a path. |
+| Hand over the whole table, with holders and leases | Clients would have to carry their locks from one term into the next, and stamps across leaders. |
+| A Bloom filter of the locks, in the message that starts the election | One false positive among 12,600 creates is the slowest create. And it is lost with a handover that fails. |
+| **Log the keys of the locks that are out, as the term's last record** | Nothing changes for clients. A change that conflicts waits as before, and a checkpoint's creates conflict with nothing. |
+
+The record counts only for the very next term, since a leader in between would have granted more. A leader leaves none if it has locks that it cannot list: it is itself
+still waiting out its predecessor's, or a split is bringing it another shard's. A split must not go ahead of the listed locks as it does of a slow holder's, for it cannot name their holders.
+
+## Figures
+
+In the simulator: 4 servers, and 1,344 ranks of 60 KiB, which is about 40% of the bytes that a server gets at full scale. Computing takes no time there, so the plain
+checkpoint is quicker than any real one, and a lack of CPU is only a delay. The slowest create and close in ms, where the plain checkpoint's are 53 and 155:
+
+| one server, from the barrier on | that checkpoint | the next, 30 s later | the next, with no load test | the next, with none of this |
+|---|---|---|---|---|
+| link of 100 Mbit/s | 57, 5,028 | 54, 172 | 300, 5,816 | 409, 6,741 |
+| disk of 5 MiB/s | 79, 261 | 46, 164 | 65, 264 | 66, 3,052 |
+| stopped 90 ms in 100 | 281, 488 | 66, 178 | 66, 178 | 389, 591 |
+
+With all four servers slow alike, a checkpoint takes up to 16 s and nothing moves. With the comparison against peers taken out, something does.
+
+On one busy machine, with 8 real servers and 21,000 ranks of 4 KiB, a server that was stopped for 90 ms in 100 was named and stood down after 4.2 s. Three checkpoints then
+closed in 0.61 to 0.64 s, and the three before in 0.53 to 0.72. The cluster was healthy 7 s after the stopping ended.
