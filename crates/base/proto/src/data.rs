@@ -12,7 +12,7 @@ use crate::{FileId, SessionId};
 pub const SEGMENT_BYTES: u64 = 32 << 20;
 /// The most bytes that one commit may bring to live with the inode.
 pub const INLINE_BYTES: u64 = 64 << 10;
-/// Up to here that costs a shard about as much as an object would, and spares each reader a request.
+/// Up to here that is worth what it costs the shard: it spares the writer a sync, and a reader a request.
 pub const SMALL_COMMIT_BYTES: u64 = 8 << 10;
 /// How many bytes of a fragment one checksum covers, and so the least that a reader fetches.
 pub const BLOCK_BYTES: u32 = 16 << 10;
