@@ -1,7 +1,7 @@
 # The journal
 
 One page for each design decision: the problem, what was tried, the figures, and the mistakes. Pages
-tell of the code as it was at the time. [docs/](../docs/architecture.md) tells how it is now.
+tell of the code as it was at the time. [docs/](../docs/design/architecture.md) tells how it is now.
 
 | about | pages |
 |---|---|

@@ -5,7 +5,7 @@ directory that it has never seen. Anything that each rank, rather than each clie
 shard is 400,000 requests there. Meanwhile no answer may be stale, so the usual remedy, a cache with
 a timeout, is out.
 
-The rules are in `docs/protocol.md`, and `crates/client/src/cache` follows them without I/O. What was
+The rules are in `docs/design/protocol.md`, and `crates/client/src/cache` follows them without I/O. What was
 left to decide was when *not* to send.
 
 ## What was measured

@@ -2,7 +2,7 @@
 
 **Problem.** Users must get most of the disks' rate without choosing a layout, an evicted client's
 writes must vanish whole, and ranks that interleave 47,008-byte records in one file must not wait
-for each other. `docs/data.md` has the result; `slow-servers.md` has the part that took most tries.
+for each other. `docs/design/data.md` has the result; `slow-servers.md` has the part that took most tries.
 
 ## Decisions
 

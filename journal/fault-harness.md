@@ -4,7 +4,7 @@
 and with checks by people who know how the code works. `shoal check` was written from the promises
 alone, by somebody who wrote none of the file system. That paid: every wrong answer that it found lay
 between the kernel and the client, where the simulator cannot look. The runs and the bugs are in
-[docs/reliability.md](../docs/reliability.md).
+[docs/results/reliability.md](../docs/results/reliability.md).
 
 ## One search for names, plain rules for the rest
 

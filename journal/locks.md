@@ -38,7 +38,7 @@ price is that it can hang for as long as the shard is down. This was reasoned, n
 ## A new leader does not know its writers
 
 A test by hand found that a `stat` just after a failover missed a live writer's unflushed bytes, which
-`docs/semantics.md` says it sees. `Write` locks are not logged, and the writer takes its lock again only once it
+`docs/use/semantics.md` says it sees. `Write` locks are not logged, and the writer takes its lock again only once it
 hears of the new leader. Changes had always waited for the old leases, but reads had not.
 
 Logging the lock would put a sync in every open for writing. Instead a file's readers wait for a lease after the

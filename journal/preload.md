@@ -3,7 +3,7 @@
 **The problem.** Through FUSE a create is a lookup and then a create, both under the directory's
 lock. Counted at the servers: 2 requests, and with 20 ranks on a mount, 1 in flight. With the
 library it is 1 request (C's `open` and `fopen`, and Fortran's `open`), and 20 in flight.
-`docs/preload.md` says how; this page says why.
+`docs/use/preload.md` says how; this page says why.
 
 ## What the program gets back
 

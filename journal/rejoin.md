@@ -4,7 +4,7 @@
 In a model of three members, stock Raft lost a committed entry in 18% of random schedules, and a
 three-step rule lost none: ask both the others, spend the vote, respect the best log reported (from
 the customer's notes, not measured here). That model had no membership changes and no snapshots.
-`docs/replication.md` has the rule as built. This is how it got there.
+`docs/design/replication.md` has the rule as built. This is how it got there.
 
 **"Ask both the others" cannot replace a dead member.** The newcomer has an empty disk, cannot tell
 that from having lost one, and would wait for the very server that it is meant to replace. The rule

@@ -11,7 +11,7 @@ was writing**, so writers had to keep announcing themselves, and every gap in th
 
 ## What we chose
 
-Exclusive locks on byte ranges, with no lease. Who may hold one is logged; which bytes is not. [The protocol](../docs/protocol.md#write-locks) has the rules.
+Exclusive locks on byte ranges, with no lease. Who may hold one is logged; which bytes is not. [The protocol](../docs/design/protocol.md#write-locks) has the rules.
 
 **A registered writer is taken to hold everything until it says otherwise.** That one default covers the creator, who really does, and the
 writers that a new leader inherits. So there is no recovery protocol: a failover is an ordinary recall, made only if somebody wants the file. And a

@@ -1,6 +1,6 @@
 //! What a sender declares of its traffic, so that no receiver has to guess.
 //!
-//! `docs/flow-control.md` tells what follows from it.
+//! `docs/design/flow-control.md` tells what follows from it.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

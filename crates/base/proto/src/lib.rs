@@ -1,6 +1,6 @@
 //! The vocabulary of Shoal: ids, errors, attributes and the messages between nodes.
 //!
-//! Nothing here does I/O or keeps state. `docs/protocol.md` tells how the messages are used.
+//! Nothing here does I/O or keeps state. `docs/design/protocol.md` tells how the messages are used.
 
 mod attr;
 mod capability;

@@ -1,6 +1,6 @@
 //! What is asked of an object server. Each request has one reply, and may be sent again.
 //!
-//! `docs/data.md` gives the rules that make these safe.
+//! `docs/design/data.md` gives the rules that make these safe.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

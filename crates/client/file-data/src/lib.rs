@@ -1,4 +1,4 @@
-//! A client's side of file data. `docs/data.md` has the design.
+//! A client's side of file data. `docs/design/data.md` has the design.
 //!
 //! [`FileData`] is one file's bytes as one client sees them. Its writes collect in a `batch`,
 //! which packs them into immutable objects; `objects` stores those where `place` says, and goes

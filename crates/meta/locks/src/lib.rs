@@ -2,7 +2,7 @@
 //!
 //! Both tables live and die with one leader's term, and neither is logged. A new leader waits out
 //! the [`CacheLocks`] that it knows nothing of, and asks the log who may have [`WriteLocks`].
-//! `docs/protocol.md` has the rules that clients keep for their part.
+//! `docs/design/protocol.md` has the rules that clients keep for their part.
 
 mod cache;
 mod write;

@@ -1,7 +1,7 @@
 //! The object server: stores immutable fragments, and with the others keeps every object whole.
 //!
 //! There is no consensus here, and nothing on the disk but fragments and their index. The managers' map says who
-//! should hold what, and the shards say what is still wanted. `docs/data.md` has the rules.
+//! should hold what, and the shards say what is still wanted. `docs/design/data.md` has the rules.
 
 mod audit;
 mod collect;

@@ -1,4 +1,4 @@
-//! Runs a workload file, and writes down what each operation got. `docs/benchmarks.md` has both
+//! Runs a workload file, and writes down what each operation got. `docs/use/benchmarks.md` has both
 //! formats.
 
 use std::cell::RefCell;

@@ -1,4 +1,4 @@
-//! `docs/architecture.md` is true of the crates.
+//! `docs/design/architecture.md` is true of the crates.
 
 use std::fs;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::path::Path;
 #[test]
 fn each_crate_is_in_the_table_of_layers_and_depends_only_on_those_after_it() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
-    let guide = fs::read_to_string(root.join("docs/architecture.md")).unwrap();
+    let guide = fs::read_to_string(root.join("docs/design/architecture.md")).unwrap();
     let rows = guide.lines().skip_while(|line| *line != "| layer | crates |");
     let rows = rows.take_while(|line| line.starts_with('|'));
     let order: Vec<_> = rows.flat_map(|row| row.split('`').skip(1).step_by(2)).collect();

@@ -1,6 +1,6 @@
 //! What a session knows of the namespace, and for how long it may believe it.
 //!
-//! The rules are those of "Cache locks and leases" in `docs/protocol.md`. Nothing here waits,
+//! The rules are in `docs/design/protocol.md`, under "Cache locks and leases". Nothing here waits,
 //! sends or reads a clock.
 
 mod conflict;

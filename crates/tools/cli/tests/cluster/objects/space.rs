@@ -16,7 +16,7 @@ const FILE_BYTES: u64 = 8 * MIB;
 const LABEL_BYTES: u64 = MIB / 4;
 /// What it takes on three servers.
 const KEPT_BYTES: u64 = 12 * MIB + LABEL_BYTES;
-/// No server is slow for taking less, by `docs/data.md`.
+/// No server is slow for taking less, by `docs/design/data.md`.
 const LEAST_PATIENCE: Duration = Duration::from_millis(600);
 
 #[test]

@@ -1,4 +1,4 @@
-//! What an operator does and sees: `docs/operating.md`, on real processes.
+//! What an operator does and sees: `docs/use/operating.md`, on real processes.
 
 mod install;
 mod managers;

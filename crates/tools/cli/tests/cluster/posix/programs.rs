@@ -81,7 +81,7 @@ pub fn source_tree(launcher: &Launcher) {
         tar -C "$HERE/tree" --compare -f "$HERE/tree.tar"
 
         cd "$HERE/tree"
-        ln -s docs manual && ln docs/protocol.md twin && setfattr -n user.origin -v here twin
+        ln -s docs manual && ln docs/design/protocol.md twin && setfattr -n user.origin -v here twin
         rsync -aHX "$HERE/tree/" "$THERE/copy/"
         test -z "$(rsync -aHXO --checksum --delete --itemize-changes "$THERE/tree/" "$HERE/copy/")"
 
