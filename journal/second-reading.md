@@ -27,7 +27,9 @@ not have bounded the entry.
 Each change to an existing test or judge was compared with what it replaced. One was weaker than it had to be. On a kernel before 6.6,
 a read through the page cache that overlapped *any* change was not judged at all, so it could have shown stale bytes in cells that nobody was writing.
 Now only the cells of overlapping writes and holes are left out (`a_paged_read_may_be_torn_only_where_a_write_overlaps_it`). A read
-that overlaps an append or a truncation is still passed over.
+that overlaps an append or a truncation is still passed over. One run of `shared-files --count 0` on 6.1 had no wrong answer by the stricter judge, in
+64 such reads and sizes. But it broke `Available`: calls on names stalled for over 60 s. The emulator shared a host with a load of 80, and in
+a second run its own load was 37 on four cores, so we take that for starvation. It wants a run on an idle machine.
 
 - `--slack 4` in two cluster tests replaces forgiving every breach of `Prompt`. The program's own default is no slack.
 - fsx keeps its 45 minutes in all, as 27 ms for each operation, and now also fails after 60 s without one.
