@@ -67,6 +67,7 @@ A review found that the first could hold the line while it waited for a dead sha
 | all link to one file, s | 4.9, 5.7 | 5.3, 4.9 |
 
 Links gained nothing: at 2 ms each they already went as fast as transactions in series can. 9,600 renames took 31 s.
+They were later made to [commute](hot-spots.md).
 
 - Not built: a longer back-off. It would also lengthen the wait behind a silent holder, which must stay under 2 s.
 - Not built: a line at the name's own shard. It would be fair between coordinators, but needs a timeout for a dead one.
