@@ -3,17 +3,22 @@
 One page for each design decision: the problem, what was tried, the figures, and the mistakes. Pages
 tell of the code as it was at the time. [docs/](../docs/design/architecture.md) tells how it is now.
 
+Two designs have since been replaced whole. The rules by which a reader found a live writer, in [locks and leases](locks.md), gave way to
+[write locks](write-locks.md). [Invitations](invitations.md) and [passes](crowds.md) gave way to [credit](credit.md). Older pages also have the
+names of their time: a *deputy* is now a manager proxy, the *pulse* the heartbeat thread, *upkeep* the renewal of leases, and `shoal check` is `shoal-check`.
+
 | about | pages |
 |---|---|
 | Where we began | [what others have built](prior-art.md), [the baseline](baseline.md), [the load generator](load-generator.md) |
 | The checkpoint's creates | [splitting a directory](splitting.md), [hot spots](hot-spots.md), [relays](relays.md), [the store in a burst](bursts.md), [the last hundred](tail.md), [a mount's](serial-creates.md), [four settings](sizing.md) |
 | Its closes | [what one costs](closes.md), [data waits for an invitation](invitations.md), [turns at the object servers](crowds.md), [bytes off the metadata servers](packing.md) |
 | Load | [classes, fair queueing and credit](credit.md) |
-| Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [write locks](write-locks.md), [write locks](write-locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [what an eviction takes](eviction.md), [file locks by the hundred thousand](file-locks.md) |
+| Names and caches | [changes across shards](transactions.md), [locks and leases](locks.md), [write locks](write-locks.md), [the client's cache](client-cache.md), [analysis jobs](analysis.md), [what an eviction takes](eviction.md), [file locks by the hundred thousand](file-locks.md) |
 | Ways in | [the mount](mount.md), [the page cache and old kernels](old-kernels.md), [the preload library, and mdtest](preload.md), [a lone change's latency](latency.md), [local users](local-users.md) |
 | Replicas | [the log and the table](store.md), [coming back on an old disk](rejoin.md), [a damaged table](damage.md), [comparing digests](divergence.md), [a full disk](full-metadata.md) |
 | Failover | [noticing the dead](connections.md), [timeouts](timeouts.md), [what a silent death costs](failover.md), [a storm on one disk](one-disk.md), [elections with no fault](starving.md), [links that half work](partial-faults.md), [slow metadata servers](slow-metadata-servers.md) |
 | Managers | [what they decide](managers.md), [opening a crowd's sessions](deputies.md), [working without them](absence.md) |
 | File data | [writing and reading](data-path.md), [storing extents](extents.md), [slow servers](slow-servers.md), [fragments on a disk](object-store.md), [repair](repair.md), [more losses than the redundancy covers](outages.md), [7,200 disks](petabytes.md), [as fast as the disk](disk-speed.md) |
 | Running it | [installing and watching](operations.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) |
-| Finding bugs | [the simulator](simulator.md), [its main job](main-job.md), [checks that can fail](checks-that-can-fail.md), [shared files against their contract](model-check.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md), [and again](second-reading.md) |
+| Finding bugs | [the simulator](simulator.md), [its main job](main-job.md), [checks that can fail](checks-that-can-fail.md), [shared files against their contract](model-check.md), [faults on real processes](fault-harness.md), [fuzzing](fuzzing.md), [reading the code](review.md), [and again](second-reading.md), [other people's suites](outside-suites.md) |
+| Earlier results | [performance](performance-runs.md), [fault runs](fault-runs.md), [bugs planted and found](bugs-found.md) |

@@ -106,7 +106,7 @@ In the cold first rounds it did not help: p99 178 and 691 ms between, against 24
 16 servers, where packets are cheap, a cold 20 s took 1.24 requests an operation against 1.12, and the p99 was **worse**: 374, 97 and 340 ms
 against 84, 102 and 148. That build also puts off the work of making the tree for longer, which proved the likelier cause (below). Upkeep also means that a change
 to a directory finds more live holders to recall, where a lapsed one cost nothing.
-[docs/results/performance.md](../docs/results/performance.md) has the latencies.
+[performance-runs.md](performance-runs.md) has the latencies.
 
 ## A cold start meets the work that was put off
 

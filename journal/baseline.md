@@ -34,5 +34,5 @@ was, in order:
 ## On one machine
 
 `benchmarks/one-machine.sh` on an idle machine of 32 cores, nine rounds: the slowest of 400,000 creates
-took 0.93 to 2.16 s, at 47 to 91 µs of server CPU each. [docs/results/performance.md](../docs/results/performance.md)
+took 0.93 to 2.16 s, at 47 to 91 µs of server CPU each. [performance-runs.md](performance-runs.md)
 sets these beside the present figures.

@@ -53,7 +53,7 @@ storm, and had to go through one round of chaos. Now 32 sessions making files wi
 
 On one virtual machine of 8 cores with 1,476 clients, and 40 object servers on four others, the old code had
 made 1.1 million connections and not finished after 120 s. The new closed in 28 s.
-[docs/results/performance.md](../docs/results/performance.md) has the full scale.
+[performance-runs.md](performance-runs.md) has the full scale.
 
 **A review found two bugs in the first version.** A read that waited for dead servers kept its pass, and so held up
 all its client's other objects for a minute. And a writer whose data a reader had called for only went to the front

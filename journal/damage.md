@@ -1,7 +1,7 @@
 # A damaged table is not a lost disk
 
 **The problem.** One run of the fault harness lost an acknowledged file
-([the run](../docs/results/reliability.md)). A flipped byte lay in one server's table for a minute. The server
+([the run](fault-runs.md#earlier-failures)). A flipped byte lay in one server's table for a minute. The server
 met it and threw away its whole folder, 0.6 s before a second member was put back on an old disk,
 while the third was cut off. The lost entries had been in the first server's log, which was sound.
 We had turned one bad value into a second bad disk.

@@ -91,7 +91,7 @@ outage of the managers, and no session left behind when the answers are lost and
 
 **On the virtual machines** (3e18e83, one run), with the managers on 2 cores as before, 19,200 clients and 300 object
 servers opened, wrote 68 KiB a rank and left, with no eviction, no election of a manager and no server marked down.
-Two shards did hold one, on machines that ran every role at once ([docs/results/performance.md](../docs/results/performance.md)).
+Two shards did hold one, on machines that ran every role at once ([performance-runs.md](performance-runs.md)).
 
 ## Two faults that a review found
 

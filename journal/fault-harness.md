@@ -3,8 +3,8 @@
 **The problem.** The simulator runs the shipped code, but on a fake network and disk, with no kernel,
 and with checks by people who know how the code works. `shoal check` was written from the promises
 alone, by somebody who wrote none of the file system. That paid: every wrong answer that it found lay
-between the kernel and the client, where the simulator cannot look. The runs and the bugs are in
-[docs/results/reliability.md](../docs/results/reliability.md).
+between the kernel and the client, where the simulator cannot look. [The runs](fault-runs.md) and
+[the bugs](bugs-found.md) have pages of their own.
 
 ## One search for names, plain rules for the rest
 

@@ -80,7 +80,7 @@ replicas together, such as running out of descriptors. Now only a failed checksu
 
 Damage was at first left for a reader to find. The fault harness showed the price: a blob with a
 flipped byte lay for 61 s, was met while a second member was being rolled back and the third was cut
-off, and a file was lost ([the run](../docs/results/reliability.md#earlier-failures)). One shard
+off, and a file was lost ([the run](fault-runs.md#earlier-failures)). One shard
 elected two leaders in term 14, which only two forgetful voters can do. Reading everything before
 serving would make a restart as slow as the table is large, so the tidying thread scrubs in slices.
 `damage_is_found_in_a_value_that_nobody_reads` holds it. The scrub's cost on a large table is not
