@@ -18,10 +18,10 @@ One machine hides a hot shard, since all its cores are busy anyway. So the tests
 
 Claims had two modes. Now two claims agree if they are of the same mode, and it is not the exclusive one.
 
-- **Links** share the inode with all else that leaves it a name. That alone would let a crowd pass the limit of
+- **Links** now claim the inode in the shared mode. That alone would let a crowd pass the limit of
   65,000, each having seen room: the test for it trips the assertion that a prepared step still holds. So a prepare
   *reserves* its link in the inode. We weighed counting in the leader instead, but it would have to count
-  unclaimed records in its log too, and rebuild the count after a failover.
+  unclaimed records in its log too, and rebuild the count after a failover. 500 links took 1,370 ticks, and take under 20.
 - **Unlinks** commute with each other, but not with links or renames: one of them may take the last name, and a
   nameless inode is reaped under no claim. They have a mode of their own. 500 took 1,374 ticks, and take under 20.
 - **Refused `rmdir`s**, as when each rank removes its file and tries whether it was the last. 300 took 935 ticks and 452 messages
@@ -47,7 +47,7 @@ a create with no request at all, and a refused `mkdir` brings that lock.
 | all open one new file with `O_CREAT` | 840 | 80 |
 | `rm -f`, `ln`, `: >log` and `chmod` of the same files | 4,100 | 365 to 371 |
 
-The first column is above one for each rank and call because shards count repeats and redirected requests.
+These include requests that a shard redirected.
 
 **The one refusal of each node is still logged.** We looked for a way round that, on paper:
 
