@@ -116,7 +116,7 @@ impl Door {
     pub async fn perform(&self, op: &Op) -> Seen {
         match self {
             Self::Library(library) => op.perform(library).await,
-            Self::LikeMount(mount) => Box::pin(op.perform(&**mount)).await,
+            Self::LikeMount(mount) => op.perform(&**mount).await,
             Self::Mount(mount) => {
                 let (mount, op) = (mount.clone(), op.clone());
                 let perform = move || Mount::block(op.perform(&*mount));
