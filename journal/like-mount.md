@@ -1,0 +1,74 @@
+# The benchmark that a user gets, and a mount's checkpoint
+
+**The problem.** The headline was met by library clients. With 240 real mounts among them the slowest create took 2.8 to 3.9 s
+(from the customer's measurements of c160246), and nobody knew what 19,200 mounts would do, as no test site can mount that many.
+
+## A model of the kernel, not of the mount
+
+| way | verdict |
+|---|---|
+| A library client that sends a lookup before each create, under a mutex | Ten lines, and wrong the day the daemon changes. It would have missed the checks of permissions, the look-ahead, and the change below. Not built |
+| Replay a trace of a real mount | A mount's requests depend on the answers, on splits and on leases. Not built |
+| **The daemon's own `Volume`, called as the kernel would call it** | Built (143eda9): `fuse/src/model.rs` |
+
+The model knows three things: which requests a system call makes, each directory's lock, and which names the kernel has, as those
+are asked about without that lock. What the daemon reads in `/proc` goes through a trait, `Threads`, which the model answers from its own calls.
+
+A test runs ten short scenes, with all twelve operations of a workload, on a real mount and on the model, and requires equal counts
+for each verb at the servers. Counts depend on leases, so each scene begins with all of them lapsed, and one that took over half a lease is run
+again. Another test holds the model to one create in flight in a directory. **Not held to a real mount:** the counts of calls that overlap, and time.
+
+## What it showed
+
+1,000 clients of 21 ranks, empty files, 8 metadata servers, a debug build on a machine at a load average of 70 to 100. Trust the counts only.
+
+| | lookups | creates | messages a rank | most files open in a server |
+|---|---|---|---|---|
+| library clients | 1,000 | 22,800 to 24,800 | 1.1 to 1.2 | |
+| like mounts, 143eda9 | 31,000 to 43,300 | 21,200 to 21,400 | 2.7 to 3.8 | 792 |
+| without the lookup, abda004 | 1,000 | 21,500 to 21,900 | 1.1 to 1.2 | 1,141 |
+| and without dialling, 5d459ee (2,000 clients) | 2,000 | 42,500 to 43,900 | 1.2 to 1.5 | 395 |
+
+- **A name was looked up one and a half to two times.** Looking ahead asks the directory's home just before it splits, and then again.
+- **Clients dialled every leader in mid-checkpoint.** A server relays for 125 of the 1,000 clients, and had a socket from nearly all. A session
+  earns direct connections by 16 round trips in series, and the comment said that a checkpoint "is only a few". A mount's is 24. At full scale that is a handshake
+  for each of its last creates, and more sockets than a server may have. Only round trips of under 20 ms count now: beside a slower one, the hop is nothing.
+
+## The lookup before a create
+
+| way | verdict |
+|---|---|
+| A lock that says "no other names here", so that a miss is answered from the cache | 19,200 clients add names to that directory, and each would recall it. Not built |
+| Create at the lookup, as Lustre's intent does | The kernel may yet refuse (a read-only bind mount, a security module), and the file would exist. Not built |
+| Answer "absent" unasked before any `O_CREAT` | If the kernel will not let the caller create, it takes that answer as final. An existing file that the caller may open would be refused: a wrong answer. Not built |
+| **Answer "absent" unasked before `O_CREAT \| O_EXCL`** | Built (abda004). NFS does the same |
+
+Such a call can only make the name or fail. The kernel shows the answer to nobody else, and the shard decides the create as it always has. So names stay
+linearizable, and the create is durable when it returns. FUSE does not tell what a lookup is for. The thread's stack does (`fuse_atomic_open`), and its flags are in a
+register. If either cannot be read, the lookup is sent. A name that is cached is answered from the cache, and a caller who may not add names gets a real lookup,
+being owed `EEXIST`. What is left is `EROFS`, or a security module's refusal, where `EEXIST` applies too.
+
+**This helps only exclusive creates,** as those of the benchmark, `fopen("wx")`, `mkstemp` and Fortran's `status='new'`. `fopen("w")` still pays the lookup, made while it queues.
+
+## Times
+
+TIMES
+
+## Not built: creates in parallel on a plain mount
+
+After a create, and after it has let go of the directory, the kernel checks the new file's permissions, and that is a request. One could answer the create at once,
+with a made-up inode number, and hold that check until the shard has answered. A node's 21 creates would then be one round trip. But a kernel that skipped the check would have us acknowledge a
+create that is not durable, where every other guess of ours fails safe. And each new file would be two inodes to the kernel, with two page caches.
+
+## The replay
+
+Its times ran backwards because each operation read the wall clock and the monotonic one anew, with a gap between. A worker now reads them once, as the quickest of 100 tries.
+A history's line was built as a tree of JSON values in the timed phase; its fixed part is now text from before the barrier, and ranks are set up before it too.
+That gained less than we had guessed: 54,600 operations of `search-path` took 1.61 to 2.07 s of CPU before and 1.61 to 1.82 after, loading included (debug build, three runs each).
+About 15 µs an operation are left in the timed phase, and `perf` shows no one place: page faults, copies and the client library itself. So every result now says how long
+the busiest worker was running or waiting for a core.
+
+## A mount elsewhere
+
+A preloaded thread lost its connection at *any* change in its table of mounts, and that call went through the kernel. An automounter, or another job's container, could so
+undo the library in a checkpoint. We met it as a test that hung beside other clusters. The daemon now reads the table again, and ends the connection only if a mount of its own file system has changed.
