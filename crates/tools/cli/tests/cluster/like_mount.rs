@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use rustix::fs::inotify;
 use serde_json::json;
@@ -11,8 +12,9 @@ use shoal_bench::door::{Door, Library, LikeMount, Mount};
 use shoal_bench::op::Op;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster};
+use tokio::task::unconstrained;
 
-use crate::library::{Counts, ROOT, reports, root, write_new};
+use crate::library::{Counts, ROOT, root, write_new};
 
 async fn like_mount(cluster: &TestCluster) -> Door {
     Door::LikeMount(LikeMount::new(Library::connect(&cluster.config()).await.unwrap()).into())
@@ -78,22 +80,29 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// The runtime has one thread, so no answer can come while we poll. What was sent goes on without us.
+#[tokio::test]
 async fn a_client_like_a_mount_has_one_create_in_flight_in_a_directory() {
     let cluster = cluster!();
-    let (observer, door) = (cluster.client().await, like_mount(&cluster).await);
-    let creates = (0..500).map(|rank| Op::Create { path: format!("/{rank}"), size: 0, seed: 0 });
-    let creates = Vec::from_iter(creates);
-    let watch = async {
-        let mut applied = 0;
-        while applied < 500 {
-            // The second is counted later, so the difference is never too large.
-            let received = Counts::take(&observer).await.0.remove("create").unwrap_or(0);
-            applied = reports(&observer).await.iter().map(|it| it.creates).sum();
-            assert!(received <= applied + 1, "{received} received, {applied} applied");
-        }
-    };
-    tokio::join!(join_all(creates.iter().map(|create| door.perform(create))), watch);
+    let (observer, mut names) = (cluster.client().await, 0..);
+    let mut create = || Op::Create { path: names.next().unwrap().to_string(), size: 0, seed: 0 };
+    let library = Door::Library(Library::connect(&cluster.config()).await.unwrap());
+    for (door, expected) in [(library, 20), (like_mount(&cluster).await, 1)] {
+        let in_flight = loop {
+            let (before, began) = (Counts::take(&observer).await, Instant::now());
+            door.perform(&create()).await;
+            let creates = [(); 20].map(|()| create());
+            let mut all = unconstrained(join_all(creates.iter().map(|it| door.perform(it))));
+            assert!((0..10).all(|_| (&mut all).now_or_never().is_none()));
+            let was_in_lease = began.elapsed() < LEASE / 2;
+            drop(all);
+            door.perform(&create()).await;
+            if was_in_lease {
+                break Counts::take(&observer).await.since(&before).0["create"] - 2;
+            }
+        };
+        assert_eq!(in_flight, expected);
+    }
 }
 
 #[test]
