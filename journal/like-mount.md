@@ -16,7 +16,7 @@ are asked about without that lock. What the daemon reads in `/proc` goes through
 
 A test runs ten short scenes, with all twelve operations of a workload, on a real mount and on the model, and requires equal counts
 for each verb at the servers. Counts depend on leases, so each scene begins with all of them lapsed, and one that took over half a lease is run
-again. Another test holds the model to one create in flight in a directory. **Not held to a real mount:** the counts of calls that overlap, and time.
+again. Another test holds the model to one create in flight in a directory. Its first form watched the servers' counters, and passed with the lock taken out; it now polls 20 creates while no answer can come. **Not held to a real mount:** the counts of calls that overlap, and time.
 
 ## What it showed
 
@@ -52,7 +52,26 @@ being owed `EEXIST`. What is left is `EROFS`, or a security module's refusal, wh
 
 ## Times
 
-TIMES
+One machine of 32 cores with nothing else on it, release builds, 8 metadata servers, 19,200 clients and 403,200 ranks. Three clusters of each build, in turn.
+"Before" is eab4a9d. "After" is main soon after 5d459ee, so it also has others' changes to splitting; the counts of lookups show whose gain it is.
+
+| | rounds | slowest create, s | slowest close, s | lookups | messages a rank | generator's CPU, s |
+|---|---|---|---|---|---|---|
+| empty, like mounts, before | 6 | 8.64 to 10.25 | the same | 1.35 to 1.49 million | 5.3 to 5.9 | 59 to 88 |
+| **after** | 6 | **4.17 to 4.53** | the same | 19,200 | 1.8 | 31 to 35 |
+| after, but slow round trips still earn connections | 3 | 4.27 to 4.88 | the same | 19,200 | 1.8 | 31 to 35 |
+| after, 4 KiB | 3 | 4.00 to 4.76 | 6.61 to 8.68 | 19,200 | 3.3 | 45 to 51 |
+| after, empty, library clients | 3 | 1.06 to 1.16 | the same | 19,200 | 1.1 | 9 |
+
+**The target of 4 s is missed, by 4 to 13%. Full scale was not run.**
+
+- At this size looking ahead was worse than useless: three and a half lookups for each name. Presumably the answers' leases lapsed while their threads queued. Creates without `O_EXCL` still
+  go that way, so the first row is the nearest figure that we have for them.
+- Not dialling gained nothing that can be told from noise here, where rounds were mostly too slow to earn connections anyway. It is for the checkpoint that is under 2 s.
+- The busiest of the 12 workers was running or waiting for a core from barrier to end. The clients take about a quarter of this machine, so the figure is not the servers' alone.
+- Two idle real mounts with 128 ranks each took 0.22 to 0.29 s, against 0.24 to 0.30 before. Over loopback a lookup made ahead costs little.
+- **Next:** 0.6 of the 1.8 messages are none of the counted verbs. They show once a checkpoint lasts over two seconds, and we take them for the deregistrations of empty files, sent in the middle of it. A client could
+  hold those while it is still closing files. But each file that it holds costs a `stat` 1.5 s if that client then hangs, so it was not done unmeasured.
 
 ## Not built: creates in parallel on a plain mount
 
