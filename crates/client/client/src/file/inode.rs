@@ -46,8 +46,8 @@ struct Writing {
     written_at: Timestamp,
     /// When the first write since the last commit began.
     dirty_since: Option<Time>,
-    /// How many requests for the write lock are under way.
-    requests: usize,
+    /// From how many requests for the write lock have ended, to how many have begun.
+    requests: Range<u64>,
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
     is_recalled: bool,
@@ -67,7 +67,7 @@ struct Requesting<'a>(&'a OpenInode);
 
 impl Drop for Requesting<'_> {
     fn drop(&mut self) {
-        self.0.writing.lock().requests -= 1;
+        self.0.writing.lock().requests.start += 1;
         self.0.answered.notify_waiters();
     }
 }
@@ -90,7 +90,7 @@ impl OpenInode {
             permit: None,
             written_at: Timestamp::default(),
             dirty_since: None,
-            requests: 0,
+            requests: 0..0,
             commits: 0,
             is_recalled: false,
             has_closed: false,
@@ -161,7 +161,7 @@ impl OpenInode {
     ) -> Result<SemaphorePermit<'_>, Errno> {
         let generation = {
             let mut writing = self.writing.lock();
-            writing.requests += 1;
+            writing.requests.end += 1;
             writing.held.expect_registration();
             writing.held.generation()
         };
@@ -255,8 +255,7 @@ impl OpenInode {
         }
         let tenure = tenure.clone();
         tenure.runtime.clone().spawn(async move {
-            // A grant whose reply was lost does not come, and its request may be waiting for us.
-            let _ = timeout(RESEND_PERIOD, self.await_grant(recall.stamp)).await;
+            self.await_grant(recall.stamp).await;
             let releases = self.give_way(&tenure, recall).await;
             tenure.session.release(shard, releases);
         });
@@ -265,15 +264,33 @@ impl OpenInode {
     /// A recall may overtake the grant that it is to end. Were it answered first, clients that contend
     /// for some bytes could pass the lock round for ever without using it.
     async fn await_grant(&self, stamp: Stamp) {
-        loop {
-            let answered = self.answered.notified();
-            let is_coming = |it: &Writing| it.requests > 0 && !it.held.has_seen(stamp);
-            if stamp.serial == 0 || !is_coming(&self.writing.lock()) {
-                return;
-            }
+        let is_coming = |it: &Writing| !it.requests.is_empty() && !it.held.has_seen(stamp);
+        if stamp.serial > 0 && is_coming(&self.writing.lock()) {
             shoal_proto::mark!("a recall overtook the grant that it was to end");
-            answered.await;
+            self.await_answers(is_coming).await;
         }
+    }
+
+    /// Group commit: lets the writes that are ready, or that only wait for their lock, get into the
+    /// next commit, so that they need no other.
+    pub(super) async fn gather_writes(&self) {
+        tokio::task::yield_now().await;
+        let begun = self.writing.lock().requests.end;
+        self.await_answers(|it| it.requests.start < begun).await;
+    }
+
+    /// Not for long: a reply may have been lost, or its request be waiting for what we do next.
+    async fn await_answers(&self, is_awaited: impl Fn(&Writing) -> bool) {
+        let answers = async {
+            loop {
+                let answered = self.answered.notified();
+                if !is_awaited(&self.writing.lock()) {
+                    return;
+                }
+                answered.await;
+            }
+        };
+        let _ = timeout(RESEND_PERIOD, answers).await;
     }
 
     /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.

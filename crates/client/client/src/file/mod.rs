@@ -195,9 +195,9 @@ impl File {
         if !self.is_writable() {
             return Ok(());
         }
-        // Group commit: the handles that are ready to write get into this commit, and need no other.
-        if self.bound().has_fellow_writers() {
-            tokio::task::yield_now().await;
+        let binding = self.bound();
+        if binding.has_fellow_writers() {
+            Box::pin(binding.inode.gather_writes()).await;
         }
         let binding = self.intact()?;
         binding.inode.commit_last(&binding.permit.tenure).await
