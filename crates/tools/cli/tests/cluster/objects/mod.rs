@@ -125,12 +125,12 @@ fn all_used_bytes(cluster: &TestCluster) -> u64 {
     cluster.names(Role::Object).iter().map(|server| used_bytes(cluster, server)).sum()
 }
 
-/// Flips a byte in every 64 KiB that a server stores, which spares no fragment of these tests.
+/// Flips a byte in every 16 KiB that a server stores, which spares no fragment of these tests.
 fn rot(cluster: &TestCluster, server: &str) -> Vec<Flip> {
     let mut flips = Vec::new();
     for path in segments(cluster, server) {
         let file = fs::File::options().read(true).write(true).open(&path).unwrap();
-        for offset in (2000..file.metadata().unwrap().len()).step_by(64 << 10) {
+        for offset in (2000..file.metadata().unwrap().len()).step_by(16 << 10) {
             let mut byte = [0];
             // The server may be mending, and have deleted the end already.
             if file.read_exact_at(&mut byte, offset).is_ok() {
