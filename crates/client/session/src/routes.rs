@@ -11,20 +11,17 @@ use shoal_proto::{HashMap, NodeId, SessionId, ShardId, Time};
 
 use crate::calls::Call;
 
-/// A session is *steady* once it has made so many quick round trips, one after another, within
-/// [`STEADY_WITHIN`]. A mount's checkpoint is more than that, but slow ones.
+/// A session is *steady* once it has made so many round trips, one after another, within
+/// [`STEADY_WITHIN`]. A library's checkpoint, however many ranks it has, is only a few.
 const STEADY_ROUNDS: u32 = 16;
 const STEADY_WITHIN: Duration = Duration::from_secs(2);
 /// Calls beyond so many, with neither an answer nor this gap between them, are a burst. They share
 /// one packet to the relay, where directly each would have its own.
 const LONE_CALLS: u32 = 4;
 const BURST_GAP: Duration = Duration::from_millis(1);
-/// An answer this slow has queued at a busy server. A hop is nothing beside that, and a new
-/// connection would only add to the queue.
-const SLOW_ANSWER: Duration = Duration::from_millis(20);
-/// With so many calls under way too, the servers are saturated. The relay then gathers the replies,
-/// and so the next calls, into a few packets.
-const BACKLOG: usize = 8;
+/// With so many calls under way, and an answer this slow, the servers are saturated. The relay then
+/// gathers the replies, and so the next calls, into a few packets. A hop is nothing beside that.
+const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
 
 pub struct Routes {
     policy: RoutePolicy,
@@ -73,7 +70,7 @@ impl Routes {
     pub fn answered(&mut self, now: Time, call: &Call, leader: NodeId, open: usize) -> bool {
         let Call { shard, first_sent, .. } = *call;
         self.calls_in_a_row = 0;
-        self.has_backlog = open >= BACKLOG && now - first_sent >= SLOW_ANSWER;
+        self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
         let is_steady = self.streak.extend(now, first_sent) && !self.has_backlog;
         let is_deserved = self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady;
         if is_deserved {
@@ -98,7 +95,7 @@ impl Streak {
             self.was_steady = is_recent && self.rounds >= STEADY_ROUNDS;
             (self.began, self.rounds) = (now, 0);
         }
-        if sent >= self.last_round_ended && now - sent < SLOW_ANSWER {
+        if sent >= self.last_round_ended {
             (self.last_round_ended, self.rounds) = (now, self.rounds + 1);
         }
         self.was_steady || self.rounds >= STEADY_ROUNDS
@@ -125,18 +122,4 @@ pub fn other_relay(map: &ClusterMap, lost: Option<NodeId>, chance: u64) -> Optio
     let candidates = if likely.is_empty() { unlikely } else { likely };
     let turn = chance.checked_rem(candidates.len() as u64);
     turn.map(|turn| *candidates[turn as usize].0).or(lost)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn calls_in_series_earn_connections_only_if_they_are_quick() {
-        for (millis, is_steady) in [(1, true), (40, false)] {
-            let at = |round| Time::default() + Duration::from_millis(millis) * round;
-            let mut streak = Streak::default();
-            assert_eq!((0..128).any(|round| streak.extend(at(round + 1), at(round))), is_steady);
-        }
-    }
 }
