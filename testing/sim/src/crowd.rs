@@ -105,11 +105,11 @@ fn a_session_dials_a_manager_once_in_its_life_though_they_go_away_and_come_back(
 #[test]
 fn openers_who_lose_their_answers_and_then_the_leader_leave_no_session_behind() {
     tell(|cluster, first, operator| {
-        // They leave the deputies connected to the leader.
+        // They leave the proxies connected to the leader.
         first.await_opening(cluster);
         let crowd = Crowd::start(cluster);
-        let (leader, deputies) = (Host(0), cluster.hosts_of(Some(Role::Meta)));
-        deputies.into_iter().for_each(|to| cluster.world.network.set_cut(leader, to, true));
+        let (leader, proxies) = (Host(0), cluster.hosts_of(Some(Role::Meta)));
+        proxies.into_iter().for_each(|to| cluster.world.network.set_cut(leader, to, true));
         cluster.world.run_for(500);
         assert!(crowd.sessions.borrow().is_empty());
         cluster.kill(leader);
@@ -132,17 +132,17 @@ fn the_sessions_of_relays_that_only_clients_can_reach_move_to_others() {
 }
 
 #[test]
-fn deputies_that_are_cut_off_from_the_managers_open_sessions_through_one_that_is_not() {
+fn proxies_that_are_cut_off_from_the_managers_open_sessions_through_one_that_is_not() {
     tell(|cluster, first, _| {
         first.await_opening(cluster);
-        let deputies = cluster.hosts_of(Some(Role::Meta));
-        cluster.part(&deputies[1..], &cluster.hosts_of(Some(Role::Manager)));
+        let proxies = cluster.hosts_of(Some(Role::Meta));
+        cluster.part(&proxies[1..], &cluster.hosts_of(Some(Role::Manager)));
         cluster.world.run_for(10_000);
         let crowd = Crowd::start(cluster);
         crowd.await_opening(cluster);
         let dials =
-            deputies.iter().map(|&deputy| cluster.world.network.connections(crowd.host, deputy));
-        assert_eq!(dials.sum::<usize>(), 2 * SESSIONS, "one deputy and one relay for each");
+            proxies.iter().map(|&proxy| cluster.world.network.connections(crowd.host, proxy));
+        assert_eq!(dials.sum::<usize>(), 2 * SESSIONS, "one proxy and one relay for each");
     });
 }
 

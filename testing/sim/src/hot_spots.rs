@@ -49,8 +49,8 @@ impl Job {
     }
 
     fn prepare(&mut self, program: impl AsyncFnOnce(Paths<'_>) + 'static) {
-        let errand = async |client: &Client| program(client.paths(&Caller::root())).await;
-        self.nodes[0].run(&mut self.cluster, errand);
+        let task = async |client: &Client| program(client.paths(&Caller::root())).await;
+        self.nodes[0].run(&mut self.cluster, task);
     }
 
     /// How many requests with these verbs each shard has had.

@@ -48,10 +48,10 @@ fn tell(story: impl Fn(&mut Cluster, &[Host])) {
 #[track_caller]
 fn as_new_client<T: 'static>(
     cluster: &mut Cluster,
-    errand: impl AsyncFnOnce(&Client) -> T + 'static,
+    task: impl AsyncFnOnce(&Client) -> T + 'static,
 ) -> T {
     let host = cluster.clients[0];
-    let result = User::start(cluster, host).run(cluster, errand);
+    let result = User::start(cluster, host).run(cluster, task);
     cluster.kill(host);
     result
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use shoal_config::{NodeConfig, ServerKeys};
-use shoal_meta::Home;
+use shoal_meta::ServerDisk;
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use shoal_raft::disk::Disk;
@@ -178,22 +178,22 @@ impl Drive {
     }
 
     /// Has followers put off applying for most of the time, now for less than they can and now more.
-    async fn keep_bursting(self, env: Env) {
+    async fn keep_surgeing(self, env: Env) {
         loop {
-            for (is_in_burst, millis) in [(true, 3000), (false, 300)] {
-                self.replicas.set_in_burst(is_in_burst);
+            for (is_in_surge, millis) in [(true, 3000), (false, 300)] {
+                self.replicas.set_in_surge(is_in_surge);
                 sleep(env.jitter(Duration::from_millis(millis))).await;
             }
         }
     }
 }
 
-impl Home for Drive {
+impl ServerDisk for Drive {
     fn thresholds(&self) -> Thresholds {
         self.strain.map_or(Thresholds::SHIPPED, |strain| strain.thresholds)
     }
 
-    fn recall(&self) -> Option<Edition> {
+    fn load(&self) -> Option<Edition> {
         self.map.lock().clone()
     }
 
@@ -214,7 +214,7 @@ impl Home for Drive {
 pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive) {
     tokio::spawn(drive.clone().keep_syncing());
     if drive.strain.is_some() {
-        tokio::spawn(drive.clone().keep_bursting(env.clone()));
+        tokio::spawn(drive.clone().keep_surgeing(env.clone()));
     }
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
     let endpoint = Endpoint::server(env, config.cluster, config.id, keys);

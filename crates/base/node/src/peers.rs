@@ -22,7 +22,7 @@ pub struct Peers {
     peers: RwLock<BTreeMap<NodeId, Peer>>,
 }
 
-/// A link for each [`Class`]. The pulse thread has the prompt one, and so does no more under load.
+/// A link for each [`Class`]. The heartbeat thread has the prompt one, and so does no more under load.
 struct Peer {
     address: String,
     prompt: Link,
@@ -43,8 +43,8 @@ impl Peers {
         if peers.iter().map(|(id, peer)| (*id, peer.address.as_str())).eq(wanted.clone()) {
             return;
         }
-        let (mut peers, pulse) =
-            (RwLockUpgradableReadGuard::upgrade(peers), self.endpoint.env().pulse());
+        let (mut peers, heartbeat_thread) =
+            (RwLockUpgradableReadGuard::upgrade(peers), self.endpoint.env().heartbeat_thread());
         peers.retain(|id, peer| wanted.get(id) == Some(&peer.address.as_str()));
         for (id, address) in wanted {
             let link =
@@ -52,11 +52,11 @@ impl Peers {
             peers.entry(id).or_insert_with(|| Peer {
                 address: address.to_owned(),
                 prompt: {
-                    let _runtime = pulse.enter();
+                    let _runtime = heartbeat_thread.enter();
                     link(Lane::Consensus)
                 },
                 receipts: link(Lane::Receipt),
-                bulk: link(Lane::Snapshot),
+                bulk: link(Lane::RaftEntries),
             });
         }
     }
@@ -82,10 +82,11 @@ impl Peers {
                 sleep(late.stand_in()).await;
             }
         };
-        let pulse = self.endpoint.env().pulse();
-        let _tasks = [pulse.spawn(prompt), pulse.spawn(stand_in)].map(AbortOnDropHandle::new);
+        let heartbeat_thread = self.endpoint.env().heartbeat_thread();
+        let _tasks = [heartbeat_thread.spawn(prompt), heartbeat_thread.spawn(stand_in)]
+            .map(AbortOnDropHandle::new);
         let [receipts, bulk] =
-            [Lane::Receipt, Lane::Snapshot].map(|lane| receive(listener.open(lane), replicas));
+            [Lane::Receipt, Lane::RaftEntries].map(|lane| receive(listener.open(lane), replicas));
         tokio::join!(biased; receipts, bulk);
     }
 }

@@ -55,12 +55,12 @@ pub struct ObjectId {
 
 /// A list of object servers in the cluster map. Repair changes the list, and so no inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u32);
+pub struct PlacementGroupId(pub u32);
 
 /// Where an object's fragments are, and how they make it up. Metadata servers only store this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {
-    pub group: GroupId,
+    pub group: PlacementGroupId,
     /// Which of the group's positions hold a fragment, as a bit mask.
     pub positions: u16,
     /// How many fragments it takes to read the object. With 1, each is a whole copy.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::NodeId;
-use crate::data::GroupId;
+use crate::data::PlacementGroupId;
 use crate::object::Part;
 
 /// The most positions in a group: enough for 8+2 with two servers out.
@@ -27,7 +27,7 @@ pub fn losses_to_survive(servers: usize) -> usize {
 /// fills the disks evenly.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Groups {
-    /// By [`GroupId`].
+    /// By [`PlacementGroupId`].
     pub list: Vec<Group>,
     pub servers: BTreeMap<NodeId, Standing>,
 }
@@ -69,12 +69,12 @@ pub struct Standing {
 pub struct Incarnation(pub u32);
 
 impl Groups {
-    pub fn get(&self, id: GroupId) -> Option<&Group> {
+    pub fn get(&self, id: PlacementGroupId) -> Option<&Group> {
         self.list.get(id.0 as usize)
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (GroupId, &Group)> {
-        self.list.iter().enumerate().map(|(id, group)| (GroupId(id as u32), group))
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (PlacementGroupId, &Group)> {
+        self.list.iter().enumerate().map(|(id, group)| (PlacementGroupId(id as u32), group))
     }
 
     /// Who should have a fragment. Nobody, if this map is older than its object.

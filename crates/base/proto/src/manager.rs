@@ -2,8 +2,8 @@
 //!
 //! Each request has one reply, and may be sent again. An operator is anyone with a server's key.
 //!
-//! What every client needs it asks of a **deputy**: any metadata server, which asks the managers on
-//! behalf of many. Of the managers only the leader answers, except to say who the deputies are.
+//! What every client needs it asks of a **proxy**: any metadata server, which asks the managers on
+//! behalf of many. Of the managers only the leader answers, except to say who the proxies are.
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
@@ -18,15 +18,15 @@ use crate::{Membership, NodeId, SessionId, ShardId, Term};
 /// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answer: `Deputies`, the addresses of those that are up.
-    Deputies,
-    /// To a deputy. Answer: `Session`.
+    /// Answer: `Proxies`, the addresses of those that are up.
+    Proxies,
+    /// To a proxy. Answer: `Session`.
     OpenSession(Application),
-    /// From a deputy. Answer: `Enrolled`, a session for each application.
+    /// From a proxy. Answer: `Enrolled`, a session for each application.
     Enrol { opening: Vec<Application>, closing: Vec<SessionId> },
     /// The asking session's heartbeat, when no relay can pass it on. Answer: `Done`, or `Expiring`.
     KeepAlive,
-    /// From the session itself, also to a deputy, or from an operator to evict it. Answer: `Done`.
+    /// From the session itself, also to a proxy, or from an operator to evict it. Answer: `Done`.
     EndSession(SessionId),
     /// Answer: `Map` for epoch 0, which no map has. Else `Update`, or `Done` if there is none later.
     Map { known: u64 },
@@ -34,7 +34,7 @@ pub enum Request {
     Heartbeat(Box<Heartbeat>),
     /// Held until the servers have reported afresh, for two seconds at most. Answer: `Status`.
     Status,
-    /// Also to a deputy. Answer: `Space`, the sum of what the object servers last reported.
+    /// Also to a proxy. Answer: `Space`, the sum of what the object servers last reported.
     Space,
     /// Answer: `Sessions`, those of these that are open.
     Hosts(Vec<SessionId>),
@@ -78,7 +78,7 @@ pub type Reply = Result<Answer, Refusal>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Deputies(Vec<String>),
+    Proxies(Vec<String>),
     Enrolled(Vec<SessionId>),
     Session {
         id: SessionId,

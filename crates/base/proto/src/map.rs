@@ -49,7 +49,7 @@ impl ClusterMap {
     }
 
     /// The addresses of the metadata servers that are fit or, if none is, of all: some may be back.
-    pub fn deputies(&self) -> Vec<String> {
+    pub fn proxies(&self) -> Vec<String> {
         let metas = self.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         let is_any_fit = metas.clone().any(|(&id, _)| self.is_fit(id));
         let chosen = metas.filter(|&(&id, _)| self.is_fit(id) == is_any_fit);

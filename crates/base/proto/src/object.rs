@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::data::{GroupId, Object, ObjectId};
+use crate::data::{Object, ObjectId, PlacementGroupId};
 use crate::group::{Group, Incarnation};
 use crate::{Capability, FileId, SessionId, ShardId};
 
@@ -25,7 +25,7 @@ impl Part {
         (0..object.placement.fragments()).map(move |index| Self { object, index })
     }
 
-    pub fn group(&self) -> GroupId {
+    pub fn group(&self) -> PlacementGroupId {
         self.object.placement.group
     }
 
@@ -61,7 +61,7 @@ pub enum Request {
     Ping,
     /// From a server that catches up: lists the group. Refused until this one has the map of
     /// `epoch`, and so refuses the group's earlier puts, even those under way. Answer: `Parts`.
-    Survey { group: GroupId, epoch: u64, after: Option<Cursor> },
+    Survey { group: PlacementGroupId, epoch: u64, after: Option<Cursor> },
     /// From a server, on a shard's word. Refused if `epoch` is older than a group's.
     /// Answer: `Done`.
     Delete { epoch: u64, objects: Vec<Object> },
@@ -86,20 +86,20 @@ pub enum Depth {
 /// A place in the order in which a server lists its fragments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cursor {
-    pub group: GroupId,
+    pub group: PlacementGroupId,
     pub object: ObjectId,
     pub index: u8,
 }
 
 impl Cursor {
     /// Orders before every other cursor of the group.
-    pub fn first_of(group: GroupId) -> Self {
+    pub fn first_of(group: PlacementGroupId) -> Self {
         let object = ObjectId { file: FileId(0), session: SessionId(0), serial: 0 };
         Self { group, object, index: 0 }
     }
 
     /// Orders after every other cursor of the group.
-    pub fn last_of(group: GroupId) -> Self {
+    pub fn last_of(group: PlacementGroupId) -> Self {
         let (file, session) = (FileId(u64::MAX), SessionId(u64::MAX));
         Self { group, object: ObjectId { file, session, serial: u64::MAX }, index: u8::MAX }
     }
@@ -162,7 +162,7 @@ pub struct ObjectReport {
     /// The epoch of the map that the rest of this report goes by.
     pub epoch: u64,
     /// The groups in which it has yet to catch up, or to find out who lacks what.
-    pub unsettled: Vec<GroupId>,
+    pub unsettled: Vec<PlacementGroupId>,
     pub fragments: u64,
     pub stored_bytes: u64,
     /// Bytes of fragments taken and given out since the server started.
@@ -186,12 +186,12 @@ pub struct Audit {
     /// It began under the map of this epoch, and covered the groups that awaited an audit there.
     pub epoch: u64,
     /// Those in which an owner lacked a fragment, or did not answer.
-    pub failed: BTreeSet<GroupId>,
+    pub failed: BTreeSet<PlacementGroupId>,
 }
 
 impl Audit {
     /// Whether the group needs no further audit of this shard.
-    pub fn clears(&self, id: GroupId, group: &Group) -> bool {
+    pub fn clears(&self, id: PlacementGroupId, group: &Group) -> bool {
         group.unaudited_since <= Some(self.epoch) && !self.failed.contains(&id)
     }
 }

@@ -37,8 +37,8 @@ pub trait Disk: Send + Sync {
 
     fn is_short_of_space(&self) -> bool;
 
-    /// The log is taking a burst, with room to spare, so work that nobody waits for should follow later.
-    fn is_in_burst(&self) -> bool;
+    /// The log is taking a surge, with room to spare, so work that nobody waits for should follow later.
+    fn is_in_surge(&self) -> bool;
 
     /// Runs work that may wait for the disk, and so must not be on a group's thread.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);

@@ -14,8 +14,8 @@ use shoal_rpc::Env;
 use shoal_state_machine::Machine;
 
 use crate::disk::Disk;
+use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::understudy::Understudy;
 use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
@@ -57,8 +57,8 @@ pub trait Platform: Send + Sync {
         Limits::default()
     }
 
-    /// A hint, to be repeated, of how much memory a burst might take.
-    fn expect_burst(&self, _bytes: usize) {}
+    /// A hint, to be repeated, of how much memory a surge might take.
+    fn expect_surge(&self, _bytes: usize) {}
 
     /// Calls `work` soon, then whenever it is due or the returned waker, which it is passed, wakes.
     fn spawn(&self, group: GroupId, work: Work) -> Waker;
@@ -110,7 +110,7 @@ struct Mailbox {
     is_vouched: bool,
     is_stopped: bool,
     status: Option<Status>,
-    understudy: Understudy,
+    heartbeat_repeater: HeartbeatRepeater,
 }
 
 impl<M: Machine> Replicas<M> {
@@ -192,10 +192,10 @@ impl<M: Machine> Replicas<M> {
         let (now, mut lines) = (self.platform.env().now(), Vec::new());
         for handle in self.running.read().values() {
             let mailbox = handle.mailbox.lock();
-            lines.extend(mailbox.understudy.repeat(now, !mailbox.messages.is_empty()));
+            lines.extend(mailbox.heartbeat_repeater.repeat(now, !mailbox.messages.is_empty()));
         }
         lines.into_iter().for_each(|(to, line)| self.owner.send(to, line));
-        Understudy::PERIOD
+        HeartbeatRepeater::PERIOD
     }
 
     pub fn platform(&self) -> &dyn Platform {
@@ -229,7 +229,7 @@ impl<M: Machine> Replicas<M> {
             is_vouched: false,
             is_stopped: false,
             status: None,
-            understudy: Understudy::default(),
+            heartbeat_repeater: HeartbeatRepeater::default(),
         }));
         let waiting = Arc::new(Mutex::new(Inputs::new()));
         let mut worker = Worker {
@@ -330,10 +330,10 @@ impl<M: Machine> Worker<M> {
 
         let mut lines = Vec::new();
         for (to, message) in replica.drain_messages() {
-            lines.extend(Understudy::is_line(&message).then(|| (to, message.clone())));
+            lines.extend(HeartbeatRepeater::is_line(&message).then(|| (to, message.clone())));
             self.owner.send(to, message);
         }
-        self.mailbox.lock().understudy.listen(platform.env().now(), deadline, lines);
+        self.mailbox.lock().heartbeat_repeater.listen(platform.env().now(), deadline, lines);
         let has_leader_changed =
             std::mem::replace(&mut self.leader, replica.leader()) != self.leader;
         if has_leader_changed {

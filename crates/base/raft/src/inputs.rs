@@ -2,7 +2,7 @@
 //!
 //! It is that of the job which has lately had least of the group's thread: *least attained service*.
 //! Jobs that keep it busy so get equal shares of its time, however much their inputs differ in cost,
-//! and a burst or a lone request goes ahead of them all.
+//! and a surge or a lone request goes ahead of them all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_goes_ahead_of_a_busy_job_until_it_has_had_as_much_as_that_has_lately() {
+    fn a_surge_goes_ahead_of_a_busy_job_until_it_has_had_as_much_as_that_has_lately() {
         for (half_lives, ahead) in [(0, 100), (2, 25), (64, 0)] {
             let mut inputs = queued(&[FLOOD; 300]);
             (0..100).for_each(|_| _ = inputs.pop(true));

@@ -14,6 +14,7 @@ mod consensus;
 mod digest;
 pub mod disk;
 mod group;
+mod heartbeat_repeater;
 mod host;
 mod inputs;
 #[cfg(feature = "fakes")]
@@ -22,7 +23,6 @@ mod message;
 mod native;
 mod replica;
 mod status;
-mod understudy;
 
 pub use consensus::Limits;
 pub use group::{GroupId, Placement};

@@ -21,7 +21,7 @@ pub struct MemoryDisk(Arc<Mutex<Contents>>);
 struct Contents {
     groups: BTreeMap<GroupId, Group>,
     is_short_of_space: bool,
-    is_in_burst: bool,
+    is_in_surge: bool,
     syncer: Option<Waker>,
 }
 
@@ -115,8 +115,8 @@ impl MemoryDisk {
         self.0.lock().is_short_of_space = is_short;
     }
 
-    pub fn set_in_burst(&self, is_in_burst: bool) {
-        self.0.lock().is_in_burst = is_in_burst;
+    pub fn set_in_surge(&self, is_in_surge: bool) {
+        self.0.lock().is_in_surge = is_in_surge;
     }
 
     /// A group's table as of its last checkpoint.
@@ -156,8 +156,8 @@ impl Disk for MemoryDisk {
         work();
     }
 
-    fn is_in_burst(&self) -> bool {
-        self.0.lock().is_in_burst
+    fn is_in_surge(&self) -> bool {
+        self.0.lock().is_in_surge
     }
 
     fn is_short_of_space(&self) -> bool {

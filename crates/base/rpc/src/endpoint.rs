@@ -26,7 +26,7 @@ pub enum Lane {
     /// Raft's votes and heartbeats, and whatever else must be prompt.
     Consensus,
     /// Raft's entries and snapshots.
-    Snapshot,
+    RaftEntries,
     /// Between relays: recalls, releases, transactions, and who leads.
     Control,
     /// Between relays: small requests, and their replies.
@@ -39,7 +39,7 @@ pub enum Lane {
     Object,
     /// To a metadata server, for it to ask the managers: from clients, and from other
     /// servers that cannot reach them.
-    Deputy,
+    ManagerProxy,
     /// From a server that cannot reach the managers to one that may have a later map.
     Gossip,
     /// Raft's answers to entries.
@@ -51,7 +51,7 @@ pub enum Lane {
 impl Lane {
     /// Whether no file operation, and no server, waits for such a connection.
     pub(crate) fn can_wait(self, peer: Identity) -> bool {
-        matches!(self, Self::Manager | Self::Deputy) && !matches!(peer, Identity::Server(_))
+        matches!(self, Self::Manager | Self::ManagerProxy) && !matches!(peer, Identity::Server(_))
     }
 
     /// Whether a dialer's other threads may write to its socket, and spare its task a wake-up. Not if
@@ -63,7 +63,7 @@ impl Lane {
     pub(crate) fn admits(self, peer: Identity) -> bool {
         match self {
             Self::Consensus
-            | Self::Snapshot
+            | Self::RaftEntries
             | Self::Receipt
             | Self::Control
             | Self::Forward
@@ -73,7 +73,7 @@ impl Lane {
                 matches!(peer, Identity::Server(_))
             }
             Self::Session => matches!(peer, Identity::Session(_)),
-            Self::Manager | Self::Object | Self::Deputy => true,
+            Self::Manager | Self::Object | Self::ManagerProxy => true,
         }
     }
 }

@@ -57,7 +57,7 @@ pub struct Env(Arc<World>);
 struct World {
     clock: Arc<dyn Clock>,
     net: Arc<dyn Net>,
-    pulse: fn() -> Handle,
+    heartbeat_thread: fn() -> Handle,
     seed: [u8; 32],
     draws: AtomicU64,
     connections: AtomicUsize,
@@ -77,10 +77,17 @@ impl Env {
     pub(crate) fn with_secret_seed(
         clock: Arc<dyn Clock>,
         net: Arc<dyn Net>,
-        pulse: fn() -> Handle,
+        heartbeat_thread: fn() -> Handle,
         seed: [u8; 32],
     ) -> Self {
-        Self(Arc::new(World { clock, net, pulse, seed, draws: 0.into(), connections: 0.into() }))
+        Self(Arc::new(World {
+            clock,
+            net,
+            heartbeat_thread,
+            seed,
+            draws: 0.into(),
+            connections: 0.into(),
+        }))
     }
 
     pub fn now(&self) -> Time {
@@ -114,8 +121,8 @@ impl Env {
     }
 
     /// Runs heartbeats and nothing else, so that a busy process is not taken for a dead one.
-    pub fn pulse(&self) -> Handle {
-        (self.0.pulse)()
+    pub fn heartbeat_thread(&self) -> Handle {
+        (self.0.heartbeat_thread)()
     }
 
     /// Bytes that nobody without the seed can foresee.

@@ -13,6 +13,7 @@ mod endpoint;
 mod env;
 mod frame;
 mod handshake;
+mod heartbeat_thread;
 mod keyring;
 mod link;
 mod listener;
@@ -20,7 +21,6 @@ mod liveness;
 #[cfg(feature = "fakes")]
 mod memory;
 mod outbox;
-mod pulse;
 mod seats;
 mod system;
 #[cfg(test)]

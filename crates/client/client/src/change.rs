@@ -101,9 +101,9 @@ impl Client {
         capability: Option<Capability>,
     ) -> Result<Attr, Errno> {
         // The shard would recall our write lock. A commit that ends it saves that round trip.
-        let tenure = self.current();
-        if let Some(open) = tenure.files.get(file) {
-            open.commit_last(&tenure).await?;
+        let session_state = self.current();
+        if let Some(open) = session_state.files.get(file) {
+            open.commit_last(&session_state).await?;
         }
         let change = Change::SetAttr { file, set, capability };
         let send = || self.change(file.shard(), caller, change.clone());
@@ -114,13 +114,13 @@ impl Client {
             answer => (unpack!(answer, Node(node) => node.attr)?, None),
         };
         if attr.kind == Kind::File {
-            self.current().files.note(tenure.now(), &attr);
+            self.current().files.note(session_state.now(), &attr);
         }
         if let Some((scattered, capability)) = compaction {
-            let permit = Permit::new(tenure, caller.clone(), capability);
+            let permit = Permit::new(session_state, caller.clone(), capability);
             for due in &scattered {
                 // The truncation stands, whether or not its space comes back.
-                let _ = Box::pin(permit.tenure.data.compact(&permit, due)).await;
+                let _ = Box::pin(permit.session_state.data.compact(&permit, due)).await;
             }
         }
         // The change is made, even if the directory is gone before its stripes can be asked.

@@ -7,7 +7,7 @@ use shoal_proto::HashMap;
 use tokio::sync::oneshot;
 
 /// The requests that are under way, by what they ask.
-pub struct Flights<K, V>(Mutex<HashMap<K, Flight<V>>>);
+pub struct SingleFlight<K, V>(Mutex<HashMap<K, Flight<V>>>);
 
 struct Flight<V> {
     has_departed: bool,
@@ -23,17 +23,17 @@ pub enum Seat<'a, K: Hash + Eq, V> {
 
 /// Ends the flight when dropped.
 pub struct Pilot<'a, K: Hash + Eq, V> {
-    flights: &'a Flights<K, V>,
+    flights: &'a SingleFlight<K, V>,
     key: Option<K>,
 }
 
-impl<K, V> Default for Flights<K, V> {
+impl<K, V> Default for SingleFlight<K, V> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<K: Hash + Eq + Clone, V: Clone> Flights<K, V> {
+impl<K: Hash + Eq + Clone, V: Clone> SingleFlight<K, V> {
     pub fn board(&self, key: &K) -> Seat<'_, K, V> {
         let mut flights = self.0.lock();
         if let Some(flight) = flights.get_mut(key) {
@@ -118,7 +118,7 @@ mod tests {
 
     /// Starts after `delay_ms`, and returns the number of the request that answered it. Each
     /// takes 100 ms and brings no lock.
-    async fn ask_after(flights: &Flights<(), u32>, sent: &Cell<u32>, delay_ms: u64) -> u32 {
+    async fn ask_after(flights: &SingleFlight<(), u32>, sent: &Cell<u32>, delay_ms: u64) -> u32 {
         sleep(Duration::from_millis(delay_ms)).await;
         let request = async {
             sent.set(sent.get() + 1);
@@ -131,14 +131,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn those_who_come_after_the_request_has_left_share_the_next() {
-        let (flights, sent) = (Flights::default(), Cell::new(0));
+        let (flights, sent) = (SingleFlight::default(), Cell::new(0));
         let callers = [5, 5, 5, 10, 50, 90].map(|delay| ask_after(&flights, &sent, delay));
         assert_eq!(join_all(callers).await, [1, 1, 1, 2, 2, 2]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_cancelled_pilot_strands_nobody() {
-        let (flights, sent) = (Flights::default(), Cell::new(0));
+        let (flights, sent) = (SingleFlight::default(), Cell::new(0));
         let pilot = timeout(Duration::from_millis(50), ask_after(&flights, &sent, 5));
         let (pilot, passenger) = tokio::join!(pilot, ask_after(&flights, &sent, 10));
         assert!(pilot.is_err());

@@ -18,8 +18,8 @@ mod lookup;
 mod path;
 mod repeats;
 mod request;
+mod session_state;
 mod silent;
-mod tenure;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -39,13 +39,13 @@ pub use budget::{Budget, Charge};
 use cache::Cache;
 use file::Reports;
 pub use file::{Create, File, OpenFlags};
-use flight::Flights;
+use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
 use lookup::Question;
 pub use path::Paths;
+use session_state::SessionState;
 use silent::SilentWriters;
-use tenure::Tenure;
 
 /// How long `statfs` waits for the managers.
 const SPACE_LIMIT: Duration = Duration::from_secs(2);
@@ -74,19 +74,19 @@ struct Shared {
     endpoint: Endpoint,
     options: Options,
     runtime: Handle,
-    tenure: RwLock<Arc<Tenure>>,
-    /// The tenures that have ended. Each lives on while a handle lies idle in it.
-    former: Mutex<Vec<Weak<Tenure>>>,
+    session_state: RwLock<Arc<SessionState>>,
+    /// The session states that have ended. Each lives on while a handle lies idle in it.
+    former: Mutex<Vec<Weak<SessionState>>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
     reports: Reports,
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
-    questions: Flights<(Caller, Question), Result<Answer, Errno>>,
+    questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
     /// By their encoding, with what a repeat of each would come to.
-    changes: Flights<(Caller, Vec<u8>), Result<Answer, Errno>>,
+    changes: SingleFlight<(Caller, Vec<u8>), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
-    probes: Flights<FileId, ()>,
+    probes: SingleFlight<FileId, ()>,
     silent: SilentWriters,
 }
 
@@ -104,19 +104,19 @@ impl Client {
     /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.
     pub async fn start(endpoint: Endpoint, options: Options) -> Result<Self, OpenError> {
         let runtime = Handle::current();
-        let tenure = Tenure::begin(&runtime, &endpoint, options.clone()).await?;
+        let session_state = SessionState::begin(&runtime, &endpoint, options.clone()).await?;
         Ok(Self(Arc::new(Shared {
             endpoint,
             options,
             runtime,
-            tenure: RwLock::new(tenure),
+            session_state: RwLock::new(session_state),
             former: Mutex::default(),
             is_closed: tokio::sync::Mutex::new(false),
             reports: Reports::default(),
             space: Mutex::default(),
-            questions: Flights::default(),
-            changes: Flights::default(),
-            probes: Flights::default(),
+            questions: SingleFlight::default(),
+            changes: SingleFlight::default(),
+            probes: SingleFlight::default(),
             silent: SilentWriters::default(),
         })))
     }
@@ -138,8 +138,8 @@ impl Client {
 
     /// As last known, if the managers do not answer.
     pub async fn space(&self) -> Result<Capacity, Errno> {
-        let session = self.tenure().await?.session.clone();
-        let answer = session.ask_deputy(SPACE_LIMIT, &manager::Request::Space).await;
+        let session = self.session_state().await?.session.clone();
+        let answer = session.ask_proxy(SPACE_LIMIT, &manager::Request::Space).await;
         let mut known = self.0.space.lock();
         if let Ok(manager::Answer::Space(space)) = answer {
             *known = Some(space);
@@ -147,19 +147,23 @@ impl Client {
         known.ok_or(Errno::TimedOut)
     }
 
-    /// The latest tenure, which may have ended.
-    fn current(&self) -> Arc<Tenure> {
-        self.0.tenure.read().clone()
+    /// The latest session state, which may have ended.
+    fn current(&self) -> Arc<SessionState> {
+        self.0.session_state.read().clone()
     }
 
-    /// A tenure that is not known to have ended.
-    async fn tenure(&self) -> Result<Arc<Tenure>, Errno> {
-        let tenure = self.current();
-        if tenure.session.is_ended() { Box::pin(self.begin_anew()).await } else { Ok(tenure) }
+    /// A session state that is not known to have ended.
+    async fn session_state(&self) -> Result<Arc<SessionState>, Errno> {
+        let session_state = self.current();
+        if session_state.session.is_ended() {
+            Box::pin(self.begin_anew()).await
+        } else {
+            Ok(session_state)
+        }
     }
 
-    async fn begin_anew(&self) -> Result<Arc<Tenure>, Errno> {
-        let Shared { runtime, endpoint, options, tenure, is_closed, .. } = &*self.0;
+    async fn begin_anew(&self) -> Result<Arc<SessionState>, Errno> {
+        let Shared { runtime, endpoint, options, session_state, is_closed, .. } = &*self.0;
         let is_closed = is_closed.lock().await;
         if *is_closed {
             return Err(Errno::Io);
@@ -167,19 +171,19 @@ impl Client {
         let old = self.session();
         if old.is_ended() {
             tracing::warn!(session = %old.id(), "evicted: unflushed writes and file locks are gone");
-            let new = Tenure::begin(runtime, endpoint, options.clone()).await;
+            let new = SessionState::begin(runtime, endpoint, options.clone()).await;
             let new = new.map_err(|error| {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io
             })?;
             let mut former = self.0.former.lock();
-            former.retain(|tenure| tenure.strong_count() > 0);
-            former.push(Arc::downgrade(&std::mem::replace(&mut tenure.write(), new)));
+            former.retain(|session_state| session_state.strong_count() > 0);
+            former.push(Arc::downgrade(&std::mem::replace(&mut session_state.write(), new)));
         }
         Ok(self.current())
     }
 
     fn peek<T>(&self, look: impl FnOnce(&mut Cache, Time) -> T) -> T {
-        self.0.tenure.read().with_cache(look)
+        self.0.session_state.read().with_cache(look)
     }
 }

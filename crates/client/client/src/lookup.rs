@@ -193,7 +193,7 @@ impl Client {
         intent: Intent,
     ) -> Result<(Entry, Option<Node>), Errno> {
         let cached = || {
-            let found = self.0.tenure.read().look_up(dir, name)?;
+            let found = self.0.session_state.read().look_up(dir, name)?;
             let may_search = found.dir.access.check(Kind::Directory, caller, Rights::EXECUTE);
             Some(may_search.map(|()| Answer::Found(found)))
         };

@@ -11,7 +11,7 @@ use crate::Client;
 use crate::flight::{Pilot, Seat};
 
 /// How long requests wait for a directory's home to say whether it has split.
-const HOME_PATIENCE: Duration = Duration::from_millis(500);
+const HOME_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Takes an [`Answer`] apart. One of the wrong kind is an I/O error, not a reason to panic.
 macro_rules! unpack {
@@ -61,7 +61,7 @@ impl Client {
         query: Query,
     ) -> Result<Answer, Refusal> {
         loop {
-            match self.tenure().await?.query(shard, caller, query.clone()).await {
+            match self.session_state().await?.query(shard, caller, query.clone()).await {
                 Err(Refusal::Evicted) => {}
                 result => return result,
             }
@@ -74,7 +74,7 @@ impl Client {
         caller: &Caller,
         change: Change,
     ) -> Result<Answer, Refusal> {
-        self.tenure().await?.change(shard, caller, change).await
+        self.session_state().await?.change(shard, caller, change).await
     }
 
     /// Runs `send` on the shard that holds `name`.
@@ -122,7 +122,7 @@ impl Client {
     ) -> T {
         let mut request = pin!(request);
         let second_opinion = async {
-            sleep(HOME_PATIENCE).await;
+            sleep(HOME_TIMEOUT).await;
             probe.has_passengers() && Box::pin(self.ask_another_stripe(dir)).await
         };
         let result = tokio::select! {

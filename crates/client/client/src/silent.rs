@@ -16,7 +16,7 @@ use shoal_proto::{Caller, Errno, FileId, Rights, SessionId, ShardId, Time};
 use crate::Client;
 use crate::file::Permit;
 use crate::request::errno;
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 /// The most writers that a request names.
 const MOST_SILENT: usize = 64;
@@ -69,10 +69,10 @@ impl Client {
         intent: Intent,
         presumed: BTreeMap<SessionId, (ShardId, Time)>,
     ) -> Result<bool, Errno> {
-        let (tenure, file) = (self.current(), node.attr.file);
+        let (session_state, file) = (self.current(), node.attr.file);
         if intent == Intent::Stat {
-            match self.flushed_if_written(&tenure, file).await {
-                Err(_) if tenure.session.is_ended() => return Ok(false),
+            match self.flushed_if_written(&session_state, file).await {
+                Err(_) if session_state.session.is_ended() => return Ok(false),
                 Err(errno) => return Err(errno),
                 Ok(Some(flushed)) => {
                     shoal_proto::mark!("a stat on a writer's client waited for a silent writer");
@@ -85,7 +85,7 @@ impl Client {
         for &writer in &node.passed_over {
             let Some(&(shard, _)) = presumed.get(&writer) else {
                 shoal_proto::mark!("a reader passed over a silent writer");
-                self.0.silent.note(tenure.now(), writer, file.shard());
+                self.0.silent.note(session_state.now(), writer, file.shard());
                 continue;
             };
             let answer = self.query(shard, &Caller::root(), Query::IsSilent(writer)).await?;
@@ -101,24 +101,24 @@ impl Client {
     /// The file with all of every writer's bytes, if a handle of ours has it open for writing.
     async fn flushed_if_written(
         &self,
-        tenure: &Arc<Tenure>,
+        session_state: &Arc<SessionState>,
         file: FileId,
     ) -> Result<Option<Node>, Errno> {
         let former = Vec::from_iter(self.0.former.lock().iter().filter_map(Weak::upgrade));
         let writer =
-            [tenure].into_iter().chain(&former).find_map(|it| it.files.get(file)?.writer());
+            [session_state].into_iter().chain(&former).find_map(|it| it.files.get(file)?.writer());
         let Some(mut writer) = writer else { return Ok(None) };
         // The handle has not been used since an eviction, which ended its capability.
-        if !Arc::ptr_eq(&writer.tenure, tenure) {
+        if !Arc::ptr_eq(&writer.session_state, session_state) {
             let open =
                 Query::Inode { file, intent: Intent::Open(Rights::WRITE), silent: Vec::new() };
-            let opened = match tenure.query(file.shard(), &writer.caller, open).await {
+            let opened = match session_state.query(file.shard(), &writer.caller, open).await {
                 Ok(Answer::Node(Node { opened: Some(opened), .. })) => opened,
                 // It may write no more.
                 Err(Refusal::Errno(Errno::Denied)) => return Ok(None),
                 other => return Err(other.map_or_else(errno, |_| Errno::Io)),
             };
-            writer = Permit::new(tenure.clone(), writer.caller, opened.capability);
+            writer = Permit::new(session_state.clone(), writer.caller, opened.capability);
         }
         writer.flushed(WHOLE_FILE).await.map(Some)
     }

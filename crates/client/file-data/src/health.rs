@@ -14,7 +14,7 @@ use shoal_proto::{HashMap, NodeId};
 use tokio::time::Instant;
 
 /// No server is slow for taking less than this. It leaves time to go around it within a second.
-pub const LEAST_PATIENCE: Duration = Duration::from_millis(600);
+pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(600);
 /// A server is slow if it takes this many times the median of recent answers.
 const SLOW_FACTOR: u32 = 3;
 const RECENT_ANSWERS: usize = 32;
@@ -140,7 +140,7 @@ impl Health {
         let mut recent = Vec::from(self.recent.clone());
         recent.sort_unstable();
         let usual = recent.get(recent.len() / 2).copied().unwrap_or_default();
-        if now - asked < LEAST_PATIENCE.max(SLOW_FACTOR * usual) {
+        if now - asked < SHORTEST_TIMEOUT.max(SLOW_FACTOR * usual) {
             return false;
         }
         let is_slow = |record: &&Record| {

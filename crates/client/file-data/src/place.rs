@@ -9,7 +9,8 @@
 //! repaired and deleted by itself.
 
 use shoal_proto::data::{
-    BLOCK_BYTES, GroupId, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, SMALL_COMMIT_BYTES,
+    BLOCK_BYTES, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, PlacementGroupId,
+    SMALL_COMMIT_BYTES,
 };
 use shoal_proto::group::{Group, losses_to_survive};
 use shoal_proto::map::ClusterMap;
@@ -126,7 +127,7 @@ pub fn choose(
         // Every server owns each position equally often. So ties go to the same positions for a
         // whole round of the groups: a different choice in each would only add noise.
         let start = if is_pinned { id } else { first / groups.len() };
-        let seating = Seating::new(GroupId(id as u32), &groups[id], start, condition);
+        let seating = Seating::new(PlacementGroupId(id as u32), &groups[id], start, condition);
         if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
             best = Some(seating);
         }
@@ -158,13 +159,13 @@ pub fn choose(
 
 /// A group's positions, those with the best owners first.
 struct Seating {
-    group: GroupId,
+    group: PlacementGroupId,
     owners: Vec<(Condition, u8)>,
 }
 
 impl Seating {
     fn new(
-        id: GroupId,
+        id: PlacementGroupId,
         group: &Group,
         start: usize,
         condition: impl Fn(NodeId) -> Condition,

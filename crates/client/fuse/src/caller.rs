@@ -16,7 +16,7 @@ use crate::users::Users;
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// How long a request waits to learn its job. A process's environment cannot be read while it is
 /// in `execve` or a page fault, either of which may be waiting for this very request.
-const JOB_PATIENCE: Duration = Duration::from_millis(5);
+const JOB_TIMEOUT: Duration = Duration::from_millis(5);
 const MOST_REMEMBERED: usize = 4096;
 const MOST_JOB_BYTES: usize = 32;
 const MOST_ENVIRONMENT_BYTES: u64 = 2 << 20;
@@ -67,7 +67,7 @@ impl Callers {
         };
         let job =
             tokio::spawn(timeout(TRUSTED_FOR, async move { user.run_blocking(note_job).await }));
-        Ok(match timeout(JOB_PATIENCE, job).await {
+        Ok(match timeout(JOB_TIMEOUT, job).await {
             Ok(Ok(Ok(Some(job)))) => Caller { job, ..known.caller },
             _ => known.caller,
         })

@@ -21,7 +21,7 @@ const BATCH: usize = 7;
 pub type Waiter = oneshot::Sender<Outcome>;
 
 /// What a caller wants of a shard.
-pub struct Errand {
+pub struct NewCall {
     pub shard: ShardId,
     pub caller: Caller,
     pub released: Vec<Release>,
@@ -31,7 +31,7 @@ pub struct Errand {
 pub enum Ask {
     Query(Query),
     Change(Change),
-    Upkeep,
+    Renewal,
 }
 
 pub struct Call {
@@ -78,8 +78,8 @@ struct Slots {
     /// A bit for each.
     taken: [u64; Slot::COUNT as usize / 64],
     /// Changes that found none free, and have not been sent.
-    parked: VecDeque<(Errand, Waiter)>,
-    parked_commits: VecDeque<(Errand, Waiter)>,
+    parked: VecDeque<(NewCall, Waiter)>,
+    parked_commits: VecDeque<(NewCall, Waiter)>,
 }
 
 impl Slots {
@@ -95,7 +95,7 @@ impl Slots {
     }
 
     /// Returns the change that is to have it next.
-    fn free(&mut self, slot: Slot) -> Option<(Errand, Waiter)> {
+    fn free(&mut self, slot: Slot) -> Option<(NewCall, Waiter)> {
         let (word, bit) = (&mut self.taken[usize::from(slot.0 / 64)], 1 << (slot.0 % 64));
         assert_ne!(*word & bit, 0, "{slot:?} is freed twice");
         *word &= !bit;
@@ -106,28 +106,28 @@ impl Slots {
 
 impl Calls {
     /// Returns the call to send now, unless it must wait for a slot.
-    pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) -> Option<RequestSeq> {
-        let class = self.class_of(&errand.ask);
-        let is_create = matches!(&errand.ask,
+    pub fn begin(&mut self, now: Time, new_call: NewCall, waiter: Waiter) -> Option<RequestSeq> {
+        let class = self.class_of(&new_call.ask);
+        let is_create = matches!(&new_call.ask,
             Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
-        let may_give_up = !matches!(errand.ask, Ask::Change(Change::Lock { .. }));
-        let (slot, body) = match errand.ask {
+        let may_give_up = !matches!(new_call.ask, Ask::Change(Change::Lock { .. }));
+        let (slot, body) = match new_call.ask {
             Ask::Query(query) => (None, Body::Query(query)),
-            Ask::Upkeep => (None, Body::Query(Query::Renew { open: Vec::new() })),
+            Ask::Renewal => (None, Body::Query(Query::Renew { open: Vec::new() })),
             Ask::Change(change) => {
-                let slots = self.slots.entry(errand.shard).or_default();
+                let slots = self.slots.entry(new_call.shard).or_default();
                 let Some(slot) = slots.take(class) else {
                     let is_commit = class == Class::Bulk;
                     let line =
                         if is_commit { &mut slots.parked_commits } else { &mut slots.parked };
-                    line.push_back((Errand { ask: Ask::Change(change), ..errand }, waiter));
+                    line.push_back((NewCall { ask: Ask::Change(change), ..new_call }, waiter));
                     return None;
                 };
                 (Some(slot), Body::Change(slot, change))
             }
         };
         self.last_seq.0 += 1;
-        let Errand { shard, caller, released, .. } = errand;
+        let NewCall { shard, caller, released, .. } = new_call;
         let seq = self.last_seq;
         let flow = Flow { class, job: JobId::of(&caller) };
         let call = Call {
@@ -158,7 +158,7 @@ impl Calls {
         if parked.is_none() && slots.taken.iter().all(|word| *word == 0) {
             self.slots.remove(&call.shard);
         }
-        let next = parked.and_then(|(errand, waiter)| self.begin(now, errand, waiter));
+        let next = parked.and_then(|(new_call, waiter)| self.begin(now, new_call, waiter));
         Some((call, next))
     }
 
@@ -170,7 +170,7 @@ impl Calls {
     fn class_of(&self, ask: &Ask) -> Class {
         match ask {
             Ask::Change(Change::Commit { .. }) => Class::Bulk,
-            Ask::Upkeep => Class::Background,
+            Ask::Renewal => Class::Background,
             _ if self.awaited() - self.classes[Class::Bulk as usize] >= BATCH => Class::Batch,
             _ => Class::Interactive,
         }

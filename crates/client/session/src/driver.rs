@@ -1,4 +1,4 @@
-//! Gives a [`Courier`] real connections, and tells it what they bring.
+//! Gives a [`Retrier`] real connections, and tells it what they bring.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,10 +22,10 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::courier::{Courier, Wires};
 use crate::credit::Account;
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
+use crate::retrier::{Retrier, Wires};
 use crate::{Managers, Recalls};
 
 /// Recalls beyond this are dropped. Shards repeat them.
@@ -48,7 +48,7 @@ pub struct Shared {
     pub sent: AtomicU64,
     relinked: Notify,
     /// Dropped when the session ends, and with it every connection, waiter and recall to come.
-    courier: Mutex<Option<Courier<Connections>>>,
+    retrier: Mutex<Option<Retrier<Connections>>>,
 }
 
 pub struct Connections {
@@ -85,7 +85,7 @@ impl Shared {
             lease: watch::Sender::new(SessionLease::new(now)),
             sent: 0.into(),
             relinked: Notify::new(),
-            courier: Mutex::new(None),
+            retrier: Mutex::new(None),
         });
         let (recalls, recalled) = mpsc::channel(QUEUED_RECALLS);
         let wires = Connections {
@@ -94,35 +94,35 @@ impl Shared {
             lines: SmallVec::new(),
             unreported: 0,
         };
-        // Locked first, since the courier's connections start to report at once.
-        let mut courier = shared.courier.lock();
-        *courier = Some(Courier::new(now, id, map, policy, seed, wires)?);
-        drop(courier);
+        // Locked first, since the retrier's connections start to report at once.
+        let mut retrier = shared.retrier.lock();
+        *retrier = Some(Retrier::new(now, id, map, policy, seed, wires)?);
+        drop(retrier);
         Some((shared, Recalls(recalled)))
     }
 
     /// Does nothing once the session has ended. The time is read before anything is sent.
-    pub fn with<T>(&self, act: impl FnOnce(&mut Courier<Connections>, Time) -> T) -> Option<T> {
-        let mut courier = self.courier.lock();
-        let courier = courier.as_mut()?;
-        let result = act(courier, self.endpoint.env().now());
-        self.sent.fetch_add(std::mem::take(&mut courier.wires.unreported), Relaxed);
+    pub fn with<T>(&self, act: impl FnOnce(&mut Retrier<Connections>, Time) -> T) -> Option<T> {
+        let mut retrier = self.retrier.lock();
+        let retrier = retrier.as_mut()?;
+        let result = act(retrier, self.endpoint.env().now());
+        self.sent.fetch_add(std::mem::take(&mut retrier.wires.unreported), Relaxed);
         Some(result)
     }
 
     pub fn with_account<T>(&self, act: impl FnOnce(&mut Account, Time) -> T) -> Option<T> {
-        self.with(|courier, now| courier.with_account(now, |account| act(account, now)))
+        self.with(|retrier, now| retrier.with_account(now, |account| act(account, now)))
     }
 
     pub fn end(&self) {
         self.ended.cancel();
-        self.courier.lock().take();
+        self.retrier.lock().take();
     }
 
     pub async fn connected(&self) {
         loop {
             let relinked = self.relinked.notified();
-            if self.with(|courier, _| courier.is_connected()) != Some(false) {
+            if self.with(|retrier, _| retrier.is_connected()) != Some(false) {
                 return;
             }
             relinked.await;
@@ -132,14 +132,14 @@ impl Shared {
     pub fn update_map(&self, update: &MapUpdate) {
         let known = self.map.borrow().clone();
         let Some(map) = update.apply(Some(&known)).map(Arc::new) else { return };
-        self.with(|courier, _| courier.learn_map(&map).then(|| self.map.send_replace(map)));
+        self.with(|retrier, _| retrier.learn_map(&map).then(|| self.map.send_replace(map)));
     }
 
-    /// Tells the courier of a connection, unless it has hung up on it and perhaps dialled again.
-    fn report(&self, outbox: &Outbox, tell: impl FnOnce(&mut Courier<Connections>, Time)) {
-        self.with(|courier, now| {
-            if courier.wires.lines.iter().any(|line| line.outbox.is(outbox)) {
-                tell(courier, now);
+    /// Tells the retrier of a connection, unless it has hung up on it and perhaps dialled again.
+    fn report(&self, outbox: &Outbox, tell: impl FnOnce(&mut Retrier<Connections>, Time)) {
+        self.with(|retrier, now| {
+            if retrier.wires.lines.iter().any(|line| line.outbox.is(outbox)) {
+                tell(retrier, now);
             }
         });
         self.relinked.notify_waiters();
@@ -167,9 +167,9 @@ impl Shared {
                 Reply { result: Err(Refusal::Evicted), .. } => self.end(),
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
-                    self.with(|courier, now| {
-                        courier.heed(reply.seq, needs_credit);
-                        courier.answered(now, leader, reply, may_dial)
+                    self.with(|retrier, now| {
+                        retrier.heed(reply.seq, needs_credit);
+                        retrier.answered(now, leader, reply, may_dial)
                     });
                 }
             },
@@ -177,11 +177,11 @@ impl Shared {
                 self.with_account(|account, _| account.receive(bytes, needs_credit));
             }
             FromRelay::Overloaded { seq } => {
-                self.with(|courier, now| courier.refused(now, seq));
+                self.with(|retrier, now| retrier.refused(now, seq));
             }
             FromRelay::Recall { shard } => {
                 let recall = codec::decode(&payload)?;
-                self.with(|courier, _| courier.wires.recalls.try_send((shard, recall)));
+                self.with(|retrier, _| retrier.wires.recalls.try_send((shard, recall)));
             }
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true, sent } => {
@@ -190,10 +190,10 @@ impl Shared {
                 self.lease.send_modify(|lease| lease.renew(sent));
             }
             FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
-                self.with(|courier, now| courier.flee(now, server));
+                self.with(|retrier, now| retrier.flee(now, server));
             }
             FromRelay::Stranded => {
-                self.with(|courier, now| courier.leave(now, server));
+                self.with(|retrier, now| retrier.leave(now, server));
             }
             FromRelay::Ended => self.end(),
         }
@@ -222,7 +222,7 @@ impl Wires for Connections {
                 .await
             {
                 Ok(connection) => {
-                    shared.report(&queued, |courier, _| courier.connected(server));
+                    shared.report(&queued, |retrier, _| retrier.connected(server));
                     let Err(error) = shared.attend(server, connection).await;
                     tracing::debug!(session = %shared.id, %target, %error, "lost a metadata server");
                     matches!(error, Closed::Silent)
@@ -234,7 +234,7 @@ impl Wires for Connections {
                     matches!(error, DialError::Silent)
                 }
             };
-            shared.report(&queued, |courier, now| courier.lost(now, server, fell_silent));
+            shared.report(&queued, |retrier, now| retrier.lost(now, server, fell_silent));
         });
         self.lines.push(Line { server, outbox, _task: AbortOnDropHandle::new(task) });
     }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 /// How many servers are asked in a round. Three rounds take a map from one server to most of 300.
 const FANOUT: usize = 8;
 /// A server that is slower than this is left to a later round.
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A map, and which file system it is of: the epochs of two cannot be compared.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl Gossip {
                 let target = Target::node(id, &node.address);
                 let server =
                     Remote::<_, Option<Edition>>::new(&self.endpoint, target, Lane::Gossip);
-                timeout(PATIENCE, server.call(&question, Bytes::new())).await.ok()?.ok()?.0
+                timeout(TIMEOUT, server.call(&question, Bytes::new())).await.ok()?.ok()?.0
             });
         join_all(answers).await.into_iter().flatten().max_by_key(|later| later.map.epoch)
     }

@@ -9,8 +9,8 @@ use shoal_proto::timeouts::HEARTBEAT_PERIOD;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::courier::Courier;
 use crate::driver::Shared;
+use crate::retrier::Retrier;
 use crate::{ManagerError, Managers};
 
 /// Shorter than any call waits for an answer, so a new call need not wake the keeper.
@@ -19,8 +19,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 pub async fn run(shared: Arc<Shared>) {
     // A heartbeat waits its turn on the relay's connection. If this runtime is too busy for that,
     // no relay vouches, and the last resort must not wait for it too.
-    let pulse = shared.endpoint.env().pulse();
-    let _heartbeats = AbortOnDropHandle::new(pulse.spawn(show_life(shared.clone())));
+    let heartbeat_thread = shared.endpoint.env().heartbeat_thread();
+    let _heartbeats = AbortOnDropHandle::new(heartbeat_thread.spawn(show_life(shared.clone())));
     tokio::select! {
         biased;
         () = shared.ended.cancelled() => {}
@@ -32,13 +32,13 @@ pub async fn run(shared: Arc<Shared>) {
 async fn tidy_links(shared: &Shared) {
     loop {
         sleep(shared.endpoint.env().jitter(HEARTBEAT_PERIOD)).await;
-        shared.with(Courier::tidy_links);
+        shared.with(Retrier::tidy_links);
     }
 }
 
 async fn send_due(shared: &Shared) {
     loop {
-        let wait = shared.with(|courier, now| Some(courier.send_due(now)? - now));
+        let wait = shared.with(|retrier, now| Some(retrier.send_due(now)? - now));
         let wait = wait.flatten().map_or(LONGEST_SLEEP, |wait| wait.min(LONGEST_SLEEP));
         let _ = timeout(wait, shared.rescheduled.notified()).await;
     }
@@ -50,7 +50,7 @@ async fn show_life(shared: Arc<Shared>) {
     let (mut last_resort, mut is_in_danger) = (None, false);
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
-        shared.with(Courier::send_heartbeat);
+        shared.with(Retrier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
             let managers =

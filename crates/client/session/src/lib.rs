@@ -1,16 +1,14 @@
 //! A client's end of its session: calls to shards that take effect once, heartbeats, recalls and
 //! the cluster map.
 //!
-//! The `courier` decides, with the help of `calls`, `links` and `routes`; file data waits for
+//! The `retrier` decides, with the help of `calls`, `links` and `routes`; file data waits for
 //! `credit`. The `driver` and the `keeper` give it connections and time.
 //!
 //! Servers have the managers' other callers here too: the [`Reporter`], with the [`Prober`] whose
-//! findings it sends, and the [`Deputy`].
+//! findings it sends, and the [`ManagerProxy`].
 
 mod calls;
-mod courier;
 mod credit;
-mod deputy;
 mod driver;
 mod gossip;
 mod inspect;
@@ -20,7 +18,9 @@ mod links;
 mod managers;
 mod opening;
 mod probe;
+mod proxy;
 mod reporter;
+mod retrier;
 mod routes;
 mod suspicion;
 mod uplink;
@@ -29,10 +29,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use deputy::Deputy;
 pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
 pub use probe::Prober;
+pub use proxy::ManagerProxy;
 pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Recall, Release, Releases};
@@ -47,7 +47,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
 
-use crate::calls::{Ask, Errand};
+use crate::calls::{Ask, NewCall};
 use crate::credit::{Account, TransferId};
 use crate::driver::Shared;
 
@@ -136,7 +136,7 @@ struct Owner {
     /// Held by the one task that is asking for a newer map.
     refreshing: Mutex<()>,
     /// Drawn when they are first needed, and again once they have failed.
-    deputies: parking_lot::Mutex<Option<Managers>>,
+    proxies: parking_lot::Mutex<Option<Managers>>,
     _keeper: AbortOnDropHandle<()>,
 }
 
@@ -162,8 +162,8 @@ impl Session {
         let (shared, recalls) = Shared::start(id, endpoint, managers, options.route, map)
             .ok_or(ManagerError::Unexpected)?;
         let keeper = AbortOnDropHandle::new(tokio::spawn(keeper::run(shared.clone())));
-        let (refreshing, deputies) = Default::default();
-        let session = Self(Arc::new(Owner { shared, refreshing, deputies, _keeper: keeper }));
+        let (refreshing, proxies) = Default::default();
+        let session = Self(Arc::new(Owner { shared, refreshing, proxies, _keeper: keeper }));
         let _ = timeout(CONNECT_LIMIT, session.0.shared.connected()).await;
         Ok((session, recalls))
     }
@@ -176,7 +176,7 @@ impl Session {
         released: Vec<Release>,
         query: Query,
     ) -> impl Future<Output = Outcome> + Send + use<> {
-        self.call(Errand { shard, caller, released, ask: Ask::Query(query) })
+        self.call(NewCall { shard, caller, released, ask: Ask::Query(query) })
     }
 
     /// As [`Self::query`]. The change is applied at most once.
@@ -187,17 +187,22 @@ impl Session {
         released: Vec<Release>,
         change: Change,
     ) -> impl Future<Output = Outcome> + Send + use<> {
-        self.call(Errand { shard, caller, released, ask: Ask::Change(change) })
+        self.call(NewCall { shard, caller, released, ask: Ask::Change(change) })
     }
 
     /// Renews a lease that has a while to run. That is slow, and costs the servers hardly a packet.
     pub fn keep_up(&self, shard: ShardId) -> impl Future<Output = Outcome> + Send + use<> {
-        self.call(Errand { shard, caller: Caller::root(), released: Vec::new(), ask: Ask::Upkeep })
+        self.call(NewCall {
+            shard,
+            caller: Caller::root(),
+            released: Vec::new(),
+            ask: Ask::Renewal,
+        })
     }
 
-    fn call(&self, errand: Errand) -> impl Future<Output = Outcome> + Send + use<> {
+    fn call(&self, new_call: NewCall) -> impl Future<Output = Outcome> + Send + use<> {
         let (waiter, outcome) = oneshot::channel();
-        self.0.shared.with(|courier, now| courier.begin(now, errand, waiter));
+        self.0.shared.with(|retrier, now| retrier.begin(now, new_call, waiter));
         // The end of a session drops its waiters.
         let ended =
             |_| Outcome { result: Err(Refusal::Evicted), grant: None, sent: Time::default() };
@@ -228,13 +233,13 @@ impl Session {
 
     /// Gives locks back. If this is lost, the shard calls for them again.
     pub fn release(&self, shard: ShardId, releases: Releases) {
-        self.0.shared.with(|courier, _| courier.release(shard, &releases));
+        self.0.shared.with(|retrier, _| retrier.release(shard, &releases));
     }
 
     /// Sends a heartbeat out of turn. A relay that has died without a sound is found out only by
     /// speaking to it, and until then no recall arrives.
     pub fn check_relay(&self) {
-        self.0.shared.with(|courier, now| courier.send_heartbeat(now));
+        self.0.shared.with(|retrier, now| retrier.send_heartbeat(now));
     }
 
     pub fn id(&self) -> SessionId {
@@ -250,19 +255,19 @@ impl Session {
         self.endpoint().env()
     }
 
-    /// For operators' questions. What all clients may ask at once goes to [`Self::ask_deputy`].
+    /// For operators' questions. What all clients may ask at once goes to [`Self::ask_proxy`].
     pub fn managers(&self) -> &Managers {
         &self.0.shared.managers
     }
 
-    pub async fn ask_deputy(
+    pub async fn ask_proxy(
         &self,
         limit: Duration,
         request: &manager::Request,
     ) -> Result<manager::Answer, ManagerError> {
-        let draw = || Managers::by_deputies(self.endpoint(), self.map().deputies());
-        let deputies = self.0.deputies.lock().get_or_insert_with(draw).clone();
-        deputies.call_within(limit, request).await.inspect_err(|_| *self.0.deputies.lock() = None)
+        let draw = || Managers::by_proxies(self.endpoint(), self.map().proxies());
+        let proxies = self.0.proxies.lock().get_or_insert_with(draw).clone();
+        proxies.call_within(limit, request).await.inspect_err(|_| *self.0.proxies.lock() = None)
     }
 
     /// It may be a heartbeat period old.
@@ -280,7 +285,7 @@ impl Session {
         for _ in 0..polls {
             let asking = self.0.refreshing.try_lock();
             if asking.is_ok() && maps.borrow().epoch < epoch {
-                self.0.shared.with(|courier, now| courier.send_heartbeat(now));
+                self.0.shared.with(|retrier, now| retrier.send_heartbeat(now));
             }
             if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
                 .await
@@ -329,9 +334,9 @@ impl Session {
         }
         self.0.shared.end();
         let request = manager::Request::EndSession(self.id());
-        if let Err(error) = self.ask_deputy(CLOSE_LIMIT, &request).await {
+        if let Err(error) = self.ask_proxy(CLOSE_LIMIT, &request).await {
             tracing::debug!(session = %self.id(), %error, "left the session to be evicted");
         }
-        *self.0.deputies.lock() = None;
+        *self.0.proxies.lock() = None;
     }
 }

@@ -13,9 +13,9 @@ use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
 /// For managers that are more likely swamped than dead. To hang up is to waste what they have done for us.
-pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
-/// How many deputies a client turns to, one after another.
-const DEPUTIES: usize = 3;
+pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// How many proxies a client turns to, one after another.
+const PROXIES: usize = 3;
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
 /// Why a call to the managers has no answer.
@@ -35,7 +35,7 @@ pub enum ManagerError {
     Unexpected,
 }
 
-/// The three managers, or some of their deputies, as one. Clones share their connections.
+/// The three managers, or some of their proxies, as one. Clones share their connections.
 #[derive(Clone)]
 pub struct Managers {
     env: Env,
@@ -56,17 +56,17 @@ impl Managers {
     /// The same managers, for a caller who may be one of a crowd, and must not lose its place in line.
     pub(crate) fn patient(&self, endpoint: &Endpoint) -> Self {
         let addresses = self.remotes.iter().map(|remote| &remote.target().address);
-        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, MOST_PATIENCE)
+        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, LONGEST_TIMEOUT)
     }
 
     /// The managers by way of a few of these metadata servers, drawn by chance.
-    pub(crate) fn by_deputies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
+    pub(crate) fn by_proxies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
         fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut addresses);
         Self::at(
             endpoint,
-            addresses.into_iter().take(DEPUTIES),
+            addresses.into_iter().take(PROXIES),
             Role::Meta,
-            Lane::Deputy,
+            Lane::ManagerProxy,
             CONNECTION_TIMEOUT,
         )
     }

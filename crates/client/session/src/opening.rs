@@ -1,7 +1,7 @@
 //! How a client comes by a session, at the least cost to the managers.
 //!
 //! It knows only their addresses, so it has one brief exchange with any one of them, to learn who
-//! their deputies are. All the waiting, and the map, are then a deputy's business.
+//! their proxies are. All the waiting, and the map, are then a proxy's business.
 
 use std::time::Duration;
 
@@ -12,11 +12,11 @@ use shoal_proto::timeouts::{CONNECTION_TIMEOUT, FAILOVER_LIMIT};
 use shoal_rpc::{Backoff, Endpoint, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
-use crate::managers::MOST_PATIENCE;
+use crate::managers::LONGEST_TIMEOUT;
 use crate::{ManagerError, Managers};
 
-/// How long the same few deputies are tried.
-const DEPUTIES_LIMIT: Duration = Duration::from_secs(15);
+/// How long the same few proxies are tried.
+const PROXIES_LIMIT: Duration = Duration::from_secs(15);
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
 
 /// Keeps trying for a minute, unless the configuration is at fault.
@@ -34,8 +34,8 @@ pub async fn apply(
         loop {
             for manager in &managers {
                 let attempt = async {
-                    let deputies = find_deputies(endpoint, manager, &mut patience).await?;
-                    deputies.call_within(DEPUTIES_LIMIT, &request).await
+                    let proxies = find_proxies(endpoint, manager, &mut patience).await?;
+                    proxies.call_within(PROXIES_LIMIT, &request).await
                 };
                 match attempt.await {
                     Ok(answer) => return Ok(answer),
@@ -51,21 +51,21 @@ pub async fn apply(
     timeout(FAILOVER_LIMIT, rounds).await.unwrap_or(Err(obstacle))
 }
 
-async fn find_deputies(
+async fn find_proxies(
     endpoint: &Endpoint,
     address: &str,
     patience: &mut Duration,
 ) -> Result<Managers, ManagerError> {
     let manager =
         Remote::<_, Reply>::patient(endpoint, Target::any(address), Lane::Manager, *patience);
-    match manager.call(&Request::Deputies, Bytes::new()).await {
-        Ok((Ok(Answer::Deputies(addresses)), _)) => Ok(Managers::by_deputies(endpoint, addresses)),
+    match manager.call(&Request::Proxies, Bytes::new()).await {
+        Ok((Ok(Answer::Proxies(addresses)), _)) => Ok(Managers::by_proxies(endpoint, addresses)),
         Ok((Ok(_), _)) => Err(ManagerError::Unexpected),
         Ok((Err(Refusal::NotLeader), _)) => Err(ManagerError::NoLeader),
         Ok((Err(refusal), _)) => Err(refusal.into()),
         Err(cause) => {
             if cause.is_silence() {
-                *patience = MOST_PATIENCE.min(*patience * 2);
+                *patience = LONGEST_TIMEOUT.min(*patience * 2);
             }
             Err(ManagerError::Unreachable { role: Role::Manager, address: address.into(), cause })
         }

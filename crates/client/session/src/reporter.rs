@@ -59,8 +59,8 @@ impl Reporter {
     pub fn set_map(&self, map: &ClusterMap) {
         self.prober.set_map(map);
         let others = map.nodes.iter().filter(|&(&id, _)| id != self.id && map.is_fit(id));
-        let deputies = others.filter(|(_, node)| node.role == Role::Meta);
-        self.uplink.set_detours(deputies.map(|(_, node)| &*node.address).collect());
+        let proxies = others.filter(|(_, node)| node.role == Role::Meta);
+        self.uplink.set_detours(proxies.map(|(_, node)| &*node.address).collect());
     }
 
     /// Waits until the next heartbeat is due.

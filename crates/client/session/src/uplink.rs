@@ -1,4 +1,4 @@
-//! A server's way to the managers: straight there or, if that is slow, through a deputy.
+//! A server's way to the managers: straight there or, if that is slow, through a proxy.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,7 @@ impl Uplink {
 
     /// Names the metadata servers that may pass calls on.
     pub(crate) fn set_detours(&self, addresses: Vec<&str>) {
-        *self.detour.lock() = Some(Managers::by_deputies(&self.endpoint, addresses));
+        *self.detour.lock() = Some(Managers::by_proxies(&self.endpoint, addresses));
     }
 
     pub(crate) async fn call_within(

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 pub use health::{holdings, problems};
 use seating::Seating;
-use shoal_proto::data::GroupId;
+use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
@@ -98,7 +98,7 @@ fn is_full(space: Space, was_full: bool) -> bool {
 /// An owner catches up from the group's other owners. That makes it whole if all of them were whole
 /// and it could rebuild all that they listed. In any other case, only an audit can tell.
 fn note_caught_up(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
-    for (id, group) in (0..).map(GroupId).zip(&mut groups.list) {
+    for (id, group) in (0..).map(PlacementGroupId).zip(&mut groups.list) {
         for position in group.positions() {
             let report = || reports.get(&group.owners[usize::from(position)]).map(|(_, it)| it);
             if group.is_catching_up(position)
@@ -126,7 +126,7 @@ fn note_audits(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     for audit in reports.values().flat_map(|(_, report)| &report.audits) {
         by_shard.get_mut(usize::from(audit.shard.0)).into_iter().for_each(|all| all.push(audit));
     }
-    for (id, group) in (0..).map(GroupId).zip(&mut groups.list) {
+    for (id, group) in (0..).map(PlacementGroupId).zip(&mut groups.list) {
         let is_cleared = |audits: &Vec<&Audit>| audits.iter().any(|it| it.clears(id, group));
         if group.unaudited_since.is_some() && by_shard.iter().all(is_cleared) {
             group.unaudited_since = None;

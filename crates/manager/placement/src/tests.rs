@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::NameKey;
-use shoal_proto::data::GroupId;
+use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Incarnation};
 
 use super::*;
@@ -140,7 +140,7 @@ fn a_restarted_server_is_a_problem_until_it_has_caught_up_under_a_new_epoch() {
     cluster.step();
     assert!(!cluster.step(), "a report on an older map proves nothing");
     let owned = cluster.map.groups.iter().filter(|(_, group)| group.owners.contains(&NodeId(2)));
-    let owned: Vec<GroupId> = owned.map(|(id, _)| id).collect();
+    let owned: Vec<PlacementGroupId> = owned.map(|(id, _)| id).collect();
     assert!(owned.iter().all(|&id| cluster.map.groups.get(id).unwrap().epoch == cluster.map.epoch));
 
     cluster.report(2).1.unsettled = vec![owned[0]];

@@ -46,10 +46,10 @@ impl Cluster {
     }
 
     /// Where clients may open sessions.
-    pub fn deputies(&self) -> Result<Vec<String>, Refusal> {
+    pub fn proxies(&self) -> Result<Vec<String>, Refusal> {
         match self.born() {
             0 => Err(Refusal::NotReady),
-            _ => Ok(self.map.deputies()),
+            _ => Ok(self.map.proxies()),
         }
     }
 

@@ -30,7 +30,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// How often it brings its metrics up to date.
 const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
 /// How long a status waits for a server that is taken to be up.
-const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The most requests that may wait for the next record, and the most that may wait for a status.
 const MAX_WAITING: usize = 1 << 15;
 
@@ -160,7 +160,7 @@ impl<Ticket> Lead<Ticket> {
             _ if is_busy => Err(Refusal::NotReady),
             (Request::Status, _) => {
                 self.round += 1;
-                self.inquiries.push((ticket, self.round, now + STATUS_PATIENCE));
+                self.inquiries.push((ticket, self.round, now + STATUS_TIMEOUT));
                 return None;
             }
             (Request::Enrol { opening, closing }, Identity::Server(_)) => {

@@ -69,8 +69,8 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     fn handle(&mut self, cx: &mut Cx<'_, Ticket>, call: Call<Ticket>) {
         let reply = match (&mut self.lead, &self.state.cluster) {
             // An old list does no harm, so followers take their share of a crowd.
-            (_, Some(cluster)) if call.request == Request::Deputies => {
-                Some((call.ticket, cluster.deputies().map(Answer::Deputies)))
+            (_, Some(cluster)) if call.request == Request::Proxies => {
+                Some((call.ticket, cluster.proxies().map(Answer::Proxies)))
             }
             // A deposed leader's orders could call a shard new after clients have used it.
             (Some(lead), Some(cluster)) if cx.is_confirmed => {

@@ -16,7 +16,7 @@ use crate::{Call, Config, Manager};
 const STEP: Duration = Duration::from_millis(50);
 /// The server whose heartbeats the manager takes for its own, in a world of so many.
 const OWN_VOICE: u32 = 7;
-const DEPUTY: Identity = Identity::Server(NodeId(1));
+const PROXY: Identity = Identity::Server(NodeId(1));
 const OPERATOR: Identity = Identity::Server(NodeId(0));
 
 /// A metadata server that does at once what it is told.
@@ -194,7 +194,7 @@ impl World {
 
     fn open(&mut self) -> SessionId {
         self.applications += 1;
-        match self.ask(DEPUTY, enrol([u128::MAX - self.applications])) {
+        match self.ask(PROXY, enrol([u128::MAX - self.applications])) {
             Ok(Answer::Enrolled(sessions)) => sessions[0],
             other => panic!("{other:?}"),
         }
@@ -252,7 +252,7 @@ fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
     let mut world = World::formed(3);
     let records = world.records;
     for batch in 0..100 {
-        world.send(DEPUTY, enrol(batch * 200..(batch + 1) * 200));
+        world.send(PROXY, enrol(batch * 200..(batch + 1) * 200));
     }
     world.step();
     let ids = world.replies.drain(..).flat_map(|reply| match reply {
@@ -271,26 +271,23 @@ fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
 #[test]
 fn a_repeated_application_gets_the_same_session_until_that_ends_whoever_leads() {
     let mut world = World::formed(3);
-    assert_eq!(world.ask(DEPUTY, enrol([7, 8, 7])), enrolled([1, 2, 1]));
+    assert_eq!(world.ask(PROXY, enrol([7, 8, 7])), enrolled([1, 2, 1]));
     world.fail_over();
     world.run(25);
-    assert_eq!(world.ask(DEPUTY, enrol([9, 8])), enrolled([3, 2]));
+    assert_eq!(world.ask(PROXY, enrol([9, 8])), enrolled([3, 2]));
 
     world.run(10);
-    assert_eq!(world.ask(DEPUTY, enrol([7, 8])), enrolled([4, 2]), "a repeat is a sign of life");
+    assert_eq!(world.ask(PROXY, enrol([7, 8])), enrolled([4, 2]), "a repeat is a sign of life");
 }
 
 #[test]
-fn a_follower_names_the_deputies_that_are_up() {
+fn a_follower_names_the_proxies_that_are_up() {
     let mut world = World::formed(3);
     world.silent.insert(1);
     world.run(4);
     world.turn(|manager, cx| manager.follow(cx));
-    let deputies = [0, 2].map(|id| profile(id).address);
-    assert_eq!(
-        world.ask(Identity::Guest, Request::Deputies),
-        Ok(Answer::Deputies(deputies.into()))
-    );
+    let proxies = [0, 2].map(|id| profile(id).address);
+    assert_eq!(world.ask(Identity::Guest, Request::Proxies), Ok(Answer::Proxies(proxies.into())));
 }
 
 #[test]
@@ -404,7 +401,7 @@ fn metadata_counts_as_full_once_any_shard_lacks_a_quorum_with_room() {
             server.space = Space { total_bytes: 100, free_bytes };
         }
         world.run(1);
-        let Ok(Answer::Space(capacity)) = world.ask(DEPUTY, Request::Space) else { panic!() };
+        let Ok(Answer::Space(capacity)) = world.ask(PROXY, Request::Space) else { panic!() };
         capacity.metadata.free_bytes
     };
     assert_eq!(free_with([0, 10, 10, 10]), 30);
@@ -418,7 +415,7 @@ fn the_map_keeps_the_latest_move_that_was_reported_whoever_leads() {
         world.servers.values_mut().for_each(|server| _ = server.changes.insert(4, changes));
         world.run(1);
         world.fail_over();
-        let Ok(Answer::Map(map)) = world.ask(DEPUTY, Request::Map { known: 0 }) else { panic!() };
+        let Ok(Answer::Map(map)) = world.ask(PROXY, Request::Map { known: 0 }) else { panic!() };
         Vec::from_iter(
             map.moves.iter().map(|(shard, membership)| (shard.0, membership.since.index)),
         )

@@ -81,11 +81,11 @@ impl Namespace {
     }
 
     /// What became of this request, unless it is new to the shard.
-    pub fn recall(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
+    pub fn past_outcome(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
         if self.fences.has_ended(request.session) {
             return Some(Applied::Fenced);
         }
-        self.replies.recall(store, request)
+        self.replies.past_outcome(store, request)
     }
 
     /// Applies one entry's records, and tells what came of each.
@@ -137,11 +137,11 @@ impl Writer<'_> {
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
             Record::Handover(_) => {}
-            Record::Accessed(readings) => {
-                for reading in readings {
-                    if let Some(mut inode) = self.view().inode(reading.file) {
-                        reading.apply(&mut inode.attr);
-                        INODES.put(self.store, &reading.file, &inode);
+            Record::Accessed(atimes) => {
+                for atime in atimes {
+                    if let Some(mut inode) = self.view().inode(atime.file) {
+                        atime.apply(&mut inode.attr);
+                        INODES.put(self.store, &atime.file, &inode);
                     }
                 }
             }
@@ -152,7 +152,7 @@ impl Writer<'_> {
     /// Invariant: a change and its outcome come from the same record. Were they logged apart, a
     /// crash between them would let the next leader apply the retry as new work.
     fn change(&mut self, Change { request, steps, mut outcome, decision }: Change) -> Applied {
-        if let Some(past) = request.and_then(|id| self.shard.recall(self.store, id)) {
+        if let Some(past) = request.and_then(|id| self.shard.past_outcome(self.store, id)) {
             return past;
         }
         if !steps.iter().all(|step| self.affords(step)) {

@@ -21,7 +21,7 @@ mod writers;
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
 pub use record::{
-    Applied, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Reading, Record,
+    Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,
 };
 pub use step::{Inode, Step, Update};

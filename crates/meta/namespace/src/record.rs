@@ -43,7 +43,7 @@ pub enum Record {
     FreeLocks,
     /// Nobody can have these unlinked inodes open any more.
     Reap(Vec<FileId>),
-    Accessed(Vec<Reading>),
+    Accessed(Vec<Atime>),
     Register(Registration),
     /// Ends these generations, or earlier ones.
     Deregister(Vec<Registration>),
@@ -61,15 +61,15 @@ pub struct Handover {
 
 /// A file was opened for reading.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Reading {
+pub struct Atime {
     pub file: FileId,
     /// Its change time then.
     pub changed: Timestamp,
     pub at: Timestamp,
 }
 
-impl Reading {
-    /// A reading is logged late, and must not undo an access time that has been set since.
+impl Atime {
+    /// It is logged late, and must not undo an access time that has been set since.
     pub fn apply(&self, attr: &mut Attr) {
         if attr.changed == self.changed {
             attr.accessed = self.at;

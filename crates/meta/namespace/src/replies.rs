@@ -36,7 +36,7 @@ impl Replies {
         replies
     }
 
-    pub fn recall(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
+    pub fn past_outcome(&self, store: &dyn Read, request: RequestId) -> Option<Applied> {
         let RequestId { session, slot, seq } = request;
         let (_, last) = self.stored.get(&session)?.iter().find(|(used, _)| *used == slot)?;
         match seq.cmp(last) {

@@ -35,7 +35,7 @@ pub enum Hop {
     /// The sender leads these.
     Leading(Vec<(ShardId, Term)>),
     /// The managers have not answered the sender for long.
-    OutOfTouch,
+    ManagersLost,
     /// The map of this epoch has the receiver stood down. A map may be too large to reach it.
     StoodDown {
         epoch: u64,

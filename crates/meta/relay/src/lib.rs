@@ -15,8 +15,8 @@ mod front;
 mod hop;
 mod leaders;
 mod linger;
+mod manager_contact;
 mod router;
-mod touch;
 mod wiring;
 
 use std::sync::Arc;

@@ -20,7 +20,7 @@ use crate::front::{Front, Held, Key, Place};
 use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
 use crate::linger::Linger;
-use crate::touch::Touch;
+use crate::manager_contact::ManagerContact;
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
@@ -122,7 +122,7 @@ pub struct Router<W> {
     /// It has been told so since the last tick.
     is_stood_down: bool,
     fences: Arc<Fences>,
-    touch: Touch,
+    manager_contact: ManagerContact,
     announced: Time,
 }
 
@@ -142,7 +142,7 @@ impl<W: Wires> Router<W> {
             stood_down: BTreeSet::new(),
             is_stood_down: false,
             fences: Arc::default(),
-            touch: Touch::default(),
+            manager_contact: ManagerContact::default(),
             announced: Time::default(),
         }
     }
@@ -196,7 +196,7 @@ impl<W: Wires> Router<W> {
                         let update = codec::encode(&update).into();
                         self.wires.send_client(session, FromRelay::Map, &update, None);
                     }
-                    let is_safe = self.touch.is_safe(now);
+                    let is_safe = self.manager_contact.is_safe(now);
                     self.tell(session, FromRelay::Heartbeat { is_safe, sent });
                 }
             }
@@ -246,7 +246,7 @@ impl<W: Wires> Router<W> {
             Hop::Leading(shards) => {
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
-            Hop::OutOfTouch => self.touch.hear_complaint(now, server),
+            Hop::ManagersLost => self.manager_contact.hear_complaint(now, server),
             Hop::StoodDown { epoch } => self.is_stood_down |= epoch >= self.epoch(),
         }
     }
@@ -304,8 +304,8 @@ impl<W: Wires> Router<W> {
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
         }
-        if self.touch.is_lost(now) {
-            self.tell_all(now, Hop::OutOfTouch, Bytes::new());
+        if self.manager_contact.is_lost(now) {
+            self.tell_all(now, Hop::ManagersLost, Bytes::new());
         }
         self.shed_clients(now);
         let stranded =
@@ -336,7 +336,7 @@ impl<W: Wires> Router<W> {
         if is_news {
             self.map = Some(Updates::new(map.clone()));
             self.stood_down.clone_from(&map.stood_down);
-            self.touch.set_map(map);
+            self.manager_contact.set_map(map);
         }
         is_news
     }
@@ -346,7 +346,7 @@ impl<W: Wires> Router<W> {
     }
 
     pub fn manager_answered(&mut self, now: Time, fences: Arc<Fences>) {
-        self.touch.hear_managers(now);
+        self.manager_contact.hear_managers(now);
         if fences.version > self.fences.version {
             self.wires.tell_clients(|session| fences.has_ended(session), FromRelay::Ended);
             self.fences = fences;

@@ -3,27 +3,27 @@
 //! ```text
 //! clients, other servers ── Relay ──(Intake)──▶ Replicas of Shards ──(Host)──▶ Relay, Peers
 //!                             ▲                        ▲
-//!                             └──────── Steward ───────┘── heartbeats ──▶ managers
+//!                             └──────── ManagerAgent ───────┘── heartbeats ──▶ managers
 //! ```
 
-mod home;
 mod host;
+mod manager_agent;
 mod meter;
 mod monitor;
-mod steward;
+mod server_disk;
 
 use std::sync::Arc;
 
-use home::Directory;
-pub use home::Home;
 use host::{Host, Intake};
+use manager_agent::ManagerAgent;
+use server_disk::Directory;
+pub use server_disk::ServerDisk;
 use shoal_config::NodeConfig;
 use shoal_node::{Error, Peers};
 use shoal_raft::{Platform, Replicas};
 use shoal_relay::Relay;
 use shoal_rpc::{Endpoint, Lane};
-use shoal_session::{Deputy, Gossip};
-use steward::Steward;
+use shoal_session::{Gossip, ManagerProxy};
 
 /// Each replica has a thread besides.
 const NETWORK_THREADS: usize = 4;
@@ -41,26 +41,37 @@ pub async fn serve(
     endpoint: Endpoint,
     config: &NodeConfig,
     platform: Arc<dyn Platform>,
-    home: impl Home,
+    server_disk: impl ServerDisk,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let intake = Arc::new(Intake::default());
-    let relay =
-        Relay::start(&endpoint, &listener, intake.clone(), home.thresholds().credit_window_bytes);
-    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), home.thresholds());
+    let relay = Relay::start(
+        &endpoint,
+        &listener,
+        intake.clone(),
+        server_disk.thresholds().credit_window_bytes,
+    );
+    let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), server_disk.thresholds());
     let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));
     intake.connect(&replicas);
     tracing::info!(address = config.address(), "serving");
 
     let gossip = Gossip::new(&endpoint);
-    let steward =
-        Steward::new(&endpoint, &listener, config, &host, &replicas, &home, gossip.clone());
-    let deputy = Deputy::new(&endpoint, steward.uplink().clone(), gossip.clone());
+    let manager_agent = ManagerAgent::new(
+        &endpoint,
+        &listener,
+        config,
+        &host,
+        &replicas,
+        &server_disk,
+        gossip.clone(),
+    );
+    let proxy = ManagerProxy::new(&endpoint, manager_agent.uplink().clone(), gossip.clone());
     let (calls, maps) =
-        (deputy.serve(listener.open(Lane::Deputy)), gossip.serve(listener.open(Lane::Gossip)));
-    let prober = steward.prober().clone();
-    let monitor = monitor::run(endpoint.env(), &prober, &replicas, &home);
+        (proxy.serve(listener.open(Lane::ManagerProxy)), gossip.serve(listener.open(Lane::Gossip)));
+    let prober = manager_agent.prober().clone();
+    let monitor = monitor::run(endpoint.env(), &prober, &replicas, &server_disk);
     let peers = host.peers.serve(&listener, &replicas);
-    tokio::join!(biased; peers, steward.run(), monitor, calls, maps);
+    tokio::join!(biased; peers, manager_agent.run(), monitor, calls, maps);
     Ok(())
 }

@@ -21,7 +21,7 @@ use shoal_shard::Shard;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Home;
+use crate::ServerDisk;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// How often the process tries whether it is run, and over how long it adds up the time that it is not.
@@ -45,10 +45,15 @@ struct Test {
 }
 
 /// Runs until it is dropped.
-pub async fn run(env: &Env, prober: &Prober, replicas: &Replicas<Shard>, home: &impl Home) {
+pub async fn run(
+    env: &Env,
+    prober: &Prober,
+    replicas: &Replicas<Shard>,
+    server_disk: &impl ServerDisk,
+) {
     let (stalled, test) = (Arc::<Mutex<Duration>>::default(), Cell::new(Test::default()));
     // On the heartbeat thread, since the others are also late when they are only busy.
-    let clock = env.pulse().spawn(time_stalls(env.clone(), stalled.clone()));
+    let clock = env.heartbeat_thread().spawn(time_stalls(env.clone(), stalled.clone()));
     let _clock = AbortOnDropHandle::new(clock);
     let gauges = Resource::ALL.map(|it| gauge!("shoal_wait_seconds", "resource" => it.name()));
     let report = async {
@@ -65,7 +70,7 @@ pub async fn run(env: &Env, prober: &Prober, replicas: &Replicas<Shard>, home: &
             prober.set_waits(waits);
         }
     };
-    tokio::join!(biased; report, run_tests(env, prober, home, &test));
+    tokio::join!(biased; report, run_tests(env, prober, server_disk, &test));
 }
 
 /// The replication lag behind two leaders at once. Behind one, it may be that leader's link.
@@ -93,7 +98,7 @@ async fn time_stalls(env: Env, stalled: Arc<Mutex<Duration>>) {
 }
 
 /// Tests whichever resource is complained of. The CPU's figure needs no load.
-async fn run_tests(env: &Env, prober: &Prober, home: &impl Home, test: &Cell<Test>) {
+async fn run_tests(env: &Env, prober: &Prober, server_disk: &impl ServerDisk, test: &Cell<Test>) {
     loop {
         sleep(TEST_PAUSE).await;
         let complaint = prober.take_complaint().filter(|(_, resource)| *resource != Resource::Cpu);
@@ -108,7 +113,7 @@ async fn run_tests(env: &Env, prober: &Prober, home: &impl Home, test: &Cell<Tes
         test.update(|last| Test { resource: Some(resource), running_since: Some(began), ..last });
         // Only the time matters. Full disks and lost peers are noticed in other ways.
         match resource {
-            Resource::Disk => drop(home.write_and_discard(load).await),
+            Resource::Disk => drop(server_disk.write_and_discard(load).await),
             _ => drop(timeout(TEST_TIMEOUT, prober.echo(peer, load)).await),
         }
         test.update(|it| Test { took: env.now() - began, running_since: None, ..it });

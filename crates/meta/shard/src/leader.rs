@@ -20,6 +20,7 @@ use shoal_proto::{
 };
 use shoal_state_machine::Context;
 
+use crate::atimes::PendingAtimes;
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
@@ -29,7 +30,6 @@ use crate::log::Log;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
 use crate::query::QueryOp;
-use crate::readings::Readings;
 use crate::tally::Tally;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
@@ -82,7 +82,7 @@ pub struct Leader {
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
-    pub readings: Readings,
+    pub atimes: PendingAtimes,
     fences_proposed: u64,
     fences_reported: u64,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
@@ -117,7 +117,7 @@ impl Leader {
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
-            readings: Readings::default(),
+            atimes: PendingAtimes::default(),
             fences_proposed: namespace.fences().version,
             fences_reported: namespace.fences().version,
             locks_freed_at: 0,
@@ -260,7 +260,7 @@ impl Turn<'_, '_> {
         let now = self.cx.now;
         if self.is_serving() {
             self.leader.waits.signal(Event::Confirmed);
-            self.log_errands();
+            self.log_housekeeping();
         }
         self.leader.heat.pass_time(now);
         self.leader.listings.pass_time(now);
@@ -285,10 +285,10 @@ impl Turn<'_, '_> {
         self.cx.outputs.extend(self.leader.tally.delays.take().map(Output::Waited));
     }
 
-    fn log_errands(&mut self) {
+    fn log_housekeeping(&mut self) {
         let leader = &mut *self.leader;
-        if let Some(readings) = leader.readings.take_due(self.cx.now) {
-            leader.log.note(Record::Accessed(readings));
+        if let Some(atimes) = leader.atimes.take_due(self.cx.now) {
+            leader.log.note(Record::Accessed(atimes));
         }
         if self.namespace.has_locks_to_free() && leader.log.has_applied(leader.locks_freed_at) {
             leader.log.note(Record::FreeLocks);

@@ -12,8 +12,9 @@
 //! | `writers` | grants write locks, and gets others past unflushed writes |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
-//! | `collector`, `heat`, `readings` | the leader's own errands: space, splits, access times |
+//! | `collector`, `heat`, `atimes` | the leader's own housekeeping: space, splits, access times |
 
+mod atimes;
 mod change;
 mod claims;
 mod collector;
@@ -27,7 +28,6 @@ mod log;
 mod participant;
 mod peer;
 mod query;
-mod readings;
 mod tally;
 mod thresholds;
 mod waits;

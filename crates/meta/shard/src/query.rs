@@ -281,7 +281,7 @@ impl Turn<'_, '_> {
         let opened = rights.map(|rights| {
             self.leader.collector.keep(self.cx.now, file);
             let head = (rights != Rights::WRITE).then(|| {
-                if self.leader.readings.note(&mut attr, self.cx.wall) {
+                if self.leader.atimes.note(&mut attr, self.cx.wall) {
                     self.leader.cache_locks.outdate(LockKey::Inode(file), session);
                 }
                 self.view().head(&inode, HEAD_BYTES)
@@ -348,7 +348,7 @@ impl Turn<'_, '_> {
     fn settled(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering<Inode> {
         self.await_outcome(id, LockKey::Inode(file), reader.horizon)?;
         let mut inode = self.view().inode(file).ok_or(Errno::Stale)?;
-        self.leader.readings.show(&mut inode.attr);
+        self.leader.atimes.show(&mut inode.attr);
         Ok(inode)
     }
 

@@ -122,14 +122,15 @@ fn sums(object: &Object, index: u8, first_block: u32, bytes: &[u8]) -> impl Iter
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::data::{GroupId, ObjectId, Placement};
+    use shoal_proto::data::{ObjectId, Placement, PlacementGroupId};
     use shoal_proto::{FileId, SessionId};
 
     use super::*;
 
     fn sample(len: u32, needed: u8, fragments: u8) -> (Object, Bytes) {
         let id = ObjectId { file: FileId(7), session: SessionId(3), serial: 1 };
-        let placement = Placement { group: GroupId(0), positions: (1 << fragments) - 1, needed };
+        let placement =
+            Placement { group: PlacementGroupId(0), positions: (1 << fragments) - 1, needed };
         let bytes = (0..len).map(|at| XxHash3_64::oneshot(&at.to_le_bytes()) as u8).collect();
         (Object { id, len, placement }, bytes)
     }

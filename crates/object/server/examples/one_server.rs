@@ -16,7 +16,7 @@ use clap::Parser;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use shoal_config::{ClusterId, Member, NodeConfig, Roster, ServerKeys};
-use shoal_proto::data::{GroupId, Object, ObjectId, Placement};
+use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::map::Role;
 use shoal_proto::object::{Answer, Part, Reply, Request};
 use shoal_proto::{Capability, CapabilityKey, FileId, NodeId, Rights, SessionId};
@@ -42,7 +42,7 @@ struct Args {
     /// The size of each.
     #[arg(long)]
     bytes: u32,
-    /// Begins with an index of this many fragments of 1 MiB, whose segments are empty files.
+    /// Begins with an index of this many fragments of 1 MiB, whose log files are empty files.
     #[arg(long, default_value_t = 0)]
     phantoms: usize,
     /// How many puts each of the 16 connections has under way.
@@ -128,7 +128,7 @@ fn configure(path: &Path) -> anyhow::Result<NodeConfig> {
 fn part(number: u64, len: u32) -> Part {
     let file = FileId((number % 64) << 48 | (number / 64));
     let placement =
-        Placement { group: GroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
+        Placement { group: PlacementGroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
     let id = ObjectId { file, session: SESSION, serial: number };
     Part { object: Object { id, len, placement }, index: 0 }
 }

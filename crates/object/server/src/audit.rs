@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
-use shoal_proto::data::{GroupId, Object};
+use shoal_proto::data::{Object, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
@@ -16,7 +16,7 @@ use shoal_proto::{NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
-use crate::collect::{PATIENCE, ask};
+use crate::collect::{TIMEOUT, ask};
 use crate::server::Server;
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -75,7 +75,7 @@ async fn incomplete_groups(
     server: &Server,
     map: &ClusterMap,
     objects: Vec<Object>,
-) -> BTreeSet<GroupId> {
+) -> BTreeSet<PlacementGroupId> {
     let mut by_owner = BTreeMap::<Option<NodeId>, Vec<Part>>::new();
     for part in objects.into_iter().flat_map(Part::all) {
         by_owner.entry(map.groups.owner(part).filter(|&it| map.is_up(it))).or_default().push(part);
@@ -84,7 +84,7 @@ async fn incomplete_groups(
         let Some(owner) = owner.map(|owner| server.peers.at(map, owner)) else { return parts };
         let mut lacking = Vec::new();
         for some in parts.chunks(REQUEST_PARTS) {
-            let Ok(Ok(more)) = timeout(PATIENCE, mend_lacking(owner, some)).await else {
+            let Ok(Ok(more)) = timeout(TIMEOUT, mend_lacking(owner, some)).await else {
                 return parts;
             };
             lacking.extend(more);

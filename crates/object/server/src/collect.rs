@@ -22,7 +22,7 @@ use crate::store::keys_of;
 const JUDGE_PAUSE: Duration = Duration::from_secs(3);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// A shard that is silent for this long is left until the next round, lest it hold up the others.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
@@ -45,7 +45,7 @@ pub async fn run(server: &Server, session: &Session) {
 
 pub async fn ask(session: &Session, shard: ShardId, query: Query) -> Option<Answer> {
     let outcome = session.query(shard, Caller::root(), Vec::new(), query);
-    timeout(PATIENCE, outcome).await.ok()?.result.ok()
+    timeout(TIMEOUT, outcome).await.ok()?.result.ok()
 }
 
 struct Collector<'a> {
@@ -134,7 +134,7 @@ impl Collector<'_> {
         let swept = self.delete(&*self.server.map()?, garbage).await;
         let swept = (!swept.is_empty()).then_some(Change::Swept(swept))?;
         let outcome = self.session.change(shard, Caller::root(), Vec::new(), swept);
-        timeout(PATIENCE, outcome).await.ok()?.result.ok().map(drop)
+        timeout(TIMEOUT, outcome).await.ok()?.result.ok().map(drop)
     }
 
     /// Returns the objects that are gone from every holder that is up. One that is down has all
@@ -148,7 +148,7 @@ impl Collector<'_> {
         }
         let failures = by_holder.into_iter().map(async |(holder, objects)| {
             let delete = Request::Delete { epoch: map.epoch, objects: objects.clone() };
-            let deleted = timeout(PATIENCE, self.server.peers.at(map, holder).tell(&delete)).await;
+            let deleted = timeout(TIMEOUT, self.server.peers.at(map, holder).tell(&delete)).await;
             if matches!(deleted, Ok(Ok(()))) { Vec::new() } else { objects }
         });
         let left: BTreeSet<_> = join_all(failures).await.iter().flatten().map(|o| o.id).collect();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use shoal_proto::data::GroupId;
+use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::Incarnation;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Audit, Cursor, ObjectReport, Part, Refusal};
@@ -29,7 +29,7 @@ pub struct Duties {
     incarnation: Incarnation,
     map: Option<Arc<ClusterMap>>,
     /// The group's epoch when this server last surveyed it.
-    surveyed: BTreeMap<GroupId, u64>,
+    surveyed: BTreeMap<PlacementGroupId, u64>,
     /// The first scrub is under way, and the index may list what the disk has lost.
     is_vetting: bool,
     /// Fragments that may be missing or bad: to be rebuilt, or reported to their owners.
@@ -40,7 +40,7 @@ pub struct Duties {
     fresh: BTreeSet<Cursor>,
     ripe: BTreeSet<Cursor>,
     /// Groups of which every fragment after a cursor is in doubt, and too many to list here.
-    doubted_groups: BTreeMap<GroupId, Option<Cursor>>,
+    doubted_groups: BTreeMap<PlacementGroupId, Option<Cursor>>,
     audits: BTreeMap<ShardId, Audit>,
 }
 
@@ -79,13 +79,13 @@ impl Duties {
         })
     }
 
-    pub fn group_epoch(&self, group: GroupId) -> Option<u64> {
+    pub fn group_epoch(&self, group: PlacementGroupId) -> Option<u64> {
         Some(self.map()?.groups.get(group)?.epoch)
     }
 
     /// Whether one who goes by the map of `epoch` knows the group's present owners, as far as this
     /// server can tell. It needs no map itself, so it can serve while the managers are down.
-    pub fn admit(&self, group: GroupId, epoch: u64) -> Result<(), Refusal> {
+    pub fn admit(&self, group: PlacementGroupId, epoch: u64) -> Result<(), Refusal> {
         let later = self.least_epoch(group).filter(|&least| epoch < least);
         later.map_or(Ok(()), |epoch| Err(Refusal::Stale { epoch }))
     }
@@ -93,11 +93,11 @@ impl Duties {
     /// Whether puts from before `epoch` are refused by now, as one who surveys the group needs.
     /// Its word alone must not make them so: were it to die with the only copy of its map, no
     /// writer could ever comply.
-    pub fn is_fenced(&self, group: GroupId, epoch: u64) -> bool {
+    pub fn is_fenced(&self, group: PlacementGroupId, epoch: u64) -> bool {
         self.least_epoch(group) >= Some(epoch)
     }
 
-    fn least_epoch(&self, group: GroupId) -> Option<u64> {
+    fn least_epoch(&self, group: PlacementGroupId) -> Option<u64> {
         Some(self.map.as_ref()?.groups.get(group)?.epoch)
     }
 
@@ -115,7 +115,7 @@ impl Duties {
     }
 
     /// The groups in which the map says that this server is catching up, and their epochs.
-    fn behind(&self) -> impl Iterator<Item = (GroupId, u64)> {
+    fn behind(&self) -> impl Iterator<Item = (PlacementGroupId, u64)> {
         let groups = self.map().into_iter().flat_map(|map| map.groups.iter());
         groups
             .filter(|(_, group)| {
@@ -125,12 +125,12 @@ impl Duties {
             .map(|(id, group)| (id, group.epoch))
     }
 
-    pub fn due_surveys(&self) -> Vec<GroupId> {
+    pub fn due_surveys(&self) -> Vec<PlacementGroupId> {
         let due = self.behind().filter(|(group, epoch)| self.surveyed.get(group) != Some(epoch));
         due.map(|(group, _)| group).collect()
     }
 
-    pub fn note_survey(&mut self, group: GroupId, epoch: u64, lacking: Vec<Part>) {
+    pub fn note_survey(&mut self, group: PlacementGroupId, epoch: u64, lacking: Vec<Part>) {
         lacking.into_iter().for_each(|part| self.want(part));
         self.surveyed.insert(group, epoch);
         // Objects may have been deleted while this server was away, or before its disk was rolled back.
@@ -217,12 +217,12 @@ impl Duties {
     }
 
     /// A group whose fragments after the cursor are to be doubted now, as far as there is room.
-    pub fn take_doubted_group(&mut self) -> Option<(GroupId, Option<Cursor>)> {
+    pub fn take_doubted_group(&mut self) -> Option<(PlacementGroupId, Option<Cursor>)> {
         self.has_room_for_doubts().then(|| self.doubted_groups.pop_first())?
     }
 
     /// Puts back the rest of a group, unless all of it has been doubted afresh meanwhile.
-    pub fn doubt_rest(&mut self, group: GroupId, after: Option<Cursor>) {
+    pub fn doubt_rest(&mut self, group: PlacementGroupId, after: Option<Cursor>) {
         self.doubted_groups.entry(group).or_insert(after);
     }
 
@@ -233,7 +233,7 @@ impl Duties {
     }
 
     /// Whether the fragments of this position belong elsewhere, and no reader looks for them here.
-    pub fn is_stray(&self, group: GroupId, position: u8) -> bool {
+    pub fn is_stray(&self, group: PlacementGroupId, position: u8) -> bool {
         let group = self.map().and_then(|map| map.groups.get(group));
         group.is_some_and(|group| {
             group.owner(position).is_some() && group.holders(position).all(|held| held != self.me)
@@ -242,7 +242,7 @@ impl Duties {
 
     /// All of the report that does not come from the store.
     pub fn report(&self) -> ObjectReport {
-        let is_unsettled = |&(group, epoch): &(GroupId, u64)| {
+        let is_unsettled = |&(group, epoch): &(PlacementGroupId, u64)| {
             let next_wanted = self.wanted.range(Cursor::first_of(group)..).next();
             self.is_vetting
                 || self.surveyed.get(&group) != Some(&epoch)
@@ -269,7 +269,7 @@ mod tests {
     use super::*;
 
     const ME: NodeId = NodeId(1);
-    const GROUP: GroupId = GroupId(0);
+    const GROUP: PlacementGroupId = PlacementGroupId(0);
     const PART: Part = Part {
         object: Object {
             id: ObjectId { file: FileId(7), session: SessionId(3), serial: 1 },

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_erasure::Failure;
-use shoal_proto::data::GroupId;
+use shoal_proto::data::PlacementGroupId;
 use shoal_proto::object::{Cursor, Refusal, Request};
 use tokio::time::sleep;
 
@@ -29,7 +29,7 @@ pub async fn run(server: &Server) {
     }
 }
 
-async fn hand_over(server: &Server, id: GroupId, position: u8) -> Result<(), Failure> {
+async fn hand_over(server: &Server, id: PlacementGroupId, position: u8) -> Result<(), Failure> {
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
     let is_other = |&owner: &_| owner != server.me && map.is_up(owner);

@@ -75,7 +75,7 @@ pub fn run(config: &NodeConfig) -> Result<(), Error> {
         match runtime
             .block_on(async { serve(Endpoint::for_node(config)?, config, disk.clone()).await })
         {
-            Err(Error::IndexLost) => tracing::warn!("starting again, to read the segments"),
+            Err(Error::IndexLost) => tracing::warn!("starting again, to read the log files"),
             ended => return ended,
         }
     }

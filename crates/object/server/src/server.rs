@@ -9,7 +9,7 @@ use bytes::Bytes;
 use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_erasure::Servers;
-use shoal_proto::data::{Fragment, GroupId, Object};
+use shoal_proto::data::{Fragment, Object, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
@@ -62,7 +62,7 @@ impl Server {
     }
 
     /// The positions whose fragments should be handed over, and how many each has.
-    pub fn strays(&self) -> Vec<((GroupId, u8), u64)> {
+    pub fn strays(&self) -> Vec<((PlacementGroupId, u8), u64)> {
         let (index, duties) = (self.store.index(), self.duties.lock());
         let held = index.positions().iter().map(|(&position, &count)| (position, count));
         held.filter(|&((group, position), _)| duties.is_stray(group, position)).collect()
@@ -206,7 +206,7 @@ impl Server {
         Ok(Answer::Done)
     }
 
-    async fn survey(&self, group: GroupId, epoch: u64, after: Option<Cursor>) -> Reply {
+    async fn survey(&self, group: PlacementGroupId, epoch: u64, after: Option<Cursor>) -> Reply {
         if !self.duties.lock().is_fenced(group, epoch) {
             return Err(Refusal::Unsure);
         }

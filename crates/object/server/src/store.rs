@@ -2,10 +2,10 @@
 
 mod catalog;
 mod index;
+mod log_file;
 #[cfg(feature = "fakes")]
 pub mod phantoms;
 mod probe;
-mod segment;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -20,11 +20,11 @@ use catalog::Catalog;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use index::{Entry, Freed, Index, Stored};
 pub use index::{Keys, Page};
+use log_file::{LogFileId, Record};
 use parking_lot::MutexGuard;
 use probe::Probe;
 use rustix::io::Errno;
-use segment::{Record, SegmentId};
-use shoal_proto::data::{Fragment, GroupId};
+use shoal_proto::data::{Fragment, PlacementGroupId};
 use shoal_proto::manager::Space;
 use shoal_proto::object::{Cursor, Part, Refusal};
 use table::Table;
@@ -45,7 +45,7 @@ const QUEUE_BYTES: usize = 640 << 20;
 const READS_AT_ONCE: usize = 4;
 /// Enough threads for every batch and read in flight, and some for the index, deletes and the probe.
 pub const DISK_THREADS: usize = BATCHES_AT_ONCE + READS_AT_ONCE + 4;
-/// How often the index's file is brought up to date. A start reads the segments written since.
+/// How often the index's file is brought up to date. A start reads the log files written since.
 const INDEX_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Store {
@@ -66,10 +66,10 @@ impl Store {
         capacity_bytes: Option<u64>,
     ) -> io::Result<(Self, Writer)> {
         let (names, probe) = on_disk(&disk, |disk| (disk.list(), Probe::open(disk))).await;
-        let mut segments: Vec<_> = names?.iter().filter_map(|it| SegmentId::parse(it)).collect();
-        segments.sort_unstable();
-        let segments: Arc<[_]> = segments.into();
-        let (catalog, leftovers) = Catalog::open(disk.clone(), segments.clone()).await?;
+        let mut log_files: Vec<_> = names?.iter().filter_map(|it| LogFileId::parse(it)).collect();
+        log_files.sort_unstable();
+        let log_files: Arc<[_]> = log_files.into();
+        let (catalog, leftovers) = Catalog::open(disk.clone(), log_files.clone()).await?;
         let (puts, queued) = mpsc::unbounded_channel();
         let store = Self {
             disk,
@@ -81,43 +81,43 @@ impl Store {
             readers: Semaphore::new(READS_AT_ONCE),
             probe,
         };
-        // With no table every segment is read, and their entries may not all fit in memory.
+        // With no table every log file is read, and their entries may not all fit in memory.
         let is_rebuilding = store.index().table().is_none();
-        let unlisted = segments.iter().copied().filter(|&id| !store.index().is_closed(id));
+        let unlisted = log_files.iter().copied().filter(|&id| !store.index().is_closed(id));
         let read = |id| {
             on_disk(&store.disk, move |disk| {
-                segment::recover(disk, id).map(|records| (id, records))
+                log_file::recover(disk, id).map(|records| (id, records))
             })
         };
         let mut unlisted = stream::iter(unlisted).map(read).buffered(BATCHES_AT_ONCE);
-        while let Some((segment, records)) = unlisted.try_next().await? {
-            store.recover(segment, records).await?;
+        while let Some((log_file, records)) = unlisted.try_next().await? {
+            store.recover(log_file, records).await?;
             if is_rebuilding {
                 store.compact_if_due().await;
             }
         }
         drop(unlisted);
-        let last_number = segments.last().map_or(0, |id| id.number);
+        let last_number = log_files.last().map_or(0, |id| id.number);
         Ok((store, Writer { puts: queued, last_number, leftovers }))
     }
 
-    /// Adds the records of a segment that the index may lack. Of two of one fragment, the later stays.
-    async fn recover(&self, segment: SegmentId, records: Vec<Record>) -> io::Result<()> {
+    /// Adds the records of a log file that the index may lack. Of two of one fragment, the later stays.
+    async fn recover(&self, log_file: LogFileId, records: Vec<Record>) -> io::Result<()> {
         let mut freed = Freed::default();
         {
             let keys = records.iter().map(|record| record.part.into()).collect();
             let (mut index, stored) = self.look_up(keys).await.map_err(io::Error::other)?;
-            index.pin(segment);
-            let place = |entry: Entry| (entry.segment, entry.record.offset);
-            for entry in records.into_iter().map(|record| Entry { segment, record }) {
+            index.pin(log_file);
+            let place = |entry: Entry| (entry.log_file, entry.record.offset);
+            for entry in records.into_iter().map(|record| Entry { log_file, record }) {
                 match index.get(&stored, entry.key()) {
                     Some(known) if known == entry => {}
                     Some(known) if place(known) > place(entry) => freed.add(entry),
                     _ => index.insert(&stored, entry, &mut freed),
                 }
             }
-            index.close(segment);
-            index.unpin(segment, &mut freed);
+            index.close(log_file);
+            index.unpin(log_file, &mut freed);
         }
         self.release(freed).await;
         Ok(())
@@ -194,7 +194,7 @@ impl Store {
                 // Otherwise it was replaced under the read that failed.
                 if let Some((_, error)) = failed.filter(|(read, _)| *read == entry) {
                     if index.set_damaged(entry.key(), true) {
-                        tracing::warn!(?part, segment = %entry.segment, %error, "damaged fragment");
+                        tracing::warn!(?part, log_file = %entry.log_file, %error, "damaged fragment");
                     }
                     return Err(Refusal::Corrupt);
                 }
@@ -202,7 +202,7 @@ impl Store {
             };
             let wanted = blocks.clone();
             let read =
-                move |disk: &dyn Disk| entry.record.read(&*entry.segment.open(disk)?, &wanted);
+                move |disk: &dyn Disk| entry.record.read(&*entry.log_file.open(disk)?, &wanted);
             match on_disk(&self.disk, read).await {
                 Ok(fragment) => {
                     if blocks == (0..part.object.blocks()) {
@@ -323,21 +323,21 @@ impl Store {
     }
 
     async fn release(&self, freed: Freed) {
-        if freed.spans.is_empty() && freed.segments.is_empty() {
+        if freed.spans.is_empty() && freed.log_files.is_empty() {
             return;
         }
         if let Err(error) = self.catalog.commit().await {
             return tracing::warn!(%error, "cannot give space back");
         }
         on_disk(&self.disk, move |disk| {
-            let removed = freed.segments.iter().map(|&id| (id, disk.remove(&id.to_string())));
+            let removed = freed.log_files.iter().map(|&id| (id, disk.remove(&id.to_string())));
             let punched = freed.spans.into_iter().map(|(id, spans)| {
-                let mut spans = segment::joined(spans).into_iter();
+                let mut spans = log_file::joined(spans).into_iter();
                 (id, id.open(disk).and_then(|file| spans.try_for_each(|span| file.punch(span))))
             });
-            for (segment, result) in removed.chain(punched) {
+            for (log_file, result) in removed.chain(punched) {
                 if let Some(error) = result.err().filter(|e| e.kind() != io::ErrorKind::NotFound) {
-                    tracing::warn!(%segment, %error, "cannot give space back");
+                    tracing::warn!(%log_file, %error, "cannot give space back");
                 }
             }
         })
@@ -346,7 +346,7 @@ impl Store {
 }
 
 /// The keys of a group's fragments, from the first or after a cursor.
-pub fn keys_of(group: GroupId, after: Option<Cursor>) -> Keys {
+pub fn keys_of(group: PlacementGroupId, after: Option<Cursor>) -> Keys {
     let (first, last) = (Cursor::first_of(group), Cursor::last_of(group));
     let from = after.map_or(Bound::Included(first), |it| Bound::Excluded(it.clamp(first, last)));
     (from, Bound::Included(last))

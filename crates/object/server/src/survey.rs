@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::NodeId;
-use shoal_proto::data::{GroupId, Object, ObjectId};
+use shoal_proto::data::{Object, ObjectId, PlacementGroupId};
 use shoal_proto::group::Group;
 use shoal_proto::object::{Cursor, Part, Request};
 use tokio::time::sleep;
@@ -37,7 +37,7 @@ pub async fn run(server: &Server) {
 
 /// Servers that are down are left out: each makes a survey of its own when it returns, and tells
 /// the others what only it knew of.
-async fn survey(server: &Server, id: GroupId) -> Result<(), Failure> {
+async fn survey(server: &Server, id: PlacementGroupId) -> Result<(), Failure> {
     let Some(map) = server.map() else { return Ok(()) };
     let Some(group) = map.groups.get(id) else { return Ok(()) };
     let holders = group.positions().flat_map(|position| group.holders(position));

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::door::Library;
 
 /// A shard that takes longer to answer is left out.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for followers to apply what their leaders have acknowledged, which waits for a lull.
 const SETTLING: Duration = Duration::from_millis(1500);
 
@@ -35,7 +35,7 @@ pub struct Census(BTreeMap<ShardId, Report>);
 
 impl Census {
     pub async fn take(library: &Library) -> Self {
-        Self(library.client.session().reports(PATIENCE).await)
+        Self(library.client.session().reports(TIMEOUT).await)
     }
 
     pub fn reports(&self) -> impl Iterator<Item = (ShardId, &Report)> {

@@ -12,7 +12,7 @@ const BUCKETS_S: [f64; 14] =
     [0.0001, 0.00025, 0.001, 0.0025, 0.01, 0.025, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
 /// Samples are kept one by one until they are sorted into buckets, this often.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(2);
-const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BYTES: u64 = 8 << 10;
 
 /// Anyone may connect here, so it takes one connection at a time: a flood then costs the metrics,
@@ -41,8 +41,8 @@ pub fn serve(address: SocketAddr) -> anyhow::Result<()> {
 
 /// Every request gets the same answer.
 fn answer(mut scraper: TcpStream, metrics: &PrometheusHandle) -> io::Result<()> {
-    scraper.set_read_timeout(Some(SCRAPE_PATIENCE))?;
-    scraper.set_write_timeout(Some(SCRAPE_PATIENCE))?;
+    scraper.set_read_timeout(Some(SCRAPE_TIMEOUT))?;
+    scraper.set_write_timeout(Some(SCRAPE_TIMEOUT))?;
     for line in BufReader::new(&scraper).take(MAX_REQUEST_BYTES).lines() {
         if line?.is_empty() {
             break;

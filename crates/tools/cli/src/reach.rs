@@ -18,7 +18,7 @@ use shoal_rpc::{Endpoint, Env};
 use shoal_session::Managers;
 
 /// How long a shard has to report before it is left out.
-pub const SHARD_PATIENCE: Duration = Duration::from_millis(1500);
+pub const SHARD_TIMEOUT: Duration = Duration::from_millis(1500);
 /// No server has this id.
 const OPERATOR: NodeId = NodeId(0);
 

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 /// How often a suspect must be seen, and the pause in which what was under way can end.
 const LOOKS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(500);
-const MANAGER_PATIENCE: Duration = Duration::from_secs(2);
+const MANAGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most findings of each kind that are spelled out.
 const EXAMPLES: usize = 100;
 
@@ -117,7 +117,7 @@ async fn check_tree(session: &Session, progress: Progress<'_>) -> Result<Tree, E
 /// The managers' map, or the session's if they are down.
 async fn latest_map(session: &Session) -> Arc<ClusterMap> {
     let ask = session.managers().call(&manager::Request::Map { known: 0 });
-    match timeout(MANAGER_PATIENCE, ask).await {
+    match timeout(MANAGER_TIMEOUT, ask).await {
         Ok(Ok(manager::Answer::Map(map))) => map,
         _ => session.map(),
     }

@@ -16,7 +16,7 @@ use crate::process::{Daemon, State};
 use crate::{Error, Node, Place, Role, Shape};
 
 /// Long enough for hundreds of nodes to start on two busy cores.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 /// How long a mount gets to flush its files and end its session before it is killed.
 const MOUNT_FAREWELL: Duration = Duration::from_secs(5);
 /// How long a node that has just been started is watched for refusing its config or its disk.
@@ -178,7 +178,7 @@ impl Cluster {
 
     fn launch_missing(&self, nodes: &[&Node]) -> Result<(), Error> {
         let down: Vec<_> = nodes.iter().copied().filter(|node| self.pid(node).is_none()).collect();
-        self.wait_until_gone(&down, PATIENCE)?;
+        self.wait_until_gone(&down, TIMEOUT)?;
         // Every port is tried first, so that a refusal leaves no half-started cluster.
         for &Node { name, address, .. } in down.iter().filter(|node| node.role != Role::Mount) {
             let refusal = |cause| Error::Listen { node: name.clone(), address: *address, cause };
@@ -206,7 +206,7 @@ impl Cluster {
 
     fn end(&self, nodes: &[&Node]) -> Result<(), Error> {
         self.signal(nodes, Signal::SIGKILL)?;
-        self.wait_until_gone(nodes, PATIENCE)
+        self.wait_until_gone(nodes, TIMEOUT)
     }
 
     /// Why the cluster is not healthy, if it is not.
@@ -252,7 +252,7 @@ impl Cluster {
         watched: &[&Node],
         obstacle: impl Fn() -> Option<String>,
     ) -> Result<(), Error> {
-        poll(PATIENCE, || match watched.iter().find(|node| self.pid(node).is_none()) {
+        poll(TIMEOUT, || match watched.iter().find(|node| self.pid(node).is_none()) {
             Some(node) => Err(Error::Exited {
                 node: node.name.clone(),
                 log: node.log.clone(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, Node};
-use crate::data::GroupId;
+use crate::data::PlacementGroupId;
 use crate::group::{Group, Standing};
 use crate::{Membership, NameKey, NodeId, ShardId};
 
@@ -33,7 +33,7 @@ pub struct MapUpdate {
     stood_down: BTreeSet<NodeId>,
     servers: Vec<ServerUpdate>,
     /// In order, each with its revision.
-    groups: Vec<(GroupId, u64, Group)>,
+    groups: Vec<(PlacementGroupId, u64, Group)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl MapUpdate {
             set(&mut map.groups.servers, id, standing);
             map.revisions.servers.insert(id, revision);
         }
-        for (GroupId(id), revision, group) in self.groups.iter().cloned() {
+        for (PlacementGroupId(id), revision, group) in self.groups.iter().cloned() {
             put(&mut map.groups.list, id as usize, group)?;
             put(&mut map.revisions.groups, id as usize, revision)?;
         }

@@ -92,7 +92,7 @@ impl Consensus {
     fn may_check(&self, now: Time) -> bool {
         self.is_confirmed(now)
             && self.consistency.scan.is_none()
-            && !self.disk.is_in_burst()
+            && !self.disk.is_in_surge()
             && self.applied.membership.voters.is_subset(&self.caught_up().into_iter().collect())
     }
 

@@ -13,7 +13,7 @@ use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
 
 /// Entries that are synced and applied stay in memory up to this, for followers a little behind.
 const CACHED_BYTES: usize = 2 << 20;
-/// How much may wait there for the end of a burst.
+/// How much may wait there for the end of a surge.
 const WAITING_BYTES: usize = 144 << 20;
 /// Past this, entries leave memory once they are synced, and are read back to be applied.
 const MOST_CACHED_BYTES: usize = WAITING_BYTES + (16 << 20);

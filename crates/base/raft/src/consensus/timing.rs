@@ -35,7 +35,7 @@ pub const HANDOVER: Duration = ELECTION_TIMEOUT;
 pub const PROBATION: Duration = millis(3000);
 /// A follower is caught up while it has applied what was committed one to two of these ago.
 pub const ALLOWED_LAG: Duration = millis(500);
-/// For this long from the start of a burst, a follower syncs its entries and applies none.
+/// For this long from the start of a surge, a follower syncs its entries and applies none.
 pub const YIELD: Duration = millis(6000);
 /// But after this much silence from its leader it applies them, to be ready for the election.
 pub const UNEASE: Duration = scale(HEARTBEAT, 3, 1);

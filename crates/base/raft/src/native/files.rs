@@ -1,6 +1,6 @@
 //! The log's files, written so that a sync costs little more than moving its bytes.
 //!
-//! Only the newest few stay in the kernel's cache, so that a burst is written through the same
+//! Only the newest few stay in the kernel's cache, so that a surge is written through the same
 //! pages again and again. And space is zeroed just before it is used: see [`Cursor::clear_way`].
 
 use std::collections::VecDeque;
@@ -17,19 +17,19 @@ use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::burst::Burst;
 use super::folder::restart;
+use super::surge::Surge;
 
 /// The file being written and those just before it, which a slow follower may still need.
 const CACHED_FILES: usize = 3;
 const PIECE_BYTES: u64 = 1 << 20;
 const PAGE_BYTES: u64 = 4 << 10;
 static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
-/// How much is zeroed at a time, outside a burst.
+/// How much is zeroed at a time, outside a surge.
 const STRETCH_BYTES: u64 = 2 << 20;
 
 pub struct LogFiles {
-    burst: Arc<Burst>,
+    surge: Arc<Surge>,
     cached: Mutex<VecDeque<Weak<LogFile>>>,
 }
 
@@ -40,12 +40,12 @@ pub struct Cursor {
     file: Arc<LogFile>,
     position: u64,
     zeroed_until: u64,
-    burst: Arc<Burst>,
+    surge: Arc<Surge>,
 }
 
 impl LogFiles {
-    pub fn new(burst: Arc<Burst>) -> Self {
-        Self { burst, cached: Mutex::default() }
+    pub fn new(surge: Arc<Surge>) -> Self {
+        Self { surge, cached: Mutex::default() }
     }
 }
 
@@ -75,7 +75,7 @@ impl FileSystem for LogFiles {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, position: 0, zeroed_until: 0, burst: self.burst.clone() })
+        Ok(Cursor { file, position: 0, zeroed_until: 0, surge: self.surge.clone() })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
@@ -108,7 +108,7 @@ impl Handle for LogFile {
 
 impl Cursor {
     /// Zeroes the page in which a write will `end`, or the kernel would first read a used file's
-    /// old bytes from the disk. Outside a burst it zeroes well beyond: syncing into a block that was
+    /// old bytes from the disk. Outside a surge it zeroes well beyond: syncing into a block that was
     /// only allocated makes the file system sync its own records too, which doubles the time of a
     /// small write.
     ///
@@ -118,7 +118,7 @@ impl Cursor {
         if end <= self.zeroed_until {
             return Ok(());
         }
-        let step = if self.burst.is_on(Instant::now()) { PAGE_BYTES } else { STRETCH_BYTES };
+        let step = if self.surge.is_on(Instant::now()) { PAGE_BYTES } else { STRETCH_BYTES };
         let from = self.position.max(end - end % PAGE_BYTES);
         let until = end.next_multiple_of(step).min(self.file.file_size()? as u64);
         // One page at a time. The kernel may cache a larger write as one folio, all of which each
@@ -205,11 +205,11 @@ mod tests {
     const USED_BYTES: usize = 3 << 20;
 
     /// Makes writes of ones to a used file that is full of twos, and returns what it then holds.
-    fn overwrite(burst_bytes: usize, writes: &[usize]) -> Vec<u8> {
-        let (used, burst) = (tempfile::NamedTempFile::new().unwrap(), Burst::new(0));
+    fn overwrite(surge_bytes: usize, writes: &[usize]) -> Vec<u8> {
+        let (used, surge) = (tempfile::NamedTempFile::new().unwrap(), Surge::new(0));
         fs::write(&used, vec![2; USED_BYTES]).unwrap();
-        burst.note(Instant::now() + std::time::Duration::from_secs(3600), burst_bytes);
-        let files = LogFiles::new(burst.into());
+        surge.note(Instant::now() + std::time::Duration::from_secs(3600), surge_bytes);
+        let files = LogFiles::new(surge.into());
         let file = files.open(&used, Permission::ReadWrite).unwrap();
         let mut cursor = files.new_writer(file.into()).unwrap();
         writes.iter().for_each(|&len| cursor.write_all(&vec![1; len]).unwrap());
@@ -231,7 +231,7 @@ mod tests {
     }
 
     #[test]
-    fn in_a_burst_only_the_last_page_is_zeroed() {
+    fn in_a_surge_only_the_last_page_is_zeroed() {
         assert!(overwrite(1 << 20, &[5, 2 << 20, 7]) == layout((2 << 20) + 12, (2 << 20) + 4096));
     }
 }

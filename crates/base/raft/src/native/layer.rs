@@ -1,6 +1,6 @@
 //! Writes packed end to end, with a hash table over them.
 //!
-//! A burst's cost is mostly the fresh memory that it touches. So a row has no allocation of its
+//! A surge's cost is mostly the fresh memory that it touches. So a row has no allocation of its
 //! own, a rewrite that fits takes no more room, and keys are sorted only once somebody scans.
 
 use std::collections::BTreeMap;

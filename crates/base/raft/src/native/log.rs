@@ -14,9 +14,9 @@ use std::time::Instant;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use shoal_proto::codec;
 
-use super::burst::Burst;
 use super::files::LogFiles;
 use super::folder::{Folder, OpenError, Part, restart};
+use super::surge::Surge;
 
 use crate::GroupId;
 use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
@@ -34,7 +34,7 @@ pub struct SharedLog {
 struct Files {
     engine: Engine<LogFiles>,
     bytes_written: AtomicU64,
-    burst: Arc<Burst>,
+    surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
 
@@ -56,7 +56,7 @@ impl MessageExt for ByIndex {
 }
 
 impl SharedLog {
-    pub fn open(folder: Arc<Folder>, burst: Arc<Burst>) -> Result<Self, OpenError> {
+    pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
         let log_bytes = (folder.space().total_bytes / 8).clamp(1 << 20, MOST_LOG_BYTES);
         let config = Config {
             dir: folder.path(Part::Log).to_string_lossy().into_owned(),
@@ -67,7 +67,7 @@ impl SharedLog {
             ..Config::default()
         };
         drop_unborn_files(&folder.path(Part::Log))?;
-        let engine = Engine::open_with_file_system(config, Arc::new(LogFiles::new(burst.clone())))
+        let engine = Engine::open_with_file_system(config, Arc::new(LogFiles::new(surge.clone())))
             .map_err(|error| match error {
                 Error::Io(error)
                     if error.raw_os_error().is_some() || error.kind() == ErrorKind::StorageFull =>
@@ -76,7 +76,7 @@ impl SharedLog {
                 }
                 other => OpenError::Damaged(other.to_string()),
             })?;
-        let files = Arc::new(Files { engine, bytes_written: 0.into(), burst, folder });
+        let files = Arc::new(Files { engine, bytes_written: 0.into(), surge, folder });
         let (queue, writes) = mpsc::channel();
         let syncer = files.clone();
         super::spawn("log".into(), move || syncer.serve(&writes));
@@ -153,7 +153,7 @@ impl Files {
         }
         let bytes = self.engine.write(batch, true)?;
         self.bytes_written.fetch_add(bytes as u64, Relaxed);
-        self.burst.note(Instant::now(), bytes);
+        self.surge.note(Instant::now(), bytes);
         Ok(())
     }
 

@@ -3,7 +3,6 @@
 //! Each group has a thread. One more syncs the shared log, one tidies the disk, and one
 //! reclaims its space.
 
-mod burst;
 mod files;
 mod folder;
 mod headroom;
@@ -11,6 +10,7 @@ mod layer;
 mod log;
 mod overlay;
 mod reclaim;
+mod surge;
 mod table;
 mod tidy;
 mod tuning;
@@ -27,11 +27,11 @@ use nix::time::ClockId;
 use shoal_proto::NodeId;
 use shoal_rpc::Env;
 
-use self::burst::Burst;
 pub use self::folder::OpenError;
 use self::folder::{Folder, Part};
 use self::headroom::Headroom;
 use self::log::SharedLog;
+use self::surge::Surge;
 use self::table::SharedTable;
 use crate::disk::{Disk, Log, Table};
 use crate::{GroupId, Platform, Work};
@@ -50,7 +50,7 @@ pub struct Native {
 struct NativeDisk {
     log: Arc<SharedLog>,
     table: Arc<SharedTable>,
-    burst: Arc<Burst>,
+    surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
 
@@ -65,7 +65,7 @@ impl Native {
         spawn("tidy".into(), move || tidy::run(&clock, &weak));
         let weak = Arc::downgrade(&disk);
         spawn("reclaim".into(), move || reclaim::run(&weak));
-        Ok(Self { env, headroom: Headroom::new(disk.burst.clone()), disk })
+        Ok(Self { env, headroom: Headroom::new(disk.surge.clone()), disk })
     }
 }
 
@@ -78,7 +78,7 @@ impl Platform for Native {
         self.disk.clone()
     }
 
-    fn expect_burst(&self, bytes: usize) {
+    fn expect_surge(&self, bytes: usize) {
         self.headroom.wish(bytes);
     }
 
@@ -112,15 +112,15 @@ fn spawn<T: Send + 'static>(
 
 impl NativeDisk {
     fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        let burst = Arc::new(Burst::new(folder.space().total_bytes));
+        let surge = Arc::new(Surge::new(folder.space().total_bytes));
         // The log is first, since it takes the table with it.
         let log =
-            open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, burst.clone()))?;
+            open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, surge.clone()))?;
         let table = open_or_replace(&folder, Part::Table, |folder| {
             let _watchdog = condemn_if_spinning(folder.clone());
-            SharedTable::open(folder, burst.clone())
+            SharedTable::open(folder, surge.clone())
         })?;
-        Ok(Self { log, table, burst, folder })
+        Ok(Self { log, table, surge, folder })
     }
 }
 
@@ -174,8 +174,8 @@ impl Disk for NativeDisk {
         self.folder.is_short_of_space()
     }
 
-    fn is_in_burst(&self) -> bool {
-        self.burst.is_absorbed(Instant::now())
+    fn is_in_surge(&self) -> bool {
+        self.surge.is_absorbed(Instant::now())
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {

@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
 use shoal_state_machine::{Read, Store, Visitor};
 
-use super::burst::Burst;
 use super::folder::{Folder, OpenError, Part, restart};
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
+use super::surge::Surge;
 use super::tuning::{BlobCollector, options};
 use crate::GroupId;
 use crate::disk::{Applied, Position, Row, Table};
@@ -32,17 +32,17 @@ use crate::disk::{Applied, Position, Row, Table};
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
 const OVERLAY_BYTES: u64 = 48 << 20;
-/// While a burst is absorbed it takes in so many times as much.
-const BURST_STRETCH: usize = 3;
-/// For so many checkpoints, saving waits for a burst to end.
-const BURST_CHECKPOINTS: u32 = 6;
+/// While a surge is absorbed it takes in so many times as much.
+const SURGE_STRETCH: usize = 3;
+/// For so many checkpoints, saving waits for a surge to end.
+const SURGE_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
 const RECORD: u8 = 2;
 
 pub struct SharedTable {
     db: DB,
-    burst: Arc<Burst>,
+    surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
 
@@ -60,9 +60,9 @@ fn key(group: GroupId, part: u8, rest: &[u8]) -> Key {
 }
 
 impl SharedTable {
-    pub fn open(folder: Arc<Folder>, burst: Arc<Burst>) -> Result<Self, OpenError> {
+    pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
         match DB::open(&options(folder.space().total_bytes), folder.path(Part::Table)) {
-            Ok(db) => Ok(Self { db, burst, folder }),
+            Ok(db) => Ok(Self { db, surge, folder }),
             // A file that the others name and that is not there is damage too.
             Err(error)
                 if error.kind() == ErrorKind::IOError && !error.as_ref().contains("No such") =>
@@ -319,7 +319,7 @@ impl GroupTable {
         let View { overlay, shared, .. } = &self.view;
         match overlay.bytes() / self.overlay_bytes {
             0 => false,
-            1..BURST_STRETCH => !shared.burst.is_absorbed(Instant::now()),
+            1..SURGE_STRETCH => !shared.surge.is_absorbed(Instant::now()),
             _ => true,
         }
     }
@@ -398,7 +398,7 @@ impl Table for GroupTable {
         self.poll_saving();
         if let Some(checkpoints) = &mut self.unsaved {
             *checkpoints += 1;
-            if *checkpoints >= BURST_CHECKPOINTS || !self.view.shared.burst.is_on(Instant::now()) {
+            if *checkpoints >= SURGE_CHECKPOINTS || !self.view.shared.surge.is_on(Instant::now()) {
                 self.start_saving();
             }
         }

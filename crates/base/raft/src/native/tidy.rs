@@ -22,7 +22,7 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_SLICE: Duration = Duration::from_millis(50);
 
 /// Watches the free space, flushes the table, frees the log behind it, and scrubs,
-/// until the disk is closed. In a burst it only watches, and leaves the disk to the log.
+/// until the disk is closed. In a surge it only watches, and leaves the disk to the log.
 pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
@@ -32,8 +32,8 @@ pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
         let Some(disk) = disk.upgrade() else { return };
         disk.folder.check_space();
         let (now, bytes) = (clock.now(), disk.log.bytes_written());
-        // One burst may follow another so closely that no round falls between them.
-        if disk.is_in_burst() && !disk.is_short_of_space() && now < tidied_at + timing::YIELD {
+        // One surge may follow another so closely that no round falls between them.
+        if disk.is_in_surge() && !disk.is_short_of_space() && now < tidied_at + timing::YIELD {
             continue;
         }
         tidied_at = now;

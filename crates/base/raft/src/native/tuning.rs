@@ -1,4 +1,4 @@
-//! How RocksDB is set up for names, small files and bursts.
+//! How RocksDB is set up for names, small files and surges.
 
 use rocksdb::{
     BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB, DBCompressionType,
@@ -37,7 +37,7 @@ pub fn options(disk_bytes: u64) -> Options {
     options.set_blob_file_size(memtable_bytes);
     options.set_blob_gc_force_threshold(0.5);
     options.set_max_background_jobs(4);
-    // Compaction should follow a burst, not slow it.
+    // Compaction should follow a surge, not slow it.
     options.set_level_zero_slowdown_writes_trigger(48);
     options.set_level_zero_stop_writes_trigger(64);
     // A scan of what has been deleted should not wade through tombstones for long.

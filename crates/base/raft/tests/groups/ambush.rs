@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_proto::{Position, Term};
 use shoal_raft::memory::MemoryDisk;
 
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::{Cluster, TIMEOUT};
 use crate::seeded::{NODES, heal, roll_back, seeds};
 
 struct Ambush {
@@ -190,7 +190,7 @@ impl Ambush {
         self.cluster.place(&self.members);
         let (healed, stuck_at) = (self.cluster.now, self.cluster.acknowledged);
         self.cluster.run_until(|it| it.acknowledged > stuck_at);
-        self.cluster.settle_by(healed + PATIENCE);
+        self.cluster.settle_by(healed + TIMEOUT);
     }
 }
 

@@ -17,7 +17,7 @@ const STEP: Duration = Duration::from_millis(5);
 /// How often the managers hear from the leader, and the nodes from them.
 const ROLL_CALL: Duration = Duration::from_millis(500);
 /// How long a group may take to do what is expected of it.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// What a time may lose on its way through a node's clock and back.
 const ROUNDING: Duration = Duration::from_micros(1);
 
@@ -65,8 +65,8 @@ pub struct Cluster {
     pub latency: Duration,
     /// The chance that a message has a byte changed. Unless it is zero, answers are not checked.
     pub garbling: f64,
-    /// Whether the nodes are in a burst at a time.
-    pub is_in_burst: fn(Duration) -> bool,
+    /// Whether the nodes are in a surge at a time.
+    pub is_in_surge: fn(Duration) -> bool,
     /// Each with when it arrives, its sender and its receiver.
     in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
     placement: Placement,
@@ -101,7 +101,7 @@ impl Cluster {
             mischief: 0.0,
             latency: Duration::ZERO,
             garbling: 0.0,
-            is_in_burst: |_| false,
+            is_in_surge: |_| false,
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), stood_down: [].into(), is_new: true },
             are_managers_away: false,
@@ -261,7 +261,7 @@ impl Cluster {
     /// Runs to the very step after which something holds.
     #[track_caller]
     pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + TIMEOUT;
         while !holds(self) {
             assert_eq!(self.breach, None);
             assert!(self.now < deadline, "it never came to that");
@@ -288,7 +288,7 @@ impl Cluster {
 
     /// Runs until the group is as it was placed, and then checks every member's table.
     pub fn settle(&mut self) {
-        self.settle_by(self.now + PATIENCE);
+        self.settle_by(self.now + TIMEOUT);
     }
 
     pub fn settle_by(&mut self, deadline: Duration) {
@@ -316,7 +316,7 @@ impl Cluster {
         if node.is_paused {
             return;
         }
-        node.disk.set_in_burst((self.is_in_burst)(self.now));
+        node.disk.set_in_surge((self.is_in_surge)(self.now));
         let arrived =
             self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
         let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };

@@ -95,7 +95,7 @@ fn nothing_is_lost_or_stale_while_followers_put_off_applying() {
     for seed in seeds() {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
-        cluster.is_in_burst = |now| now.as_millis() % 3500 > 200;
+        cluster.is_in_surge = |now| now.as_millis() % 3500 > 200;
         torment(&mut cluster, roll_back);
         cluster.settle();
     }

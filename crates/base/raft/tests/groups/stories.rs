@@ -295,10 +295,10 @@ fn a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the
 }
 
 #[test]
-fn in_a_burst_a_follower_counts_as_caught_up_and_applies_only_if_the_burst_lasts() {
+fn in_a_surge_a_follower_counts_as_caught_up_and_applies_only_if_the_surge_lasts() {
     let mut cluster = three();
     let applied = |cluster: &Cluster| cluster.status(1).unwrap().applied;
-    cluster.is_in_burst = |_| true;
+    cluster.is_in_surge = |_| true;
     let before = applied(&cluster);
     assert!(cluster.run(5500) > 0);
     assert_eq!(applied(&cluster), before);
@@ -310,9 +310,9 @@ fn in_a_burst_a_follower_counts_as_caught_up_and_applies_only_if_the_burst_lasts
 }
 
 #[test]
-fn a_follower_whose_leader_dies_in_a_burst_has_applied_all_before_the_election() {
+fn a_follower_whose_leader_dies_in_a_surge_has_applied_all_before_the_election() {
     let mut cluster = three();
-    cluster.is_in_burst = |_| true;
+    cluster.is_in_surge = |_| true;
     cluster.run(1000);
     cluster.crash(0);
     let before = cluster.status(1).unwrap();

@@ -83,7 +83,7 @@ impl Fact {
 pub enum Topic {
     Name(FileId, Name),
     Listing(FileId),
-    Upkeep,
+    Renewal,
     Other,
 }
 

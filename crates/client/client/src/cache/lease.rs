@@ -31,7 +31,7 @@ pub struct Lease {
     /// Dropped, and waiting for a request to ride on.
     untold: Vec<Release>,
     kept_until: Time,
-    is_upkeep_under_way: bool,
+    is_renewal_under_way: bool,
 }
 
 impl Lease {
@@ -49,14 +49,14 @@ impl Lease {
         now < self.kept_until
     }
 
-    /// Whether to send its upkeep now. One at a time, so that a slow shard gets fewer.
-    pub fn begin_upkeep(&mut self, now: Time) -> bool {
+    /// Whether to send its renewal now. One at a time, so that a slow shard gets fewer.
+    pub fn begin_renewal(&mut self, now: Time) -> bool {
         let is_due = self.is_worth_keeping(now) && self.end <= now + RENEWAL_MARGIN;
-        is_due && !std::mem::replace(&mut self.is_upkeep_under_way, true)
+        is_due && !std::mem::replace(&mut self.is_renewal_under_way, true)
     }
 
-    pub fn end_upkeep(&mut self) {
-        self.is_upkeep_under_way = false;
+    pub fn end_renewal(&mut self) {
+        self.is_renewal_under_way = false;
     }
 
     /// Whether the shard still knows of a lock with this stamp.

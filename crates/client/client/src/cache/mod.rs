@@ -35,7 +35,7 @@ pub struct Cache {
     /// The sum of [`Fact::weight`] over those.
     weight: usize,
     capacity: usize,
-    next_upkeep: Time,
+    next_renewal: Time,
 }
 
 impl Cache {
@@ -48,7 +48,7 @@ impl Cache {
             urgent: Vec::new(),
             weight: 0,
             capacity,
-            next_upkeep: Time::default(),
+            next_renewal: Time::default(),
         }
     }
 
@@ -73,17 +73,17 @@ impl Cache {
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 
-    /// The shards whose leases should be renewed now. The reply to each is about [`Topic::Upkeep`].
-    pub fn begin_upkeep(&mut self, now: Time) -> Vec<ShardId> {
-        if now < self.next_upkeep {
+    /// The shards whose leases should be renewed now. The reply to each is about [`Topic::Renewal`].
+    pub fn begin_renewal(&mut self, now: Time) -> Vec<ShardId> {
+        if now < self.next_renewal {
             return Vec::new();
         }
-        self.next_upkeep = now + RENEWAL_PERIOD;
+        self.next_renewal = now + RENEWAL_PERIOD;
         if self.leases.values().filter(|lease| lease.is_worth_keeping(now)).count() < MANY_SHARDS {
             return Vec::new();
         }
         let leases = self.leases.iter_mut();
-        leases.filter_map(|(shard, lease)| lease.begin_upkeep(now).then_some(*shard)).collect()
+        leases.filter_map(|(shard, lease)| lease.begin_renewal(now).then_some(*shard)).collect()
     }
 
     /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
@@ -137,8 +137,8 @@ impl Cache {
         grant: Option<(Grant, Time)>,
     ) {
         self.hints.handle_reply(now, topic, result);
-        if let Topic::Upkeep = topic {
-            self.leases.entry(shard).or_default().end_upkeep();
+        if let Topic::Renewal = topic {
+            self.leases.entry(shard).or_default().end_renewal();
         }
         let Some((mut grant, first_sent)) = grant else { return };
         let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);

@@ -233,15 +233,15 @@ fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
 
 #[test]
 fn leases_are_kept_up_only_while_paths_lead_through_many_shards() {
-    assert_eq!(roamer(7).0.begin_upkeep(at(600)), []);
-    assert_eq!(roamer(8).0.begin_upkeep(at(2100)), []);
+    assert_eq!(roamer(7).0.begin_renewal(at(600)), []);
+    assert_eq!(roamer(8).0.begin_renewal(at(2100)), []);
 
     let (mut cache, dirs) = roamer(8);
-    assert_eq!(cache.begin_upkeep(at(300)), []);
-    assert_eq!(cache.begin_upkeep(at(600)).len(), 8);
+    assert_eq!(cache.begin_renewal(at(300)), []);
+    assert_eq!(cache.begin_renewal(at(600)).len(), 8);
     let renewal = Some((grant(1, 2, &[]), at(600)));
-    cache.handle_reply(at(700), HOME, &Topic::Upkeep, &Ok(Answer::Done), renewal);
+    cache.handle_reply(at(700), HOME, &Topic::Renewal, &Ok(Answer::Done), renewal);
     assert!(cache.lookup(at(1200), dirs[0], &name("sub")).is_some());
     // The others have yet to answer.
-    assert_eq!(cache.begin_upkeep(at(1200)), [HOME]);
+    assert_eq!(cache.begin_renewal(at(1200)), [HOME]);
 }

@@ -21,7 +21,7 @@ impl Drop for WritingBack<'_> {
 impl File {
     /// The session in which it was last used.
     pub fn session(&self) -> SessionId {
-        self.state.lock().binding.permit.tenure.session.id()
+        self.state.lock().binding.permit.session_state.session.id()
     }
 
     /// Whether a lock that was taken through this handle has gone with an eviction, and its owner
@@ -73,7 +73,7 @@ impl File {
     }
 
     async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
-        let (tenure, caller) = (self.client.tenure().await?, &old.permit.caller);
+        let (session_state, caller) = (self.client.session_state().await?, &old.permit.caller);
         let intent = Intent::Open(old.permit.capability.rights);
         let node = self.client.node(caller, self.id(), intent).await.map_err(|_| Errno::Io)?;
         // The session may have ended since the caller looked, or a write have come in late.
@@ -82,7 +82,7 @@ impl File {
         if Arc::ptr_eq(&state.binding, &old) {
             let opened = node.opened.ok_or(Errno::Io)?;
             state.binding =
-                Arc::new(Binding::new(tenure, caller.clone(), &node.attr, opened, false));
+                Arc::new(Binding::new(session_state, caller.clone(), &node.attr, opened, false));
         }
         Ok(state.binding.clone())
     }

@@ -20,7 +20,7 @@ use super::held::HeldLocks;
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
 use crate::request::unpack;
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 /// All the shares that a gate has.
 const ALONE: u32 = u32::MAX >> 3;
@@ -186,8 +186,8 @@ impl OpenInode {
 
     fn note_write(&self, by: &Permit) {
         let mut writing = self.writing.lock();
-        writing.written_at = by.tenure.session.env().wall();
-        writing.dirty_since.get_or_insert(by.tenure.now());
+        writing.written_at = by.session_state.session.env().wall();
+        writing.dirty_since.get_or_insert(by.session_state.now());
         if !by.caller.is_root() && writing.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
             writing.permit = Some(by.clone());
         }
@@ -201,24 +201,26 @@ impl OpenInode {
 
     /// A commit that is likely the last, and so deregisters the session too. But a program that has
     /// written on after one such has more descriptors, and would have to register again each time.
-    pub async fn commit_last(&self, tenure: &Tenure) -> Result<(), Errno> {
+    pub async fn commit_last(&self, session_state: &SessionState) -> Result<(), Errno> {
         let is_last = self.data.is_dirty()
-            && tenure.files.writers(self.file) == 1
+            && session_state.files.writers(self.file) == 1
             && !std::mem::replace(&mut self.writing.lock().has_closed, true);
         if !is_last {
             return self.commit().await;
         }
         let _gate = self.enter(ALONE).await;
         if !self.commit_with(true).await? {
-            let ended = self.deregister(tenure);
-            tenure.session.release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
+            let ended = self.deregister(session_state);
+            session_state
+                .session
+                .release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
         }
         Ok(())
     }
 
     /// Gives up the write lock, and returns the generation that ends.
-    pub(super) fn deregister(&self, tenure: &Tenure) -> Generation {
-        self.writing.lock().held.deregister(tenure.files.new_generation())
+    pub(super) fn deregister(&self, session_state: &SessionState) -> Generation {
+        self.writing.lock().held.deregister(session_state.files.new_generation())
     }
 
     /// Returns whether other commits had left it anything to send.
@@ -246,18 +248,18 @@ impl OpenInode {
     }
 
     /// Answers a recall of the write lock in the background, and each repeat of it at once.
-    pub(super) fn answer(self: Arc<Self>, tenure: &Arc<Tenure>, recall: WriteLock) {
+    pub(super) fn answer(self: Arc<Self>, session_state: &Arc<SessionState>, recall: WriteLock) {
         let shard = self.file.shard();
-        tenure.session.hurry();
+        session_state.session.hurry();
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
             shoal_proto::mark!("a recall was repeated while its writer committed");
-            return tenure.session.release(shard, Releases::Pending);
+            return session_state.session.release(shard, Releases::Pending);
         }
-        let tenure = tenure.clone();
-        tenure.runtime.clone().spawn(async move {
+        let session_state = session_state.clone();
+        session_state.runtime.clone().spawn(async move {
             self.await_grant(recall.stamp).await;
-            let releases = self.give_way(&tenure, recall).await;
-            tenure.session.release(shard, releases);
+            let releases = self.give_way(&session_state, recall).await;
+            session_state.session.release(shard, releases);
         });
     }
 
@@ -296,7 +298,7 @@ impl OpenInode {
     /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.
     async fn give_way(
         &self,
-        tenure: &Tenure,
+        session_state: &SessionState,
         WriteLock { file, bytes, stamp }: WriteLock,
     ) -> Releases {
         let _gate = self.enter(ALONE).await;
@@ -313,7 +315,7 @@ impl OpenInode {
             // A commit that has failed may yet arrive. Only the log can rule that out.
             _ => Releases::Files(vec![(
                 file,
-                writing.held.deregister(tenure.files.new_generation()),
+                writing.held.deregister(session_state.files.new_generation()),
             )]),
         }
     }

@@ -11,43 +11,46 @@ use tokio::time::sleep;
 
 use super::inode::OpenInode;
 use super::table::Duties;
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 const TICK: Duration = Duration::from_secs(1);
 /// The longest that a write stays unflushed, to the nearest tick.
 const COMMIT_PERIOD: Duration = Duration::from_secs(30);
 
 /// Runs until the last file is closed, and its shard has been told.
-pub async fn keep(tenure: Arc<Tenure>) {
+pub async fn keep(session_state: Arc<SessionState>) {
     loop {
         sleep(TICK).await;
-        let duties = tenure.files.duties().filter(|_| !tenure.session.is_ended());
+        let duties = session_state.files.duties().filter(|_| !session_state.session.is_ended());
         let Some(Duties { open, closed }) = duties else { return };
-        deregister(&tenure, closed);
+        deregister(&session_state, closed);
         if open.iter().any(|inode| inode.is_held_at_rest()) {
-            tenure.session.check_relay();
+            session_state.session.check_relay();
         }
-        open.into_iter().for_each(|inode| tidy(&tenure, inode));
+        open.into_iter().for_each(|inode| tidy(&session_state, inode));
     }
 }
 
 /// If this is lost, the next to want one of the files has the shard ask.
-fn deregister(tenure: &Tenure, closed: HashMap<FileId, Generation>) {
+fn deregister(session_state: &SessionState, closed: HashMap<FileId, Generation>) {
     let mut by_shard = BTreeMap::<_, Vec<_>>::new();
     closed.into_iter().for_each(|it| by_shard.entry(it.0.shard()).or_default().push(it));
     for (shard, files) in by_shard {
         for files in files.chunks(PAGE_ITEMS) {
-            tenure.session.release(shard, Releases::Files(files.to_vec()));
+            session_state.session.release(shard, Releases::Files(files.to_vec()));
         }
     }
 }
 
-fn tidy(tenure: &Tenure, inode: Arc<OpenInode>) {
+fn tidy(session_state: &SessionState, inode: Arc<OpenInode>) {
     if let Some(lock) = inode.release_committed() {
-        tenure.session.release(inode.file.shard(), Releases::WriteLock(lock));
-    } else if inode.dirty_for(tenure.now()).is_some_and(|span| span + TICK / 2 >= COMMIT_PERIOD) {
+        session_state.session.release(inode.file.shard(), Releases::WriteLock(lock));
+    } else if inode
+        .dirty_for(session_state.now())
+        .is_some_and(|span| span + TICK / 2 >= COMMIT_PERIOD)
+    {
         // In a task of its own, so that a shard without a leader holds up no other.
-        tenure.runtime.spawn(async move {
+        session_state.runtime.spawn(async move {
             let _told_to_writers = inode.commit().await;
         });
     }

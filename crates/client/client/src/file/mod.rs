@@ -21,7 +21,7 @@ use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 use crate::{Budget, Client};
 use inode::Span;
 pub use open::{Create, OpenFlags, Opening};
@@ -68,14 +68,15 @@ enum Edit<'a> {
 impl Client {
     fn bind(
         &self,
-        tenure: Arc<Tenure>,
+        session_state: Arc<SessionState>,
         caller: &Caller,
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
-        let opened_in = tenure.session.id();
-        let binding = Binding::new(tenure, caller.clone(), &attr, opened.ok_or(Errno::Io)?, is_new);
+        let opened_in = session_state.session.id();
+        let binding =
+            Binding::new(session_state, caller.clone(), &attr, opened.ok_or(Errno::Io)?, is_new);
         attr.size = binding.inode.data.size();
         let state = Mutex::new(State {
             binding: Arc::new(binding),
@@ -200,7 +201,7 @@ impl File {
             Box::pin(binding.inode.gather_writes()).await;
         }
         let binding = self.intact()?;
-        binding.inode.commit_last(&binding.permit.tenure).await
+        binding.inode.commit_last(&binding.permit.session_state).await
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.

@@ -9,7 +9,7 @@ use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 use super::File;
 use crate::Client;
 use crate::lookup::RACES;
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +77,9 @@ impl Client {
         file: FileId,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
-        let tenure = self.tenure().await?;
+        let session_state = self.session_state().await?;
         let node = self.node(caller, file, flags.intent()).await?;
-        self.open_existing(tenure, caller, node, flags).await?.not_following()
+        self.open_existing(session_state, caller, node, flags).await?.not_following()
     }
 
     /// Opens or creates the regular file called `name`. A symlink is `ELOOP`.
@@ -105,12 +105,12 @@ impl Client {
         let is_known = || self.peek(|cache, now| cache.lookup(now, dir, name)?.entry).is_some();
         for _ in 0..RACES {
             // Taken first, so that a capability is never from an older session than its handle.
-            let tenure = self.tenure().await?;
+            let session_state = self.session_state().await?;
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
                 let new = NewNode::new(Kind::File, create.mode);
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) => {
-                        let file = self.bind(tenure, caller, node, flags, true)?;
+                        let file = self.bind(session_state, caller, node, flags, true)?;
                         return Ok(Opening::File(file));
                     }
                     Err(Errno::Exists) if !create.exclusive => {}
@@ -119,7 +119,7 @@ impl Client {
             }
             let existing = Box::pin(async {
                 let node = self.node_at(caller, dir, name, flags.intent()).await?;
-                self.open_existing(tenure, caller, node, flags).await
+                self.open_existing(session_state, caller, node, flags).await
             });
             match existing.await {
                 Err(Errno::NotFound) if flags.create.is_some() => {}
@@ -131,13 +131,13 @@ impl Client {
 
     async fn open_existing(
         &self,
-        tenure: Arc<Tenure>,
+        session_state: Arc<SessionState>,
         caller: &Caller,
         node: Node,
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
         let mut file = match node.attr.kind {
-            Kind::File => self.bind(tenure, caller, node, flags, false)?,
+            Kind::File => self.bind(session_state, caller, node, flags, false)?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.

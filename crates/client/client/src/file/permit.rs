@@ -8,12 +8,12 @@ use shoal_proto::meta::{Answer, Change, Commit, Committed, Intent, Node, Query};
 use shoal_proto::{Caller, Capability, Errno, Rights};
 
 use crate::request::{errno, unpack};
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 /// What one open was allowed, and the session in which that holds.
 #[derive(Clone)]
 pub struct Permit {
-    pub tenure: Arc<Tenure>,
+    pub session_state: Arc<SessionState>,
     pub caller: Caller,
     pub capability: Capability,
     /// Set in the copy with which a close commits, which then deregisters the session as well.
@@ -21,8 +21,8 @@ pub struct Permit {
 }
 
 impl Permit {
-    pub fn new(tenure: Arc<Tenure>, caller: Caller, capability: Capability) -> Self {
-        Self { tenure, caller, capability, is_closing: false }
+    pub fn new(session_state: Arc<SessionState>, caller: Caller, capability: Capability) -> Self {
+        Self { session_state, caller, capability, is_closing: false }
     }
 
     pub fn may_write(&self) -> bool {
@@ -30,11 +30,17 @@ impl Permit {
     }
 
     pub async fn query(&self, query: Query) -> Result<Answer, Errno> {
-        self.tenure.query(self.capability.file.shard(), &self.caller, query).await.map_err(errno)
+        self.session_state
+            .query(self.capability.file.shard(), &self.caller, query)
+            .await
+            .map_err(errno)
     }
 
     pub async fn change(&self, change: Change) -> Result<Answer, Errno> {
-        self.tenure.change(self.capability.file.shard(), &self.caller, change).await.map_err(errno)
+        self.session_state
+            .change(self.capability.file.shard(), &self.caller, change)
+            .await
+            .map_err(errno)
     }
 
     /// The file, with all that other sessions have written and a read of `bytes` would show. A shard
@@ -42,7 +48,7 @@ impl Permit {
     pub async fn flushed(&self, bytes: Range<u64>) -> Result<Node, Errno> {
         let capability @ Capability { file, .. } = self.capability;
         let cached = self
-            .tenure
+            .session_state
             .with_cache(|cache, now| cache.inode(now, file.shard(), file)?.answer(Intent::Stat));
         match cached {
             Some(node) => Ok(node),
@@ -67,7 +73,7 @@ impl Link for Permit {
     }
 
     async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
-        let open = self.tenure.files.get(self.capability.file);
+        let open = self.session_state.files.get(self.capability.file);
         let token = open.as_ref().map(|open| open.token()).unwrap_or_default();
         // A compaction may come before the writes, to make room for them.
         let is_last = self.is_closing && commit.writes();
@@ -76,10 +82,10 @@ impl Link for Permit {
         let writer = open.as_ref().filter(|_| self.caller.is_root()).and_then(|open| open.writer());
         let author = writer.as_ref().unwrap_or(self);
         let committed = unpack!(author.change(change).await?, Committed(committed) => committed)?;
-        self.tenure.files.note(self.tenure.now(), &committed.attr);
+        self.session_state.files.note(self.session_state.now(), &committed.attr);
         // At once, since the close may be cancelled while it compacts.
         if let Some(open) = open.filter(|_| is_last) {
-            open.deregister(&self.tenure);
+            open.deregister(&self.session_state);
         }
         Ok(committed)
     }

@@ -48,10 +48,14 @@ impl Client {
 
     /// A shard without a leader holds up neither the others nor the next report.
     async fn report(&self, files: Vec<FileId>) {
-        let Ok(tenure) = self.tenure().await else { return };
+        let Ok(session_state) = self.session_state().await else { return };
         let by_shard = files.chunk_by(|one, next| one.shard() == next.shard());
         let reports = by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)).map(|open| {
-            tenure.query(open[0].shard(), &Caller::root(), Query::Renew { open: open.to_vec() })
+            session_state.query(
+                open[0].shard(),
+                &Caller::root(),
+                Query::Renew { open: open.to_vec() },
+            )
         });
         let _due_again = timeout(OPEN_REPORT_PERIOD, join_all(reports)).await;
     }

@@ -15,7 +15,7 @@ use super::keeper;
 use super::latest::Latest;
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
-use crate::tenure::Tenure;
+use crate::session_state::SessionState;
 
 #[derive(Default)]
 pub struct OpenFiles {
@@ -57,7 +57,7 @@ struct Row {
     writers: usize,
 }
 
-/// A handle's place in the table of one tenure, which it leaves when dropped.
+/// A handle's place in the table of one session state, which it leaves when dropped.
 pub struct Binding {
     pub inode: Arc<OpenInode>,
     pub permit: Permit,
@@ -105,12 +105,17 @@ impl OpenFiles {
     }
 
     /// Answers a shard's recall of write locks.
-    pub fn answer(&self, tenure: &Arc<Tenure>, shard: ShardId, recalls: Vec<WriteLock>) {
+    pub fn answer(
+        &self,
+        session_state: &Arc<SessionState>,
+        shard: ShardId,
+        recalls: Vec<WriteLock>,
+    ) {
         let (mut table, mut closed) = (self.table.lock(), Vec::new());
         for recall @ WriteLock { file, .. } in recalls {
             table.meet(file);
             match table.rows.get(&file) {
-                Some(row) => row.inode.clone().answer(tenure, recall),
+                Some(row) => row.inode.clone().answer(session_state, recall),
                 None => {
                     shoal_proto::mark!(
                         "a write lock was recalled from a client that had closed the file"
@@ -121,7 +126,7 @@ impl OpenFiles {
             }
         }
         if !closed.is_empty() {
-            tenure.session.release(shard, Releases::Files(closed));
+            session_state.session.release(shard, Releases::Files(closed));
         }
     }
 
@@ -138,15 +143,15 @@ impl OpenFiles {
 
 impl Binding {
     pub fn new(
-        tenure: Arc<Tenure>,
+        session_state: Arc<SessionState>,
         caller: Caller,
         attr: &Attr,
         opened: Opened,
         is_new: bool,
     ) -> Self {
-        let permit = Permit::new(tenure, caller, opened.capability);
-        let tenure = &permit.tenure;
-        let mut table = tenure.files.table.lock();
+        let permit = Permit::new(session_state, caller, opened.capability);
+        let session_state = &permit.session_state;
+        let mut table = session_state.files.table.lock();
         let mut latest = attr.clone();
         table.latest.catch_up(&mut latest);
         let is_locked =
@@ -156,10 +161,10 @@ impl Binding {
         }
         let held = || match is_locked {
             true => HeldBytes::of_creator(),
-            false => HeldBytes::none(tenure.files.new_generation()),
+            false => HeldBytes::none(session_state.files.new_generation()),
         };
         let row = table.rows.entry(attr.file).or_insert_with(|| Row {
-            inode: Arc::new(OpenInode::new(&tenure.data, attr, held())),
+            inode: Arc::new(OpenInode::new(&session_state.data, attr, held())),
             handles: 0,
             writers: 0,
         });
@@ -172,7 +177,7 @@ impl Binding {
         }
         let inode = row.inode.clone();
         if !std::mem::replace(&mut table.has_keeper, true) {
-            tenure.runtime.spawn(keeper::keep(tenure.clone()));
+            session_state.runtime.spawn(keeper::keep(session_state.clone()));
         }
         table.last_handle.0 += 1;
         let handle = table.last_handle;
@@ -182,25 +187,25 @@ impl Binding {
 
     /// Whether several of the session's handles have the file open to write.
     pub fn has_fellow_writers(&self) -> bool {
-        self.permit.tenure.files.writers(self.inode.file) > 1
+        self.permit.session_state.files.writers(self.inode.file) > 1
     }
 
     pub fn has_ended(&self) -> bool {
-        self.permit.tenure.session.is_ended()
+        self.permit.session_state.session.is_ended()
     }
 }
 
 impl Drop for Binding {
     fn drop(&mut self) {
-        let (tenure, file) = (&self.permit.tenure, self.inode.file);
-        let mut table = tenure.files.table.lock();
+        let (session_state, file) = (&self.permit.session_state, self.inode.file);
+        let mut table = session_state.files.table.lock();
         let row = table.rows.get_mut(&file).expect("a row outlasts its handles");
         row.handles -= 1;
         row.writers -= usize::from(self.permit.may_write());
         let Row { handles, writers, .. } = *row;
         if self.permit.may_write()
             && writers == 0
-            && let Some(ended) = self.inode.dismiss_writers(tenure.files.new_generation())
+            && let Some(ended) = self.inode.dismiss_writers(session_state.files.new_generation())
         {
             table.closed[0].insert(file, ended);
         }

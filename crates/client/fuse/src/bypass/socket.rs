@@ -30,7 +30,7 @@ use crate::volume::Volume;
 /// Beyond this, programs go through the kernel. Each takes two of our descriptors.
 const MOST_CONNECTIONS: usize = 2 * users::CONNECTIONS;
 /// How long a thread has to be vouched for, and to fetch a file that it has opened.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits for us to read its mounts. It holds the lock of a directory meanwhile.
 const MOUNTS_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
@@ -161,7 +161,7 @@ impl Connection {
             self.send(&Greeting { version: VERSION, nonce, user_namespace: user_namespace() })?;
             tokio::select! {
                 biased;
-                guest = timeout(PATIENCE, vouched) => guest?.map_err(io::Error::other),
+                guest = timeout(TIMEOUT, vouched) => guest?.map_err(io::Error::other),
                 _gone_or_rude = self.receive(&mut []) => Err(io::ErrorKind::ConnectionAborted.into()),
             }
         };
@@ -174,7 +174,7 @@ impl Connection {
         let mut buffer = vec![0; MESSAGE_BYTES];
         loop {
             // A killed thread's connection stays open if a child has inherited it.
-            let Ok(received) = timeout(PATIENCE, self.receive(&mut buffer)).await else {
+            let Ok(received) = timeout(TIMEOUT, self.receive(&mut buffer)).await else {
                 volume.handoffs.withdraw(guest);
                 continue;
             };
@@ -229,7 +229,7 @@ fn remove_dead_sockets(dir: &Path) -> io::Result<()> {
         let name = entry.file_name();
         let is_ours = name.as_bytes().starts_with(b"shoal-") && name.as_bytes().ends_with(b".sock");
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if is_ours && age() > Some(PATIENCE) {
+        if is_ours && age() > Some(TIMEOUT) {
             let knock = net::connect(new_socket()?, &SocketAddrUnix::new(entry.path())?);
             if knock == Err(rustix::io::Errno::CONNREFUSED) {
                 let _another_users = fs::remove_file(entry.path());

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use shoal_proto::data::{GroupId, Placement};
+use shoal_proto::data::{Placement, PlacementGroupId};
 use shoal_proto::{Access, Attr, Entry, FileId, Kind, SessionId, Timestamp};
 use shoal_state_machine::{MemoryStore, Read};
 
@@ -56,7 +56,7 @@ impl Model {
         };
         inode.attr.version += 1;
         let id = ObjectId { file: FILE, session: SessionId(1), serial: inode.attr.version };
-        let placement = Placement { group: GroupId(0), positions: 1, needed: 1 };
+        let placement = Placement { group: PlacementGroupId(0), positions: 1, needed: 1 };
         let mut budget = Budget(random.u64(..100));
         let mut editor = Editor::new(store, inode, &mut budget);
         let most = [2, 20, 2000][random.usize(..3)];

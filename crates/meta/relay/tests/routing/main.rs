@@ -393,7 +393,7 @@ async fn steady_traffic_stays_with_the_relay_only_if_it_is_both_deep_and_slow() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_upkeep_of_many_sessions_shares_its_packets_and_comes_back_in_time() {
+async fn the_renewal_of_many_sessions_shares_its_packets_and_comes_back_in_time() {
     const SESSIONS: u64 = 200;
     let (mut world, mut sessions, mut calls) = (World::start().await, Vec::new(), Vec::new());
     for _ in 0..SESSIONS {
@@ -405,11 +405,11 @@ async fn the_upkeep_of_many_sessions_shares_its_packets_and_comes_back_in_time()
             calls.push(tokio::spawn(session.keep_up(ShardId(shard.into()))));
         }
         let arrived = arrivals(&mut world, MOMENT / 2).await;
-        arrived.iter().for_each(|upkeep| world.reply(upkeep, Ok(Answer::Done)));
+        arrived.iter().for_each(|renewal| world.reply(renewal, Ok(Answer::Done)));
     }
     for _ in 0..12 {
         let arrived = arrivals(&mut world, MOMENT).await;
-        arrived.iter().for_each(|upkeep| world.reply(upkeep, Ok(Answer::Done)));
+        arrived.iter().for_each(|renewal| world.reply(renewal, Ok(Answer::Done)));
     }
     assert!(calls.iter().all(|call| call.is_finished()));
     // Each session gets its own relay's answer, and then all the others.

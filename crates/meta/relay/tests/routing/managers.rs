@@ -18,9 +18,7 @@ async fn a_statfs_that_the_managers_cannot_yet_answer_holds_up_no_opening() {
         askers.push(world.open(RoutePolicy::Relay).await.0);
     }
     for asker in askers {
-        tokio::spawn(
-            async move { asker.ask_deputy(Duration::from_secs(2), &Request::Space).await },
-        );
+        tokio::spawn(async move { asker.ask_proxy(Duration::from_secs(2), &Request::Space).await });
     }
     sleep(Duration::from_millis(100)).await;
 

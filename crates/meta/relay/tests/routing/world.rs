@@ -15,7 +15,7 @@ use shoal_proto::timeouts::REPORT_PERIOD;
 use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
-use shoal_session::{Deputy, Edition, Gossip, Options, Recalls, Session, Uplink};
+use shoal_session::{Edition, Gossip, ManagerProxy, Options, Recalls, Session, Uplink};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -99,8 +99,8 @@ impl World {
             relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
             let maps = Gossip::new(&endpoint);
             let uplink = Uplink::new(&endpoint, &[address(MANAGER).to_string()]);
-            let deputy = Deputy::new(&endpoint, uplink, maps.clone());
-            tokio::spawn(deputy.serve(listener.open(Lane::Deputy)));
+            let proxy = ManagerProxy::new(&endpoint, uplink, maps.clone());
+            tokio::spawn(proxy.serve(listener.open(Lane::ManagerProxy)));
             tokio::spawn(report(host, relay.clone(), maps, manager.clone()));
             listeners.push(listener);
             relays.push(relay);
@@ -214,7 +214,7 @@ impl Manager {
     fn answer(&mut self, caller: Identity, request: manager::Request) -> manager::Reply {
         self.requests += u64::from(!matches!(caller, Identity::Server(_)));
         match (request, caller) {
-            (manager::Request::Deputies, _) => Ok(manager::Answer::Deputies(self.map.deputies())),
+            (manager::Request::Proxies, _) => Ok(manager::Answer::Proxies(self.map.proxies())),
             (manager::Request::Enrol { opening, .. }, _) => {
                 let first = self.sessions;
                 self.sessions += opening.len() as u64;

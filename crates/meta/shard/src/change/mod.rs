@@ -182,7 +182,7 @@ impl Turn<'_, '_> {
 
     fn attempt(&mut self, id: OpId, op: &mut ChangeOp, is_admitted: bool) -> Result<(), Blocked> {
         let request = op.task.request_id();
-        if let Some(past) = request.and_then(|id| self.namespace.recall(self.cx.store, id)) {
+        if let Some(past) = request.and_then(|id| self.namespace.past_outcome(self.cx.store, id)) {
             return self.on_change_applied(id, op, past);
         }
         if request.is_some() && self.cx.now >= op.began + CHANGE_LIFETIME {

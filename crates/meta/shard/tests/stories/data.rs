@@ -26,7 +26,7 @@ pub fn object(capability: Capability, serial: u64) -> Object {
     Object {
         id,
         len: 1000,
-        placement: Placement { group: GroupId(0), positions: 0b111, needed: 1 },
+        placement: Placement { group: PlacementGroupId(0), positions: 0b111, needed: 1 },
     }
 }
 

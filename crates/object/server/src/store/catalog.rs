@@ -2,7 +2,7 @@
 //!
 //! Invariant: a record is punched only when the file says that it is removed, or there is no file.
 //! Otherwise a restart would claim fragments that are gone. Additions need no such care: a start
-//! looks into every segment that the file does not call closed.
+//! looks into every log file that the file does not call closed.
 
 use std::io;
 use std::sync::Arc;
@@ -10,14 +10,14 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::index::{Change, Freed, Index, Stored};
-use super::segment::SegmentId;
+use super::log_file::LogFileId;
 use super::table::{JournalEnd, Table};
 use crate::disk::{Disk, on_disk};
 
 const NAME: &str = "index";
 /// The next table, until it is whole.
 const DRAFT_NAME: &str = "index.draft";
-/// A store that has seen fewer changes needs no table: it starts as quickly from its segments.
+/// A store that has seen fewer changes needs no table: it starts as quickly from its log files.
 const LEAST_CHANGES: usize = 4096;
 /// The table is written anew once it has this many entries for each change. That bounds both the
 /// memory for changes, and the entries that are rewritten for each.
@@ -34,16 +34,16 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Starts empty unless the file is sound, and all its segments are among these, which are sorted.
+    /// Starts empty unless the file is sound, and all its log files are among these, which are sorted.
     pub async fn open(
         disk: Arc<dyn Disk>,
-        segments: Arc<[SegmentId]>,
+        log_files: Arc<[LogFileId]>,
     ) -> io::Result<(Self, Freed)> {
-        let read = on_disk(&disk, move |disk| match read(disk, &segments) {
+        let read = on_disk(&disk, move |disk| match read(disk, &log_files) {
             Ok((index, freed, end)) => io::Result::Ok((index, freed, Some(end))),
             Err(error) => {
                 if discard(disk, NAME)? {
-                    tracing::warn!(%error, "the index is made again from the segments");
+                    tracing::warn!(%error, "the index is made again from the log files");
                 }
                 Ok(Default::default())
             }
@@ -104,7 +104,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Makes the next start read the segments.
+    /// Makes the next start read the log files.
     pub async fn discard(&self) -> io::Result<()> {
         let mut journal = self.journal.lock().await;
         on_disk(&self.disk, |disk| discard(disk, NAME)).await.map(|_| *journal = None)
@@ -137,10 +137,10 @@ impl Catalog {
     }
 }
 
-fn read(disk: &dyn Disk, segments: &[SegmentId]) -> io::Result<(Index, Freed, JournalEnd)> {
+fn read(disk: &dyn Disk, log_files: &[LogFileId]) -> io::Result<(Index, Freed, JournalEnd)> {
     let (table, totals, changes, end) = Table::open(disk.open(NAME)?)?;
     let (index, freed) = Index::restore(table, totals, changes);
-    if let Some(lost) = index.segments().find(|id| segments.binary_search(id).is_err()) {
+    if let Some(lost) = index.log_files().find(|id| log_files.binary_search(id).is_err()) {
         return Err(io::Error::other(format!("{lost} has vanished")));
     }
     Ok((index, freed, end))

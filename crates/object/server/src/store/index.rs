@@ -6,16 +6,16 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::data::GroupId;
+use shoal_proto::data::PlacementGroupId;
 use shoal_proto::object::{Cursor, Part};
 
-use super::segment::{Record, SegmentId};
+use super::log_file::{LogFileId, Record};
 use super::table::Table;
 
 /// Where a fragment is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub segment: SegmentId,
+    pub log_file: LogFileId,
     pub record: Record,
 }
 
@@ -30,30 +30,30 @@ impl Entry {
 pub enum Change {
     Add(Entry),
     Remove(Entry),
-    /// All the segment's records have been added, so a start need not look into it.
-    Close(SegmentId),
+    /// All the log file's records have been added, so a start need not look into it.
+    Close(LogFileId),
 }
 
 /// Disk that the index has let go of.
 #[derive(Default)]
 #[must_use]
 pub struct Freed {
-    pub spans: BTreeMap<SegmentId, Vec<Range<u64>>>,
-    pub segments: Vec<SegmentId>,
+    pub spans: BTreeMap<LogFileId, Vec<Range<u64>>>,
+    pub log_files: Vec<LogFileId>,
 }
 
 impl Freed {
     pub fn add(&mut self, entry: Entry) {
-        self.spans.entry(entry.segment).or_default().push(entry.record.span());
+        self.spans.entry(entry.log_file).or_default().push(entry.record.span());
     }
 }
 
 /// Sums over all entries, which a start must not have to read them for.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Totals {
-    segments: BTreeMap<SegmentId, Usage>,
+    log_files: BTreeMap<LogFileId, Usage>,
     /// How many fragments there are of each position of each group.
-    positions: BTreeMap<(GroupId, u8), u64>,
+    positions: BTreeMap<(PlacementGroupId, u8), u64>,
     fragments: u64,
     bytes: u64,
 }
@@ -93,8 +93,8 @@ pub struct Index {
     /// The outcome of `log` for each key.
     recent: BTreeMap<Cursor, Option<Entry>>,
     totals: Totals,
-    /// Segments that are being written to. Any other is deleted with its last record.
-    pinned: BTreeSet<SegmentId>,
+    /// Log files that are being written to. Any other is deleted with its last record.
+    pinned: BTreeSet<LogFileId>,
     /// Fragments that failed their last read. Each is kept until it is replaced: its other blocks
     /// are still of use, and the failure may pass.
     damaged: BTreeSet<Cursor>,
@@ -107,9 +107,9 @@ impl Index {
         log.into_iter().for_each(|change| index.apply(change));
         let mut freed = Freed::default();
         for change in &index.log {
-            // A start may find a record of an open segment again, and add it once more.
+            // A start may find a record of an open log file again, and add it once more.
             if let &Change::Remove(entry) = change
-                && index.is_closed(entry.segment)
+                && index.is_closed(entry.log_file)
                 && index.recent[&entry.key()] != Some(entry)
             {
                 freed.add(entry);
@@ -126,7 +126,7 @@ impl Index {
         &self.log
     }
 
-    pub fn positions(&self) -> &BTreeMap<(GroupId, u8), u64> {
+    pub fn positions(&self) -> &BTreeMap<(PlacementGroupId, u8), u64> {
         &self.totals.positions
     }
 
@@ -138,16 +138,16 @@ impl Index {
         self.totals.bytes
     }
 
-    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
-        self.totals.segments.keys().copied()
+    pub fn log_files(&self) -> impl Iterator<Item = LogFileId> {
+        self.totals.log_files.keys().copied()
     }
 
-    pub fn has_segment(&self, segment: SegmentId) -> bool {
-        self.totals.segments.contains_key(&segment)
+    pub fn has_log_file(&self, log_file: LogFileId) -> bool {
+        self.totals.log_files.contains_key(&log_file)
     }
 
-    pub fn is_closed(&self, segment: SegmentId) -> bool {
-        self.totals.segments.get(&segment).is_some_and(|usage| usage.is_closed)
+    pub fn is_closed(&self, log_file: LogFileId) -> bool {
+        self.totals.log_files.get(&log_file).is_some_and(|usage| usage.is_closed)
     }
 
     /// The entry under this key, which may be of an object of another shape than was meant.
@@ -181,9 +181,9 @@ impl Index {
         Page { next: parts.get(limit - 1).map(|&last| last.into()).or(known_until), parts }
     }
 
-    /// Takes the place of any earlier record of the same fragment. Its segment must be pinned.
+    /// Takes the place of any earlier record of the same fragment. Its log file must be pinned.
     pub fn insert(&mut self, stored: &Stored, entry: Entry, freed: &mut Freed) {
-        assert!(self.pinned.contains(&entry.segment), "{entry:?} may have been deleted");
+        assert!(self.pinned.contains(&entry.log_file), "{entry:?} may have been deleted");
         self.remove(stored, entry.key(), freed);
         self.apply(Change::Add(entry));
     }
@@ -193,7 +193,7 @@ impl Index {
             self.apply(Change::Remove(entry));
             self.damaged.remove(&key);
             freed.add(entry);
-            self.free_if_unused(entry.segment, freed);
+            self.free_if_unused(entry.log_file, freed);
         }
     }
 
@@ -202,17 +202,17 @@ impl Index {
         if is_damaged { self.damaged.insert(key) } else { self.damaged.remove(&key) }
     }
 
-    pub fn pin(&mut self, segment: SegmentId) {
-        self.pinned.insert(segment);
+    pub fn pin(&mut self, log_file: LogFileId) {
+        self.pinned.insert(log_file);
     }
 
-    pub fn unpin(&mut self, segment: SegmentId, freed: &mut Freed) {
-        self.pinned.remove(&segment);
-        self.free_if_unused(segment, freed);
+    pub fn unpin(&mut self, log_file: LogFileId, freed: &mut Freed) {
+        self.pinned.remove(&log_file);
+        self.free_if_unused(log_file, freed);
     }
 
-    pub fn close(&mut self, segment: SegmentId) {
-        self.apply(Change::Close(segment));
+    pub fn close(&mut self, log_file: LogFileId) {
+        self.apply(Change::Close(log_file));
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -232,10 +232,10 @@ impl Index {
         self.recent.extend(self.log.iter().filter_map(Change::outcome));
     }
 
-    fn free_if_unused(&self, segment: SegmentId, freed: &mut Freed) {
-        if !self.has_segment(segment) && !self.pinned.contains(&segment) {
-            freed.spans.remove(&segment);
-            freed.segments.push(segment);
+    fn free_if_unused(&self, log_file: LogFileId, freed: &mut Freed) {
+        if !self.has_log_file(log_file) && !self.pinned.contains(&log_file) {
+            freed.spans.remove(&log_file);
+            freed.log_files.push(log_file);
         }
     }
 
@@ -259,14 +259,14 @@ impl Change {
 impl Totals {
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Add(Entry { segment, record: Record { part, .. } }) => {
-                self.segments.entry(segment).or_default().records += 1;
+            Change::Add(Entry { log_file, record: Record { part, .. } }) => {
+                self.log_files.entry(log_file).or_default().records += 1;
                 *self.positions.entry((part.group(), part.position())).or_default() += 1;
                 self.fragments += 1;
                 self.bytes += Record::bytes(&part);
             }
-            Change::Remove(Entry { segment, record: Record { part, .. } }) => {
-                count_down(&mut self.segments, segment, |usage| {
+            Change::Remove(Entry { log_file, record: Record { part, .. } }) => {
+                count_down(&mut self.log_files, log_file, |usage| {
                     usage.records -= 1;
                     usage.records.into()
                 });
@@ -277,8 +277,8 @@ impl Totals {
                 self.fragments -= 1;
                 self.bytes -= Record::bytes(&part);
             }
-            Change::Close(segment) => {
-                self.segments.entry(segment).and_modify(|usage| usage.is_closed = true);
+            Change::Close(log_file) => {
+                self.log_files.entry(log_file).and_modify(|usage| usage.is_closed = true);
             }
         }
     }

@@ -5,7 +5,7 @@
 //! page: checksum | count | that many items | zeros
 //! ```
 //!
-//! It only spares a start from reading every segment. So it is never repaired, only thrown away.
+//! It only spares a start from reading every log file. So it is never repaired, only thrown away.
 
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, select_biased};
 use parking_lot::Mutex;
-use shoal_proto::data::{GroupId, Object, ObjectId, Placement};
+use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::{FileId, SessionId};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,8 +17,11 @@ const MIB: u32 = 1 << 20;
 
 fn sample(serial: u64, len: u32) -> (Part, Fragment) {
     let id = ObjectId { file: FileId(7), session: SessionId(3), serial };
-    let object =
-        Object { id, len, placement: Placement { group: GroupId(0), positions: 1, needed: 1 } };
+    let object = Object {
+        id,
+        len,
+        placement: Placement { group: PlacementGroupId(0), positions: 1, needed: 1 },
+    };
     let words =
         (0..u64::from(len).div_ceil(8)).map(|at| xxh3_64(&(at << 20 | serial).to_le_bytes()));
     let bytes = Bytes::from_iter(words.flat_map(u64::to_le_bytes).take(len as usize));
@@ -235,7 +238,7 @@ const SMALL: u32 = 100;
 async fn listed(store: &Store, limit: usize) -> Vec<u64> {
     let (mut serials, mut after) = (Vec::new(), None);
     loop {
-        let page = store.list(keys_of(GroupId(0), after), limit).await.unwrap();
+        let page = store.list(keys_of(PlacementGroupId(0), after), limit).await.unwrap();
         serials.extend(page.parts.iter().map(|part| part.object.id.serial));
         if page.next.is_none() {
             return serials;
@@ -259,7 +262,7 @@ async fn indexed_disk(fragments: u64) -> MemoryDisk {
 #[tokio::test(start_paused = true)]
 async fn a_start_reads_and_keeps_in_memory_little_of_a_large_index() {
     let disk = indexed_disk(40_000).await;
-    // The first start has an open segment to search.
+    // The first start has an open log file to search.
     run(&disk, async |_| sleep(2 * INDEX_PERIOD).await).await;
     let before = disk.read_bytes();
     run(&disk, async |store| {
@@ -330,7 +333,7 @@ async fn a_flipped_bit_anywhere_in_the_index_loses_nothing() {
         file.write(offset, &[page.into()]).unwrap();
 
         if let Ok((store, writer)) = Store::open(Arc::new(disk.clone()), None).await
-            && store.list(keys_of(GroupId(0), None), 5000).await.is_err()
+            && store.list(keys_of(PlacementGroupId(0), None), 5000).await.is_err()
         {
             writer.run(&store, || 0).await;
             restarts += 1;
@@ -358,10 +361,10 @@ async fn a_disk_with_no_room_for_the_journal_still_deletes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_index_whose_segment_has_vanished_is_not_believed() {
+async fn an_index_whose_log_file_has_vanished_is_not_believed() {
     let disk = indexed_disk(5000).await;
-    let segments = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".segment"));
-    segments.for_each(|name| disk.remove(&name).unwrap());
+    let log_files = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".fragments"));
+    log_files.for_each(|name| disk.remove(&name).unwrap());
     run(&disk, async |store| assert_eq!(store.index().fragments(), 0)).await;
 }
 

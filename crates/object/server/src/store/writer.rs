@@ -1,6 +1,6 @@
-//! Appends puts to segments, in batches that share a sync, several batches at a time.
+//! Appends puts to log files, in batches that share a sync, several batches at a time.
 //!
-//! Each batch in flight has a segment to itself. So only the last batch of a segment can be torn,
+//! Each batch in flight has a log file to itself. So only the last batch of a log file can be torn,
 //! which is all that a start has to check, and no write waits for another's lock on its file.
 
 use std::io;
@@ -14,7 +14,7 @@ use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::index::{Entry, Freed, Index, Stored};
-use super::segment::{self, BATCH_BYTES, Record, SEGMENT_BYTES, SegmentId};
+use super::log_file::{self, BATCH_BYTES, LOG_FILE_BYTES, LogFileId, Record};
 use super::{Store, is_full};
 use crate::disk::{Disk, on_disk};
 
@@ -61,9 +61,9 @@ impl Batch {
     }
 }
 
-/// A segment that is being appended to.
+/// A log file that is being appended to.
 struct Head {
-    id: SegmentId,
+    id: LogFileId,
     records: Vec<Record>,
 }
 
@@ -126,7 +126,7 @@ impl Appender<'_> {
         }
     }
 
-    /// Answers every put. Returns the segment if it can take another batch.
+    /// Answers every put. Returns the log file if it can take another batch.
     async fn store(&self, batch: Batch, head: Option<Head>, salt: u64) -> Option<Head> {
         let batch = self.admit(batch).await;
         if batch.puts.is_empty() {
@@ -134,8 +134,8 @@ impl Appender<'_> {
         }
         let mut head = {
             let mut index = self.store.index();
-            // An idle segment is gone if all its fragments have been deleted.
-            let head = head.filter(|head| index.has_segment(head.id));
+            // An idle log file is gone if all its fragments have been deleted.
+            let head = head.filter(|head| index.has_log_file(head.id));
             let head = head.unwrap_or_else(|| self.new_head(salt));
             index.pin(head.id);
             head
@@ -145,7 +145,7 @@ impl Appender<'_> {
         let stored = match self.append(&mut head, &batch).await {
             Ok(()) => self.publish(id, &head.records[earlier..], &mut freed).await,
             Err(error) => {
-                tracing::error!(segment = %id, %error, "cannot store fragments");
+                tracing::error!(log_file = %id, %error, "cannot store fragments");
                 Err(if is_full(&error) { Refusal::NoSpace } else { Refusal::Io })
             }
         };
@@ -154,7 +154,7 @@ impl Appender<'_> {
             put.answer(stored.as_ref().map_or_else(|refusal| Err(*refusal), |results| results[at]));
         }
         let head = match stored {
-            Ok(_) if head.end() < SEGMENT_BYTES => Some(head),
+            Ok(_) if head.end() < LOG_FILE_BYTES => Some(head),
             Ok(_) => {
                 self.seal(head).await;
                 None
@@ -200,7 +200,7 @@ impl Appender<'_> {
 
     fn new_head(&self, salt: u64) -> Head {
         let number = self.last_number.fetch_add(1, Relaxed) + 1;
-        Head { id: SegmentId { number, salt }, records: Vec::new() }
+        Head { id: LogFileId { number, salt }, records: Vec::new() }
     }
 
     /// Writes and syncs a batch.
@@ -225,7 +225,7 @@ impl Appender<'_> {
     /// same fragment may have been in flight too, and the first to get here stays.
     async fn publish(
         &self,
-        segment: SegmentId,
+        log_file: LogFileId,
         records: &[Record],
         freed: &mut Freed,
     ) -> Result<Vec<Result<(), Refusal>>, Refusal> {
@@ -234,8 +234,8 @@ impl Appender<'_> {
         let publish = |&record: &Record| {
             let known = answer_without_writing(&index, &stored, record.part);
             match known {
-                Some(_) => freed.add(Entry { segment, record }),
-                None => index.insert(&stored, Entry { segment, record }, freed),
+                Some(_) => freed.add(Entry { log_file, record }),
+                None => index.insert(&stored, Entry { log_file, record }, freed),
             }
             known.unwrap_or(Ok(()))
         };
@@ -243,13 +243,13 @@ impl Appender<'_> {
     }
 
     async fn seal(&self, head: Head) {
-        let segment = head.id;
-        self.store.index().close(segment);
+        let log_file = head.id;
+        self.store.index().close(log_file);
         let seal = move |disk: &dyn Disk| {
-            segment::seal(&*segment.open(disk)?, segment, head.end(), &head.records)
+            log_file::seal(&*log_file.open(disk)?, log_file, head.end(), &head.records)
         };
         if let Err(error) = on_disk(&self.store.disk, seal).await {
-            tracing::warn!(%segment, %error, "cannot write the segment's table of contents");
+            tracing::warn!(%log_file, %error, "cannot write the log file's table of contents");
         }
     }
 }

@@ -18,7 +18,7 @@ use super::{Assignment, Plan, Shape};
 use crate::{Error, JOB_VARIABLE};
 
 /// How long the parts of a run wait for each other.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 /// More would take the cores of servers on the same machine, and add nothing.
 const MOST_WORKERS_FOR_SPEED: usize = 12;
 /// With fewer, a process costs more than it gains.
@@ -127,7 +127,7 @@ pub async fn listen(barrier: Option<&str>) -> Result<(TcpListener, String), Erro
 
 /// Connects to the conductor, which may not have started yet.
 pub async fn dial(address: &str) -> Result<Wire, Error> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match TcpStream::connect(address).await {
             Ok(stream) => return Ok(Wire::new(stream)?),
@@ -149,7 +149,7 @@ pub async fn gather(
     let mut greetings = FuturesUnordered::new();
     while !absent.is_empty() || workers.len() < announced {
         let (hello, wire) = tokio::select! {
-            accepted = timeout(PATIENCE, listener.accept()) => {
+            accepted = timeout(TIMEOUT, listener.accept()) => {
                 let address = plan.barrier.clone().unwrap_or_default();
                 let accepted = accepted.map_err(|late| Error::Barrier { address, source: late.into() });
                 let mut wire = Wire::new(accepted??.0)?;

@@ -37,7 +37,7 @@ Examples:
 
 /// Longer than the search for lock holders takes among dead servers: one that is cut short leaves
 /// its session to be evicted.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(8);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Default, Serialize)]
 struct Verdict {
@@ -106,7 +106,7 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
     };
     let may_have_blockers = status.sessions > 0 && !status.leaders().is_empty();
     let blockers = match may_have_blockers {
-        true => timeout(SEARCH_PATIENCE, find_blockers(config)).await.ok().flatten(),
+        true => timeout(SEARCH_TIMEOUT, find_blockers(config)).await.ok().flatten(),
         false => None,
     };
     Ok(Verdict::new(status, blockers.unwrap_or_default()))
@@ -115,7 +115,7 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
 async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
     let (session, _recalls) = Session::connect(config).await.ok()?;
     let mut waiting = BTreeMap::<SessionId, u64>::new();
-    for (_, report) in session.reports(reach::SHARD_PATIENCE).await {
+    for (_, report) in session.reports(reach::SHARD_TIMEOUT).await {
         report.blockers.iter().for_each(|(holder, n)| *waiting.entry(*holder).or_default() += n);
     }
     let hosts = session.managers().call(&Request::Hosts(waiting.keys().copied().collect())).await;

@@ -139,7 +139,7 @@ impl Sample {
     async fn take(session: &Session) -> anyhow::Result<Self> {
         let at = Instant::now();
         let (status, reports) =
-            tokio::join!(session.managers().status(), session.reports(reach::SHARD_PATIENCE));
+            tokio::join!(session.managers().status(), session.reports(reach::SHARD_TIMEOUT));
         Ok(Self { at, status: status?, reports })
     }
 

@@ -119,7 +119,7 @@ async fn no_request_that_a_client_can_make_up_harms_a_server() {
             )
         {
             let _ = session.managers().call(&request).await;
-            let _ = session.ask_deputy(INSPECTION_TIMEOUT, &request).await;
+            let _ = session.ask_proxy(INSPECTION_TIMEOUT, &request).await;
         }
     };
     stream::iter(0..30_000).for_each_concurrent(32, attack).await;
@@ -136,7 +136,7 @@ async fn a_client_has_no_say_over_servers_or_other_sessions() {
 
     for request in [manager::Request::EndSession(victim.session().id()), drain] {
         let directly = attacker.managers().call(&request).await;
-        for refusal in [directly, attacker.ask_deputy(INSPECTION_TIMEOUT, &request).await] {
+        for refusal in [directly, attacker.ask_proxy(INSPECTION_TIMEOUT, &request).await] {
             assert_eq!(refusal.unwrap_err().to_string(), manager::Refusal::Denied.to_string());
         }
     }

@@ -1,7 +1,7 @@
 //! What an object server refuses.
 
 use shoal_erasure::{Failure, Servers};
-use shoal_proto::data::{GroupId, Object, ObjectId, Placement};
+use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::meta::{Answer, Intent, Query};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::{Capability, FileId, Rights};
@@ -29,7 +29,7 @@ fn refusal<T>(result: Result<T, Failure>) -> Option<Refusal> {
 /// One copy of a new object of the session's, at the first position of the first group.
 fn new_part(session: &Session, file: FileId) -> Part {
     let id = ObjectId { file, session: session.id(), serial: 1 << 40 };
-    let placement = Placement { group: GroupId(0), positions: 1, needed: 1 };
+    let placement = Placement { group: PlacementGroupId(0), positions: 1, needed: 1 };
     Part { object: Object { id, len: 100, placement }, index: 0 }
 }
 
@@ -60,7 +60,7 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
             assert_eq!(refusal(mine.get(shown, part, 0..1).await), denied);
         }
         let delete = Request::Delete { epoch: map.epoch, objects: vec![part.object] };
-        let fence = Request::Survey { group: GroupId(0), epoch: u64::MAX, after: None };
+        let fence = Request::Survey { group: PlacementGroupId(0), epoch: u64::MAX, after: None };
         for request in [delete, fence] {
             assert_eq!(refusal(mine.tell(&request).await), denied);
         }
@@ -94,6 +94,6 @@ fn a_put_from_before_a_restart_is_refused_and_a_restarted_server_claims_nothing_
 
     cluster.names(Role::Manager).iter().for_each(|manager| cluster.pause(manager));
     cluster.restart(&map.nodes[&owner].name);
-    eventually("it serves", PATIENCE, || matches!(get(), Err(Failure::Refused(_))));
+    eventually("it serves", TIMEOUT, || matches!(get(), Err(Failure::Refused(_))));
     assert_eq!(refusal(get()), Some(Refusal::Unsure));
 }

@@ -19,7 +19,7 @@ fn lost_and_rotten_objects_are_found_and_their_readers_get_eio() {
     assert_eq!((&found["files"], &found["directories"]), (&3.into(), &1.into()));
     let objects = &found["objects"];
 
-    segments(&cluster, "object0").iter().for_each(|path| fs::remove_file(path).unwrap());
+    log_files(&cluster, "object0").iter().for_each(|path| fs::remove_file(path).unwrap());
     let found = cluster.json("fsck");
     let lacking = ["degraded_objects", "mended_objects"].map(|it| found[it].as_u64().unwrap());
     assert!(found["missing_objects"] == 0 && lacking != [0, 0], "{found}");
@@ -35,7 +35,7 @@ fn lost_and_rotten_objects_are_found_and_their_readers_get_eio() {
         assert_eq!(user.check(number, number, size_of_file(number)), Err(Errno::Io));
         user.unlink(number);
     }
-    eventually("deleting the damaged files heals", PATIENCE, || is_healthy(&cluster));
+    eventually("deleting the damaged files heals", TIMEOUT, || is_healthy(&cluster));
 }
 
 #[test]

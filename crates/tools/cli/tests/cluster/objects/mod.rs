@@ -19,7 +19,7 @@ use shoal_testkit::{Role, TestCluster, eventually};
 use tokio::runtime::Runtime;
 
 const MIB: u64 = 1 << 20;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Sizes that are stored as copies, as a narrow code, and as several objects of the widest.
 const SIZES: [u64; 3] = [100_000, 600_000, 9 * MIB];
 
@@ -104,21 +104,21 @@ fn is_healthy(cluster: &TestCluster) -> bool {
 /// The first time that the cluster calls itself healthy, every object has every fragment.
 #[track_caller]
 fn assert_whole_once_healthy(cluster: &TestCluster) {
-    eventually("healthy", PATIENCE, || is_healthy(cluster));
+    eventually("healthy", TIMEOUT, || is_healthy(cluster));
     let found = cluster.json("fsck");
     let lacking = ["missing_objects", "degraded_objects", "mended_objects"];
     assert!(found["objects"] != 0 && lacking.iter().all(|count| found[count] == 0), "{found}");
 }
 
-fn segments(cluster: &TestCluster, server: &str) -> Vec<PathBuf> {
+fn log_files(cluster: &TestCluster, server: &str) -> Vec<PathBuf> {
     let files = fs::read_dir(cluster.node(server).place.path()).unwrap();
     let paths = files.map(|file| file.unwrap().path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == "segment")).collect()
+    paths.filter(|path| path.extension().is_some_and(|it| it == "fragments")).collect()
 }
 
 fn used_bytes(cluster: &TestCluster, server: &str) -> u64 {
     let blocks = |path: &PathBuf| fs::metadata(path).map_or(0, |file| file.blocks());
-    segments(cluster, server).iter().map(blocks).sum::<u64>() * 512
+    log_files(cluster, server).iter().map(blocks).sum::<u64>() * 512
 }
 
 fn all_used_bytes(cluster: &TestCluster) -> u64 {
@@ -128,7 +128,7 @@ fn all_used_bytes(cluster: &TestCluster) -> u64 {
 /// Flips a byte in every 16 KiB that a server stores, which spares no fragment of these tests.
 fn rot(cluster: &TestCluster, server: &str) -> Vec<Flip> {
     let mut flips = Vec::new();
-    for path in segments(cluster, server) {
+    for path in log_files(cluster, server) {
         let file = fs::File::options().read(true).write(true).open(&path).unwrap();
         for offset in (2000..file.metadata().unwrap().len()).step_by(16 << 10) {
             let mut byte = [0];

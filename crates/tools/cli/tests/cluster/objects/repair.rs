@@ -68,12 +68,12 @@ fn a_lost_server_is_rebuilt_on_all_the_others_with_its_uncommitted_objects() {
     write_files(&cluster, 0..24);
     let (writer, committed) = (User::of(&cluster), all_used_bytes(&cluster));
     let open = writer.begin(99, 99, 64 * MIB).unwrap();
-    eventually("uploads", PATIENCE, || all_used_bytes(&cluster) > committed + 64 * MIB);
+    eventually("uploads", TIMEOUT, || all_used_bytes(&cluster) > committed + 64 * MIB);
 
     let others = &cluster.names(Role::Object)[1..];
     let before: Vec<_> = others.iter().map(|server| used_bytes(&cluster, server)).collect();
     cluster.wipe("object0");
-    eventually("rebuilt with no operator", PATIENCE, || is_healthy(&cluster));
+    eventually("rebuilt with no operator", TIMEOUT, || is_healthy(&cluster));
     for (server, before) in others.iter().zip(before) {
         assert!(used_bytes(&cluster, server) > before, "{server} took no part");
     }
@@ -128,9 +128,9 @@ fn servers_that_were_written_off_together_bring_their_data_back() {
     for server in away {
         let vouch = format!("server vouch {server}");
         let is_taken = || cluster.shoal(&vouch).output().unwrap().status.success();
-        eventually("written off", PATIENCE, is_taken);
+        eventually("written off", TIMEOUT, is_taken);
     }
-    eventually("the heirs have all positions, and report the loss", PATIENCE, || {
+    eventually("the heirs have all positions, and report the loss", TIMEOUT, || {
         let map = User::of(&cluster).client.map();
         let is_heir = |owner| !away.contains(&&*map.nodes[owner].name);
         map.groups.list.iter().all(|it| it.catching_up == 0 && it.owners.iter().all(is_heir))
@@ -159,7 +159,7 @@ fn scrub_mends_rot_that_nobody_has_read() {
     reconfigure(&cluster, |config| config.scrub_pause_s = Some(1));
     write_files(&cluster, 0..6);
     let (before, flips) = (used_bytes(&cluster, "object0"), rot(&cluster, "object0"));
-    eventually("mended", PATIENCE, || flips.iter().all(Flip::is_punched_out));
+    eventually("mended", TIMEOUT, || flips.iter().all(Flip::is_punched_out));
     assert!(!flips.is_empty() && used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
     assert_whole_once_healthy(&cluster);
     cluster.kill("object1");
@@ -173,7 +173,7 @@ fn rot_that_a_reader_meets_is_read_around_and_mended() {
     let (before, flips) = (used_bytes(&cluster, "object0"), rot(&cluster, "object0"));
     User::of(&cluster).check(0, 0, 12 * MIB).unwrap();
     // The next scrub is further off than this.
-    eventually("mended", PATIENCE, || flips.iter().any(Flip::is_punched_out));
+    eventually("mended", TIMEOUT, || flips.iter().any(Flip::is_punched_out));
     assert!(used_bytes(&cluster, "object0") + SLACK_BYTES >= before);
 }
 
@@ -189,12 +189,12 @@ fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
     user.runtime.block_on(narrow).unwrap();
     user.write(0, 0, BYTES).unwrap();
     let index = cluster.node("object0").place.path().join("index");
-    eventually("an index", PATIENCE, || index.exists());
+    eventually("an index", TIMEOUT, || index.exists());
 
     let damaged = fs::File::options().write(true).open(&index).unwrap();
     damaged.write_all_at(&[0xff; 4096], 4096).unwrap();
     User::of(&cluster).check(0, 0, BYTES).unwrap();
-    eventually("thrown away", PATIENCE, || damaged.metadata().unwrap().nlink() == 0);
+    eventually("thrown away", TIMEOUT, || damaged.metadata().unwrap().nlink() == 0);
     assert_whole_once_healthy(&cluster);
     cluster.kill("object1");
     User::of(&cluster).check(0, 0, BYTES).unwrap();

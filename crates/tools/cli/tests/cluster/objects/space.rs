@@ -17,7 +17,7 @@ const LABEL_BYTES: u64 = MIB / 4;
 /// What it takes on three servers.
 const KEPT_BYTES: u64 = 12 * MIB + LABEL_BYTES;
 /// No server is slow for taking less, by `docs/design/data.md`.
-const LEAST_PATIENCE: Duration = Duration::from_millis(600);
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(600);
 
 #[test]
 fn space_comes_back_from_unlinks_overwrites_and_dead_writers_but_not_from_slow_ones() {
@@ -29,7 +29,7 @@ fn space_comes_back_from_unlinks_overwrites_and_dead_writers_but_not_from_slow_o
     let (dead, slow) = (User::of(&cluster), User::of(&cluster));
     let (lost, open) =
         (dead.begin(20, 20, 32 * MIB).unwrap(), slow.begin(21, 21, 8 * MIB).unwrap());
-    eventually("uploads", PATIENCE, || all_used_bytes(&cluster) > before + 40 * MIB);
+    eventually("uploads", TIMEOUT, || all_used_bytes(&cluster) > before + 40 * MIB);
     std::mem::forget(lost);
     drop(dead);
 
@@ -59,7 +59,7 @@ fn truncating_files_to_a_byte_frees_their_objects() {
             user.client.set_attr(&user.caller, found.file, set).await.unwrap();
         });
     }
-    eventually("collected", READER_GRACE + PATIENCE, || all_used_bytes(&cluster) == 0);
+    eventually("collected", READER_GRACE + TIMEOUT, || all_used_bytes(&cluster) == 0);
     let reader = User::of(&cluster);
     (0..sizes.len() as u64).for_each(|number| reader.check(number, number, 1).unwrap());
 }
@@ -74,10 +74,10 @@ fn a_server_that_was_down_for_a_sweep_deletes_its_share_when_it_returns() {
     let user = User::of(&cluster);
     (0..6).for_each(|number| user.unlink(number));
     let is_empty = |server| used_bytes(&cluster, server) == 0;
-    eventually("swept", PATIENCE, || is_empty("object0") && is_empty("object1"));
+    eventually("swept", TIMEOUT, || is_empty("object0") && is_empty("object1"));
     assert!(!is_empty("object2"));
     cluster.resume("object2");
-    eventually("judged", PATIENCE, || is_empty("object2"));
+    eventually("judged", TIMEOUT, || is_empty("object2"));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn fill_and_empty(before: impl Fn(&TestCluster, u64)) {
         before(&cluster, number);
         let (began, lacked_one) = (Instant::now(), lacks_a_server(&user));
         let written = user.write(number, number, FILE_BYTES);
-        if lacked_one || lacks_a_server(&user) || began.elapsed() >= LEAST_PATIENCE {
+        if lacked_one || lacks_a_server(&user) || began.elapsed() >= SHORTEST_TIMEOUT {
             first_wait.get_or_insert(number);
         }
         for (most, server) in fullest.iter_mut().zip(&servers) {
@@ -131,12 +131,12 @@ fn fill_and_empty(before: impl Fn(&TestCluster, u64)) {
     let holds_only = |costs: &[u64]| {
         all_used_bytes(&cluster) <= costs.iter().map(|cost| cost + LABEL_BYTES).sum()
     };
-    eventually("no waste", PATIENCE, || holds_only(&costs));
+    eventually("no waste", TIMEOUT, || holds_only(&costs));
     (0..stored).for_each(|number| reader.check(number, number, FILE_BYTES).unwrap());
 
     (1..=stored).for_each(|number| user.unlink(number));
-    eventually("room", PATIENCE, || holds_only(&costs[..1]));
-    eventually("a write", PATIENCE, || user.write(50, 50, 32 * MIB).is_ok());
+    eventually("room", TIMEOUT, || holds_only(&costs[..1]));
+    eventually("a write", TIMEOUT, || user.write(50, 50, 32 * MIB).is_ok());
     User::of(&cluster).check(0, 0, FILE_BYTES).unwrap();
     assert_whole_once_healthy(&cluster);
 }

@@ -37,7 +37,7 @@ fn the_packages_helper_mounts_and_its_units_and_pages_are_there() {
     assert!(complaint(&mut helper("/none.toml".into())).contains("cannot read /none.toml"));
     run(&mut helper(cluster.config()));
     let written = fs::write(dir.join("notes"), "hello");
-    eventually("it is unmounted", PATIENCE, || {
+    eventually("it is unmounted", TIMEOUT, || {
         Command::new("umount").arg(&dir).status().unwrap().success()
     });
     written.unwrap();
@@ -83,7 +83,7 @@ fn managers_of_another_version_are_named_as_such_to_commands_and_in_a_servers_lo
     let cluster = cluster!();
     cluster.names(Role::Manager).iter().for_each(|name| cluster.kill(name));
     let log = || fs::read_to_string(&cluster.node("object0").log).unwrap();
-    eventually("they are missed", PATIENCE, || log().contains("out of touch"));
+    eventually("they are missed", TIMEOUT, || log().contains("out of touch"));
 
     let successor = TcpListener::bind(cluster.node("manager0").address).unwrap();
     thread::spawn(move || {
@@ -96,5 +96,5 @@ fn managers_of_another_version_are_named_as_such_to_commands_and_in_a_servers_lo
     let words = "it speaks version 999 of the protocol, and this program version";
     let said = complaint(&mut cluster.shoal("status"));
     assert!(said.contains(words), "{said}");
-    eventually("the log says why", PATIENCE, || log().contains(words));
+    eventually("the log says why", TIMEOUT, || log().contains(words));
 }

@@ -67,7 +67,7 @@ fn a_leader_that_cannot_reach_the_managers_does_not_hold_up_an_eviction() {
 
     let (_holder, mut waiter, blocker) = contend(&cluster);
     run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
-    eventually("the lock is freed", PATIENCE, || waiter.try_wait().unwrap().is_some());
+    eventually("the lock is freed", TIMEOUT, || waiter.try_wait().unwrap().is_some());
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn what_has_lost_every_disk_refuses_to_serve_and_does_not_start_afresh() {
         let cluster = cluster!();
         cluster.names(role).iter().for_each(|name| cluster.wipe(name));
         cluster.names(role).iter().for_each(|name| cluster.restart(name));
-        eventually(sign, PATIENCE, || {
+        eventually(sign, TIMEOUT, || {
             let status = cluster.shoal("status").output().unwrap();
             String::from_utf8_lossy(&status.stdout).contains(sign)
         });
@@ -93,7 +93,7 @@ fn contend(cluster: &TestCluster) -> (File, Child, Value) {
     holder.lock().unwrap();
     let waiter = Command::new("flock").arg(cluster.mount(1).join("lock")).arg("true").spawn();
     let mut blocker = Value::Null;
-    eventually("the holder is named", PATIENCE, || {
+    eventually("the holder is named", TIMEOUT, || {
         blocker = cluster.json("status")["blockers"][0].clone();
         !blocker.is_null()
     });

@@ -19,7 +19,7 @@ use std::time::Duration;
 use serde_json::Value;
 use shoal_testkit::TestCluster;
 
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../packaging");
 
 /// Runs `disturb` while a program keeps saving files on mount 0, each under a draft's name first.

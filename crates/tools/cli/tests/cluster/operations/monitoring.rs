@@ -51,7 +51,7 @@ impl Prometheus {
     #[track_caller]
     fn wait_for_label(&self, query: &str, label: Option<&str>) {
         let is_named = |series: &Value| label.is_none_or(|it| series["metric"][it].is_string());
-        eventually(&format!("{query}, by {label:?}"), PATIENCE, || {
+        eventually(&format!("{query}, by {label:?}"), TIMEOUT, || {
             self.query(query).is_some_and(|all| !all.is_empty() && all.iter().all(is_named))
         });
     }

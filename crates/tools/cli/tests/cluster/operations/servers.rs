@@ -30,7 +30,7 @@ fn a_lost_servers_replicas_are_made_again_so_that_another_may_die() {
     let cluster = cluster!(meta: 4, mounts: 2);
     under_load(&cluster, "run", || {
         cluster.wipe("meta0");
-        eventually("it is replaced", PATIENCE, || cluster.json("status")["healthy"] == true);
+        eventually("it is replaced", TIMEOUT, || cluster.json("status")["healthy"] == true);
         assert_eq!(server(&cluster, "meta0")["state"], "gone");
         assert!(shares(&cluster).iter().map(|(_, holds)| *holds).eq([0, 8, 8, 8]));
 
@@ -38,7 +38,7 @@ fn a_lost_servers_replicas_are_made_again_so_that_another_may_die() {
         under_load(&cluster, "with-two-dead", || ());
 
         cluster.up();
-        eventually("it has its share again", PATIENCE, || shares(&cluster) == [(2, 6); 4]);
+        eventually("it has its share again", TIMEOUT, || shares(&cluster) == [(2, 6); 4]);
     });
 }
 
@@ -59,7 +59,7 @@ fn metadata_servers_are_added_drained_and_forgotten_in_use() {
     under_load(&cluster, "run", || {
         let (local, shape) = (cluster.local(), Shape { meta: 5, ..cluster.local().shape() });
         Cluster::create(local.program(), local.dir(), shape).unwrap().up().unwrap();
-        eventually("all five share the load", PATIENCE, || shares(&cluster) == [(2, 6); 5]);
+        eventually("all five share the load", TIMEOUT, || shares(&cluster) == [(2, 6); 5]);
 
         assert!(complaint(&mut cluster.shoal("server forget meta0")).contains("drain it"));
         run(&mut cluster.shoal("server drain meta0 --wait"));

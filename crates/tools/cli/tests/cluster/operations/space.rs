@@ -52,12 +52,12 @@ fn df_shows_no_room_and_no_inodes_for_as_long_as_the_metadata_disks_are_full() {
     assert_eq!(shows_room(), [true; 3]);
 
     disks.iter().for_each(SmallDisk::fill);
-    eventually("full", PATIENCE, || shows_room() == [false, false, true]);
+    eventually("full", TIMEOUT, || shows_room() == [false, false, true]);
     let shoal_df = || cluster.json("df");
-    eventually("all are", PATIENCE, || shoal_df()["metadata"]["free_bytes"] == 0);
+    eventually("all are", TIMEOUT, || shoal_df()["metadata"]["free_bytes"] == 0);
     assert_ne!(shoal_df()["total"]["free_bytes"], 0);
 
     disks.iter().for_each(|disk| fs::remove_file(disk.0.join("ballast")).unwrap());
-    eventually("room", PATIENCE, || shows_room() == [true; 3]);
-    eventually("a create", PATIENCE, || save(&cluster.mount(0), 0).is_ok());
+    eventually("room", TIMEOUT, || shows_room() == [true; 3]);
+    eventually("a create", TIMEOUT, || save(&cluster.mount(0), 0).is_ok());
 }

@@ -109,14 +109,14 @@ fn top_shows_the_busy_job_and_the_servers_it_loads() {
     job.args(["-c", script]).env("SLURM_JOB_ID", "4711").current_dir(cluster.mount(0));
     let mut job = job.spawn().unwrap();
 
-    eventually("the job is at the top", PATIENCE, || {
+    eventually("the job is at the top", TIMEOUT, || {
         let load = cluster.json("top --delay 1");
         load["jobs"][0]["job"] == "4711"
             && load["jobs"][0]["user"] == "root"
             && column(&load["meta"], "creates").iter().any(|rate| rate.as_u64() > Some(0))
             && load["object"][0]["bytes"].as_u64() > Some(0)
     });
-    eventually("its waits are counted, and no others", PATIENCE, || {
+    eventually("its waits are counted, and no others", TIMEOUT, || {
         let load = cluster.json("top --delay 1");
         let waits = |stage: &str| {
             let all = load["waits"].as_array().unwrap();

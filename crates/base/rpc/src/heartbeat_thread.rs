@@ -11,16 +11,22 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Started when it is first wanted. Failing that, the caller's runtime has to do.
 pub(crate) fn handle() -> Handle {
-    static PULSE: LazyLock<Option<Runtime>> = LazyLock::new(start);
-    PULSE.as_ref().map_or_else(Handle::current, |pulse| pulse.handle().clone())
+    static RUNTIME: LazyLock<Option<Runtime>> = LazyLock::new(start);
+    RUNTIME
+        .as_ref()
+        .map_or_else(Handle::current, |heartbeat_thread| heartbeat_thread.handle().clone())
 }
 
 fn start() -> Option<Runtime> {
-    let built =
-        Builder::new_multi_thread().worker_threads(1).thread_name("pulse").enable_all().build();
-    let pulse = built.inspect_err(|error| tracing::warn!(%error, "no pulse thread")).ok()?;
-    pulse.spawn(async { claim_precedence() });
-    Some(pulse)
+    let built = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("heartbeats")
+        .enable_all()
+        .build();
+    let heartbeat_thread =
+        built.inspect_err(|error| tracing::warn!(%error, "no heartbeat thread")).ok()?;
+    heartbeat_thread.spawn(async { claim_precedence() });
+    Some(heartbeat_thread)
 }
 
 /// Has the scheduler prefer this thread, but none that it starts. Without leave to, it goes on as it is.

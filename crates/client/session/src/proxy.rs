@@ -1,7 +1,7 @@
 //! A metadata server, standing in for the managers.
 //!
-//! Clients open and close their sessions here. A deputy has one call to the managers under way for
-//! all of them, so a crowd of any size waits at the many deputies, and the three managers see a few
+//! Clients open and close their sessions here. A proxy has one call to the managers under way for
+//! all of them, so a crowd of any size waits at the many proxies, and the three managers see a few
 //! large requests.
 //!
 //! It also passes on the calls of other servers that cannot reach the managers. An object server
@@ -23,41 +23,41 @@ use crate::{Gossip, ManagerError, Uplink};
 
 /// More clients than one process has files for.
 const QUEUED: usize = 1 << 15;
-/// Small enough that a record with a batch from every deputy keeps no manager from its heartbeats.
+/// Small enough that a record with a batch from every proxy keeps no manager from its heartbeats.
 const BATCH: usize = 256;
 /// Short, so that the sender has time to try another way.
-const DETOUR_PATIENCE: Duration = Duration::from_millis(500);
+const DETOUR_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most bytes of a host's name that are kept.
 const MAX_HOST_BYTES: usize = 128;
 
-/// Answers on [`Lane::Deputy`](shoal_rpc::Lane::Deputy).
-pub struct Deputy {
+/// Answers on [`Lane::ManagerProxy`](shoal_rpc::Lane::ManagerProxy).
+pub struct ManagerProxy {
     keys: ServerKeys,
     uplink: Uplink,
     maps: Gossip,
 }
 
-enum Errand {
+enum NewCall {
     Open(Application),
     Close(SessionId),
 }
 
-/// Dropping it sends the client on to another deputy.
+/// Dropping it sends the client on to another proxy.
 type Ticket = oneshot::Sender<Answer>;
 
 /// Two, as a new leader of the managers can enrol at once, but must hear every server to tell the space.
 #[derive(Clone)]
 struct Queues {
-    errands: mpsc::Sender<(Errand, Ticket)>,
+    errands: mpsc::Sender<(NewCall, Ticket)>,
     measurers: mpsc::Sender<Ticket>,
 }
 
-impl Deputy {
+impl ManagerProxy {
     /// # Panics
     ///
     /// If `endpoint` is not a server's.
     pub fn new(endpoint: &Endpoint, uplink: Uplink, maps: Gossip) -> Self {
-        let keys = endpoint.server_keys().expect("only a server can be a deputy");
+        let keys = endpoint.server_keys().expect("only a server can be a proxy");
         Self { keys, uplink, maps }
     }
 
@@ -65,11 +65,11 @@ impl Deputy {
     pub async fn serve(self, incoming: Incoming) {
         let ((errands, to_enrol), (measurers, to_measure)) =
             (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
-        let (deputy, queues) = (Arc::new(self), Queues { errands, measurers });
-        let clerk = deputy.clone();
+        let (proxy, queues) = (Arc::new(self), Queues { errands, measurers });
+        let clerk = proxy.clone();
         let calls = incoming.serve(move |asker, request, _| {
-            let (deputy, queues) = (deputy.clone(), queues.clone());
-            async move { (deputy.answer(&queues, asker, request).await, Bytes::new()) }
+            let (proxy, queues) = (proxy.clone(), queues.clone());
+            async move { (proxy.answer(&queues, asker, request).await, Bytes::new()) }
         });
         let enrolling = in_batches(to_enrol, |batch| clerk.enrol(batch));
         let measuring = in_batches(to_measure, |batch| clerk.measure(batch));
@@ -83,7 +83,7 @@ impl Deputy {
                 request @ (Request::Heartbeat(_) | Request::Enrol { .. } | Request::Space),
                 Identity::Server(_),
             ) => {
-                return match self.uplink.direct.call_within(DETOUR_PATIENCE, &request).await {
+                return match self.uplink.direct.call_within(DETOUR_TIMEOUT, &request).await {
                     Err(ManagerError::Refused(refusal)) => Err(refusal),
                     outcome => outcome.or(Err(Refusal::NotLeader)),
                 };
@@ -92,10 +92,10 @@ impl Deputy {
                 self.maps.map().filter(|map| !map.shards.is_empty()).ok_or(Refusal::NotLeader)?;
                 host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
                 let _ =
-                    queues.errands.try_send((Errand::Open(Application { nonce, host }), ticket));
+                    queues.errands.try_send((NewCall::Open(Application { nonce, host }), ticket));
             }
             (Request::EndSession(session), Identity::Session(own)) if session == own => {
-                let _ = queues.errands.try_send((Errand::Close(session), ticket));
+                let _ = queues.errands.try_send((NewCall::Close(session), ticket));
             }
             (Request::Space, _) => _ = queues.measurers.try_send(ticket),
             _ => return Err(Refusal::Denied),
@@ -104,12 +104,12 @@ impl Deputy {
     }
 
     /// `None` if the managers did not answer.
-    async fn enrol(&self, batch: Vec<(Errand, Ticket)>) -> Option<()> {
+    async fn enrol(&self, batch: Vec<(NewCall, Ticket)>) -> Option<()> {
         let (mut openers, mut closers) = (Vec::new(), Vec::new());
-        for (errand, ticket) in batch {
-            match errand {
-                Errand::Open(application) => openers.push((application, ticket)),
-                Errand::Close(session) => closers.push((session, ticket)),
+        for (new_call, ticket) in batch {
+            match new_call {
+                NewCall::Open(application) => openers.push((application, ticket)),
+                NewCall::Close(session) => closers.push((session, ticket)),
             }
         }
         let (opening, openers): (_, Vec<_>) = openers.into_iter().unzip();

@@ -14,12 +14,12 @@ use crate::consensus::timing::{HEARTBEAT, LATE, STUCK};
 use crate::message::Body;
 
 #[derive(Default)]
-pub struct Understudy {
+pub struct HeartbeatRepeater {
     lines: Vec<(NodeId, Message)>,
     spoken: Time,
 }
 
-impl Understudy {
+impl HeartbeatRepeater {
     /// How often [`Self::repeat`] is due.
     pub const PERIOD: Duration = HEARTBEAT;
 
@@ -55,7 +55,7 @@ mod tests {
         Time(Duration::from_millis(millis))
     }
 
-    fn of_a_leader() -> Understudy {
+    fn of_a_leader() -> HeartbeatRepeater {
         let heartbeat = Heartbeat {
             term: 2,
             committed: 1,
@@ -65,9 +65,9 @@ mod tests {
         };
         let (sender, body) = (Incarnation(1), Body::Heartbeat(heartbeat));
         let line = Message { group: GroupId(0), sender, receiver: None, body };
-        let mut understudy = Understudy::default();
-        understudy.listen(at(0), at(10), vec![(NodeId(1), line)]);
-        understudy
+        let mut heartbeat_repeater = HeartbeatRepeater::default();
+        heartbeat_repeater.listen(at(0), at(10), vec![(NodeId(1), line)]);
+        heartbeat_repeater
     }
 
     #[test]
@@ -79,8 +79,8 @@ mod tests {
 
     #[test]
     fn a_leader_that_has_stepped_down_is_not_spoken_for() {
-        let mut understudy = of_a_leader();
-        understudy.listen(at(10), at(1000), Vec::new());
-        assert!(understudy.repeat(at(500), true).is_empty());
+        let mut heartbeat_repeater = of_a_leader();
+        heartbeat_repeater.listen(at(10), at(1000), Vec::new());
+        assert!(heartbeat_repeater.repeat(at(500), true).is_empty());
     }
 }

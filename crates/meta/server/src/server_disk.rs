@@ -12,10 +12,10 @@ use tokio::fs;
 use tokio::sync::watch;
 
 /// A data directory, or in a simulation a stand-in for one.
-pub trait Home {
+pub trait ServerDisk {
     /// Enough for a server to find its peers after a restart while the managers are down. With
     /// none it waits for them, and so learns of the moves that it may have forgotten.
-    fn recall(&self) -> Option<Edition>;
+    fn load(&self) -> Option<Edition>;
 
     /// Must not wait for the disk: a slow one would make the server seem dead.
     fn keep(&self, edition: Edition);
@@ -64,8 +64,8 @@ async fn write(path: &Path, edition: &Edition) -> io::Result<()> {
     fs::rename(draft, path).await
 }
 
-impl Home for Directory {
-    fn recall(&self) -> Option<Edition> {
+impl ServerDisk for Directory {
+    fn load(&self) -> Option<Edition> {
         let bytes = std::fs::read(self.path.join(FILE)).ok()?;
         let (sum, edition) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         codec::decode(edition).ok().filter(|_| blake3::hash(edition) == *sum)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_namespace::Reading;
+use shoal_namespace::Atime;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Attr, FileId, HashMap, Time, Timestamp};
 
@@ -14,12 +14,12 @@ const LOG_PERIOD: Duration = Duration::from_secs(1);
 const RENEW_AFTER_SECONDS: i64 = 24 * 60 * 60;
 
 #[derive(Default)]
-pub struct Readings {
-    unlogged: HashMap<FileId, Reading>,
+pub struct PendingAtimes {
+    unlogged: HashMap<FileId, Atime>,
     log_at: Time,
 }
 
-impl Readings {
+impl PendingAtimes {
     /// The file is opened for reading. Moves its access time if `relatime` would, and says so.
     pub fn note(&mut self, attr: &mut Attr, now: Timestamp) -> bool {
         let is_due = attr.accessed <= attr.modified.max(attr.changed)
@@ -27,26 +27,26 @@ impl Readings {
         if is_due {
             attr.accessed = now;
             self.unlogged
-                .insert(attr.file, Reading { file: attr.file, changed: attr.changed, at: now });
+                .insert(attr.file, Atime { file: attr.file, changed: attr.changed, at: now });
         }
         is_due
     }
 
     /// Brings stored attributes up to date.
     pub fn show(&self, attr: &mut Attr) {
-        if let Some(reading) = self.unlogged.get(&attr.file) {
-            reading.apply(attr);
+        if let Some(atime) = self.unlogged.get(&attr.file) {
+            atime.apply(attr);
         }
     }
 
-    pub fn take_due(&mut self, now: Time) -> Option<Vec<Reading>> {
+    pub fn take_due(&mut self, now: Time) -> Option<Vec<Atime>> {
         if self.unlogged.is_empty() {
             self.log_at = now + LOG_PERIOD;
         }
         let is_due = self.log_at <= now || self.unlogged.len() >= PAGE_ITEMS;
         is_due.then(|| {
             self.log_at = now + LOG_PERIOD;
-            self.unlogged.drain().map(|(_, reading)| reading).collect()
+            self.unlogged.drain().map(|(_, atime)| atime).collect()
         })
     }
 }

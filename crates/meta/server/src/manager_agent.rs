@@ -12,17 +12,17 @@ use shoal_rpc::{Endpoint, Listener};
 use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
-use crate::Home;
+use crate::ServerDisk;
 use crate::host::{Host, group_of, shard_of};
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
 const CLIENT_BURST_BYTES: usize = 640 << 10;
 
-pub struct Steward<'a, H> {
+pub struct ManagerAgent<'a, H> {
     host: &'a Host,
     replicas: &'a Replicas<Shard>,
-    home: &'a H,
+    server_disk: &'a H,
     reporter: Reporter,
     gossip: Gossip,
     kept: Option<Edition>,
@@ -34,22 +34,22 @@ pub struct Steward<'a, H> {
     heard: BTreeSet<SessionId>,
 }
 
-impl<'a, H: Home> Steward<'a, H> {
+impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
     pub fn new(
         endpoint: &Endpoint,
         listener: &Listener,
         config: &NodeConfig,
         host: &'a Host,
         replicas: &'a Replicas<Shard>,
-        home: &'a H,
+        server_disk: &'a H,
         gossip: Gossip,
     ) -> Self {
-        let kept = home.recall();
+        let kept = server_disk.load();
         let formation = kept.as_ref().and_then(|kept| kept.formation);
-        let mut steward = Self {
+        let mut manager_agent = Self {
             host,
             replicas,
-            home,
+            server_disk,
             reporter: Reporter::new(endpoint, listener, config, formation),
             gossip,
             kept,
@@ -60,10 +60,10 @@ impl<'a, H: Home> Steward<'a, H> {
         };
         // A kept map finds peers and tells of moves, but places no replica: it may be from an old
         // disk, and a leader that went by it would move its group back.
-        if let Some(kept) = steward.kept.clone() {
-            steward.learn(kept);
+        if let Some(kept) = manager_agent.kept.clone() {
+            manager_agent.learn(kept);
         }
-        steward
+        manager_agent
     }
 
     pub fn uplink(&self) -> &Uplink {
@@ -76,7 +76,7 @@ impl<'a, H: Home> Steward<'a, H> {
 
     pub async fn run(mut self) {
         loop {
-            self.replicas.platform().expect_burst(self.host.relay.clients() * CLIENT_BURST_BYTES);
+            self.replicas.platform().expect_surge(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.host.meter.export(&self.host.relay);
             self.brief_replicas();
             let report = Report::Meta(self.report());
@@ -98,7 +98,7 @@ impl<'a, H: Home> Steward<'a, H> {
     /// What is left of a disk that is short of space is kept for deleting.
     fn space(&self) -> Space {
         let is_short = self.replicas.platform().disk().is_short_of_space();
-        let space = self.home.space();
+        let space = self.server_disk.space();
         if is_short { Space { free_bytes: 0, ..space } } else { space }
     }
 
@@ -127,7 +127,7 @@ impl<'a, H: Home> Steward<'a, H> {
     }
 
     fn keep(&mut self, edition: Edition) {
-        self.home.keep(self.kept.insert(edition.clone()).clone());
+        self.server_disk.keep(self.kept.insert(edition.clone()).clone());
         self.learn(edition);
     }
 

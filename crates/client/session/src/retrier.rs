@@ -15,7 +15,7 @@ use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 
 use crate::Outcome;
-use crate::calls::{Call, Calls, Errand, Waiter};
+use crate::calls::{Call, Calls, NewCall, Waiter};
 use crate::credit::Account;
 use crate::links::Links;
 use crate::routes::{self, Routes};
@@ -25,10 +25,10 @@ const REFUSAL_PAUSE: (Duration, u32) = (Duration::from_millis(50), 5);
 /// Leaves room in a frame for any envelope on the way.
 const MAX_REQUEST_BYTES: usize = MAX_FRAME_BYTES - 64;
 
-/// The connections that a courier works with. None of these may wait.
+/// The connections that a retrier works with. None of these may wait.
 pub trait Wires {
-    /// What is sent meanwhile is queued. The outcome is told to [`Courier::connected`] or
-    /// [`Courier::lost`].
+    /// What is sent meanwhile is queued. The outcome is told to [`Retrier::connected`] or
+    /// [`Retrier::lost`].
     fn dial(&mut self, server: NodeId, target: Target, after: Duration, patience: Duration);
 
     /// Nothing more is told of this connection.
@@ -39,11 +39,11 @@ pub trait Wires {
 
     fn set_expecting(&mut self, server: NodeId, is_expecting: bool);
 
-    /// Something has become due sooner than [`Courier::send_due`] said.
+    /// Something has become due sooner than [`Retrier::send_due`] said.
     fn reschedule(&mut self);
 }
 
-pub struct Courier<W> {
+pub struct Retrier<W> {
     pub wires: W,
     session: SessionId,
     map: Arc<ClusterMap>,
@@ -57,7 +57,7 @@ pub struct Courier<W> {
     skew: f64,
 }
 
-impl<W: Wires> Courier<W> {
+impl<W: Wires> Retrier<W> {
     /// `None` if the map has no metadata server.
     pub fn new(
         now: Time,
@@ -73,14 +73,14 @@ impl<W: Wires> Courier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let (account, skew) = (Account::default(), 0.5 + chance.f64());
-        let mut courier = Self { wires, session, map, calls, account, links, routes, chance, skew };
-        courier.dial(relay, Duration::ZERO);
-        courier.tidy_links(now);
-        Some(courier)
+        let mut retrier = Self { wires, session, map, calls, account, links, routes, chance, skew };
+        retrier.dial(relay, Duration::ZERO);
+        retrier.tidy_links(now);
+        Some(retrier)
     }
 
-    pub fn begin(&mut self, now: Time, errand: Errand, waiter: Waiter) {
-        if let Some(seq) = self.calls.begin(now, errand, waiter) {
+    pub fn begin(&mut self, now: Time, new_call: NewCall, waiter: Waiter) {
+        if let Some(seq) = self.calls.begin(now, new_call, waiter) {
             self.send_first(now, seq);
         }
     }

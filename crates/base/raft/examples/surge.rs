@@ -1,4 +1,4 @@
-//! Measures one node's log and table under something like creates: `burst FOLDER COUNT`.
+//! Measures one node's log and table under something like creates: `surge FOLDER COUNT`.
 //!
 //! Three groups of one member share the count. Run it again on the same folder to time a restart.
 
@@ -83,11 +83,11 @@ fn usage() -> (i64, i64) {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, folder, count] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: burst FOLDER COUNT".into());
+        return Err("usage: surge FOLDER COUNT".into());
     };
     let (count, began): (usize, _) = (count.parse()?, Instant::now());
     let (sender, acknowledgments) = mpsc::channel();
-    let platform = Arc::new(Native::open(folder.as_ref(), "burst", NodeId(1))?);
+    let platform = Arc::new(Native::open(folder.as_ref(), "surge", NodeId(1))?);
     let replicas = Replicas::start(NodeId(1), platform, Acknowledge(sender));
     for group in GROUPS {
         replicas.place(

@@ -1,4 +1,4 @@
-//! Tells when a server is taking a burst, so that work which nobody waits for can follow it.
+//! Tells when a server is taking a surge, so that work which nobody waits for can follow it.
 
 use std::time::{Duration, Instant};
 
@@ -6,15 +6,15 @@ use parking_lot::Mutex;
 
 use crate::consensus::timing;
 
-/// So much log within one window is a burst. A server's share of a checkpoint is several times that.
+/// So much log within one window is a surge. A server's share of a checkpoint is several times that.
 const WINDOW_BYTES: usize = 512 << 10;
 const WINDOW: Duration = Duration::from_millis(100);
-/// A burst outlasts a pause of this long, such as that between its creates and its data.
+/// A surge outlasts a pause of this long, such as that between its creates and its data.
 const LULL: Duration = Duration::from_millis(500);
 /// What is put off waits in memory, and keeps its log on the disk.
 const MOST_ABSORBED_BYTES: u64 = 1 << 30;
 
-pub struct Burst {
+pub struct Surge {
     capacity_bytes: usize,
     meter: Mutex<Meter>,
 }
@@ -26,14 +26,14 @@ struct Meter {
     latest: Option<Span>,
 }
 
-/// One burst, so far.
+/// One surge, so far.
 struct Span {
     began: Instant,
     ends: Instant,
     bytes: usize,
 }
 
-impl Burst {
+impl Surge {
     pub fn new(disk_bytes: u64) -> Self {
         let capacity_bytes = (disk_bytes / 16).min(MOST_ABSORBED_BYTES) as usize;
         Self { capacity_bytes, meter: Mutex::default() }
@@ -73,27 +73,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_trickle_is_no_burst_however_long_and_a_burst_outlasts_a_short_pause() {
-        let (burst, mut now) = (Burst::new(u64::MAX), Instant::now());
+    fn a_trickle_is_no_surge_however_long_and_a_surge_outlasts_a_short_pause() {
+        let (surge, mut now) = (Surge::new(u64::MAX), Instant::now());
         for _ in 0..100 {
             now += WINDOW / 2;
-            burst.note(now, WINDOW_BYTES / 4);
-            assert!(!burst.is_on(now));
+            surge.note(now, WINDOW_BYTES / 4);
+            assert!(!surge.is_on(now));
         }
-        burst.note(now, WINDOW_BYTES);
-        assert!(burst.is_on(now + LULL / 2));
-        assert!(!burst.is_on(now + LULL));
+        surge.note(now, WINDOW_BYTES);
+        assert!(surge.is_on(now + LULL / 2));
+        assert!(!surge.is_on(now + LULL));
     }
 
     #[test]
-    fn each_burst_is_absorbed_until_it_is_too_long_or_too_large() {
-        let (burst, mut now) = (Burst::new(u64::MAX), Instant::now());
+    fn each_surge_is_absorbed_until_it_is_too_long_or_too_large() {
+        let (surge, mut now) = (Surge::new(u64::MAX), Instant::now());
         let mut absorbed_writes = |bytes| {
             now += LULL;
             let is_absorbed = |_: &u32| {
                 now += WINDOW;
-                burst.note(now, bytes);
-                burst.is_absorbed(now)
+                surge.note(now, bytes);
+                surge.is_absorbed(now)
             };
             (0..1000).filter(is_absorbed).count() as u32
         };

@@ -20,7 +20,7 @@ use crate::file::OpenFiles;
 const CACHE_CAPACITY: usize = 1 << 20;
 
 /// An eviction ends locks, capabilities and unflushed writes together, by leaving this behind.
-pub struct Tenure {
+pub struct SessionState {
     pub session: Session,
     pub runtime: Handle,
     pub data: Data,
@@ -29,22 +29,22 @@ pub struct Tenure {
     cache: Mutex<Cache>,
 }
 
-impl Tenure {
+impl SessionState {
     pub async fn begin(
         runtime: &Handle,
         endpoint: &Endpoint,
         options: Options,
     ) -> Result<Arc<Self>, OpenError> {
         let (session, recalls) = Session::open(endpoint, options.session).await?;
-        let tenure = Arc::new(Self {
+        let session_state = Arc::new(Self {
             runtime: runtime.clone(),
             data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
             files: OpenFiles::default(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
-        runtime.spawn(answer_recalls(Arc::downgrade(&tenure), recalls));
-        Ok(tenure)
+        runtime.spawn(answer_recalls(Arc::downgrade(&session_state), recalls));
+        Ok(session_state)
     }
 
     pub fn now(&self) -> Time {
@@ -98,7 +98,7 @@ impl Tenure {
     /// nothing.
     pub fn look_up(self: &Arc<Self>, dir: FileId, name: &Name) -> Option<Found> {
         let (found, due) =
-            self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_upkeep(now)));
+            self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_renewal(now)));
         if !due.is_empty() {
             self.keep_up(due);
         }
@@ -106,9 +106,11 @@ impl Tenure {
     }
 
     fn keep_up(self: &Arc<Self>, shards: Vec<ShardId>) {
-        let tenure = self.clone();
+        let session_state = self.clone();
         self.runtime.spawn(async move {
-            let renew = |shard| tenure.learn(shard, Topic::Upkeep, tenure.session.keep_up(shard));
+            let renew = |shard| {
+                session_state.learn(shard, Topic::Renewal, session_state.session.keep_up(shard))
+            };
             join_all(shards.into_iter().map(renew)).await;
         });
     }
@@ -140,10 +142,10 @@ impl Tenure {
     }
 }
 
-async fn answer_recalls(tenure: Weak<Tenure>, mut recalls: Recalls) {
+async fn answer_recalls(session_state: Weak<SessionState>, mut recalls: Recalls) {
     while let Some((shard, recall)) = recalls.next().await
-        && let Some(tenure) = tenure.upgrade()
+        && let Some(session_state) = session_state.upgrade()
     {
-        tenure.answer(shard, recall);
+        session_state.answer(shard, recall);
     }
 }

@@ -17,14 +17,14 @@ const SAFE_FOR: Duration = Duration::from_secs(4);
 const COMPLAINT_LIFE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Touch {
+pub struct ManagerContact {
     answered: Option<Time>,
     safe_until: Time,
     /// The relays that the managers expect to hear, and until when each is known to be unheard.
     unheard_until: BTreeMap<NodeId, Time>,
 }
 
-impl Touch {
+impl ManagerContact {
     pub fn set_map(&mut self, map: &ClusterMap) {
         let expected = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta && !node.gone);
         self.unheard_until = expected.map(|(&relay, _)| (relay, Time::default())).collect();

@@ -1,8 +1,8 @@
-//! The format on disk: segment files, each a run of records and then a table of contents.
+//! The format on disk: log file files, each a run of records and then a table of contents.
 //!
 //! ```text
 //! record:  label | a checksum for each block | zeros | the fragment, up to the end of a page
-//! segment: record ... record | every record's part and offset | label
+//! log file: record ... record | every record's part and offset | label
 //! ```
 //!
 //! A fragment is written once, where it stays. Records start on pages, so deleting one is punching
@@ -25,25 +25,25 @@ use crate::disk::{Disk, File, PAGE_BYTES};
 
 const LABEL_BYTES: u64 = 64;
 const SUM_BYTES: u64 = 8;
-/// A segment takes no more batches once it is this long.
-pub const SEGMENT_BYTES: u64 = 64 << 20;
+/// A log file takes no more batches once it is this long.
+pub const LOG_FILE_BYTES: u64 = 64 << 20;
 /// A batch takes no more records once it is this long.
 pub const BATCH_BYTES: u64 = 4 << 20;
-/// How much of a segment's end can be unsynced: one batch.
+/// How much of a log file's end can be unsynced: one batch.
 const TAIL_BYTES: u64 = BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
 
-/// Names a segment's file. Later segments order after earlier ones.
+/// Names a log file's file. Later log files order after earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SegmentId {
+pub struct LogFileId {
     pub number: u64,
     /// Seeds the checksums of labels. No client knows it, so no file's bytes can pass for a label
-    /// when a damaged segment is searched for records.
+    /// when a damaged log file is searched for records.
     pub salt: u64,
 }
 
-impl SegmentId {
+impl LogFileId {
     pub fn parse(name: &str) -> Option<Self> {
-        let (number, salt) = name.strip_suffix(".segment")?.split_once('-')?;
+        let (number, salt) = name.strip_suffix(".fragments")?.split_once('-')?;
         Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
     }
 
@@ -70,9 +70,9 @@ impl SegmentId {
     }
 }
 
-impl fmt::Display for SegmentId {
+impl fmt::Display for LogFileId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:010}-{:016x}.segment", self.number, self.salt)
+        write!(f, "{:010}-{:016x}.fragments", self.number, self.salt)
     }
 }
 
@@ -82,7 +82,7 @@ enum Label {
     Contents { start: u64, sum: u64 },
 }
 
-/// Where a fragment lies in its segment.
+/// Where a fragment lies in its log file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub part: Part,
@@ -101,9 +101,9 @@ impl Record {
     }
 
     /// Adds the record's bytes to `pieces`, without copying the fragment.
-    pub fn encode(&self, segment: SegmentId, fragment: Fragment, pieces: &mut Vec<Bytes>) {
+    pub fn encode(&self, log_file: LogFileId, fragment: Fragment, pieces: &mut Vec<Bytes>) {
         static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
-        let mut head = segment.write_label(self.offset, &Label::Record(self.part));
+        let mut head = log_file.write_label(self.offset, &Label::Record(self.part));
         fragment.sums.iter().for_each(|&sum| head.put_u64_le(sum));
         let padding = Self::bytes(&self.part) as usize - head.len() - fragment.bytes.len();
         pieces.extend([head.into(), Bytes::from_static(&ZEROS[..padding]), fragment.bytes]);
@@ -131,54 +131,59 @@ impl Record {
     }
 }
 
-/// Ends a segment at `start` with its contents. Every one of `records` must be synced.
-pub fn seal(file: &dyn File, segment: SegmentId, start: u64, records: &[Record]) -> io::Result<()> {
+/// Ends a log file at `start` with its contents. Every one of `records` must be synced.
+pub fn seal(
+    file: &dyn File,
+    log_file: LogFileId,
+    start: u64,
+    records: &[Record],
+) -> io::Result<()> {
     let mut bytes = codec::encode(records);
     let len = (bytes.len() as u64 + LABEL_BYTES).next_multiple_of(PAGE_BYTES) - LABEL_BYTES;
     bytes.resize(len as usize, 0);
-    let label = Label::Contents { start, sum: segment.sum(start, &bytes) };
-    bytes.extend(segment.write_label(start + len, &label));
+    let label = Label::Contents { start, sum: log_file.sum(start, &bytes) };
+    bytes.extend(log_file.write_label(start + len, &label));
     file.write(start, &[bytes.into()])
 }
 
-/// The records of a segment that an earlier run left, all whole and synced.
-pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<Record>> {
-    let file = &*segment.open(disk)?;
+/// The records of a log file that an earlier run left, all whole and synced.
+pub fn recover(disk: &dyn Disk, log_file: LogFileId) -> io::Result<Vec<Record>> {
+    let file = &*log_file.open(disk)?;
     let size = file.size()?;
-    if let Some(listed) = read_contents(file, segment, size) {
+    if let Some(listed) = read_contents(file, log_file, size) {
         let is_punched = |record: &Record| {
             file.next_data(record.offset).is_ok_and(|data| data != Some(record.offset))
         };
         return Ok(listed.into_iter().filter(|record| !is_punched(record)).collect());
     }
-    let (records, debris) = search(file, segment, size)?;
+    let (records, debris) = search(file, log_file, size)?;
     // A process that was killed may have left its last batch in the page cache alone.
     file.sync()?;
     let tidied = (debris.into_iter().try_for_each(|span| file.punch(span)))
-        .and_then(|()| seal(file, segment, size.next_multiple_of(PAGE_BYTES), &records));
+        .and_then(|()| seal(file, log_file, size.next_multiple_of(PAGE_BYTES), &records));
     if let Err(error) = tidied {
-        tracing::warn!(%segment, %error, "the segment will be searched again at the next start");
+        tracing::warn!(%log_file, %error, "the log file will be searched again at the next start");
     }
     Ok(records)
 }
 
-fn read_contents(file: &dyn File, segment: SegmentId, size: u64) -> Option<Vec<Record>> {
+fn read_contents(file: &dyn File, log_file: LogFileId, size: u64) -> Option<Vec<Record>> {
     let end = size.checked_sub(LABEL_BYTES)?;
-    let Label::Contents { start, sum } = segment.read_label(file, end)? else { return None };
+    let Label::Contents { start, sum } = log_file.read_label(file, end)? else { return None };
     let bytes = file.read(start..end).ok()?;
-    (segment.sum(start, &bytes) == sum).then(|| codec::decode(&bytes).ok())?
+    (log_file.sum(start, &bytes) == sum).then(|| codec::decode(&bytes).ok())?
 }
 
 /// Finds the records by their labels, and the spans that are neither records nor holes.
 fn search(
     file: &dyn File,
-    segment: SegmentId,
+    log_file: LogFileId,
     size: u64,
 ) -> io::Result<(Vec<Record>, Vec<Range<u64>>)> {
     let (mut records, mut debris, mut next) = (Vec::new(), Vec::new(), 0);
     while let Some(data) = file.next_data(next)? {
         let offset = data - data % PAGE_BYTES;
-        let Some(Label::Record(part)) = segment.read_label(file, offset) else {
+        let Some(Label::Record(part)) = log_file.read_label(file, offset) else {
             next = offset + PAGE_BYTES;
             debris.push(offset..next);
             continue;
