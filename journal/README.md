@@ -5,7 +5,8 @@ tell of the code as it was at the time. [docs/](../docs/design/architecture.md) 
 
 Two designs have since been replaced whole. The rules by which a reader found a live writer, in [locks and leases](locks.md), gave way to
 [write locks](write-locks.md). [Invitations](invitations.md) and [passes](crowds.md) gave way to [credit](credit.md). Older pages also have the
-names of their time: a *deputy* is now a manager proxy, the *pulse* the heartbeat thread, *upkeep* the renewal of leases, and `shoal check` is `shoal-check`.
+names of their time: a *deputy* is now a manager proxy, the *pulse* the heartbeat thread, *upkeep* the renewal of leases, a Raft group's *burst* a surge,
+an object server's *segment* a log file, and `shoal check` is `shoal-check`. 906e34e renamed the types.
 
 | about | pages |
 |---|---|

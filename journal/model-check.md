@@ -59,6 +59,6 @@ In the real code the seeds found no wrong bytes. They found one wrong error, and
 
 - **A generation can come back.** The log keeps nothing of one that has ended, so a late request for a lock registers it again. If a commit of that
   generation is late as well, and its client has given it up, it can land on later writes. It needs a commit that timed out or was cancelled, and both messages
-  held back while another client writes and commits. This was reasoned, not seen. A cure is for the log to number registrations, and for a commit to quote that number.
+  held back while another client writes and commits. This was reasoned, not seen. A cure is for the log to number registrations, and for a commit to quote that number. (That was then built: f69e635.)
 - **Each dead writer costs a reader one deadline.** `ls -l` over the open files of twelve dead nodes takes twelve, until they are evicted. The withdrawn rules did not wait for a writer
   that had long been unheard. The contract allows it.
