@@ -86,3 +86,29 @@ With all four servers slow alike, a checkpoint takes up to 16 s and nothing move
 
 On one busy machine, with 8 real servers and 21,000 ranks of 4 KiB, a server that was stopped for 90 ms in 100 was named and stood down after 4.2 s. Three checkpoints then
 closed in 0.61 to 0.64 s, and the three before in 0.53 to 0.72. The cluster was healthy 7 s after the stopping ended.
+
+### At full scale
+
+32 metadata servers of 4 cores, 6 object servers, and 19,200 library clients with 403,200 ranks of 4 KiB, on virtual machines with a round trip of 3 ms whose speeds vary.
+The build had the changes of 4068d2f, on a tree of a few commits before. It is one run of each kind, with no errors. The caps were set before the sessions opened, and
+nobody was stood down until the first checkpoint. The stopping began early in its creates.
+
+| one server | slowest create, s: first checkpoint | later ones | slowest close, s: first | later ones | healthy again after |
+|---|---|---|---|---|---|
+| as the others, 8 checkpoints | | 0.54 to 0.94, median 0.58 | | 1.43 to 1.88, median 1.54 | |
+| link of 100 Mbit/s | **7.06** | 0.75, 0.66, 0.61 | 7.21 | 1.98, 1.80, 1.75 | 9 s |
+| disk of 5 MiB/s and 100 operations a second | 1.07 | 0.55, 0.65, 0.60 | 1.85 | 1.44, 1.77, 1.60 | 13 s |
+| stopped 90 ms in 100 | 4.58 | **0.97**, 0.60 | 5.68 | 1.61, 1.51 | not timed |
+
+Each time the status named the right server and the right resource, and nobody else was stood down. In the plain checkpoints, samples of every server's waits twice a second
+passed 250 ms on 6 servers of 32, and the highest was 472 ms. A late round takes 500, and a verdict six of them.
+
+## What is left
+
+- **A thin link's first checkpoint misses its 5 s.** The simulator had not shown it, as its few creates are done before any data flows. The logs did: the verdict came about 3 s after the lag began,
+  and the handover 0.8 s later. But a successor must first get every entry, through the very link that is full. So the handover failed after its second, and an election and a lease
+  followed: some 2 s more. The server's other shard had given up by itself, for want of echoes. To try: have the better follower stand at once, and let the relays repeat what was not committed.
+- One later checkpoint beside the starved server had a create of 1.7 times the plain median, about the plain ones' worst.
+- **One server was stood down with no fault made,** for 6.6 s, in a further run with checkpoints beside a job that made 500,000 files a second, and then looked them up and removed them.
+  We did not keep its waits, so we cannot say whether they or late probes did it, nor whether its host was really slow. The managers' log should give the symptom, and does not.
+- A lag is believed only behind two leaders. A server that follows just one has a thin link noticed only by late probes.
