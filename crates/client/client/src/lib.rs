@@ -75,7 +75,7 @@ struct Shared {
     options: Options,
     runtime: Handle,
     session_state: RwLock<Arc<SessionState>>,
-    /// The session states that have ended. Each lives on while a handle lies idle in it.
+    /// The states of sessions that have ended. Each lives on while a handle lies idle in it.
     former: Mutex<Vec<Weak<SessionState>>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
@@ -147,12 +147,12 @@ impl Client {
         known.ok_or(Errno::TimedOut)
     }
 
-    /// The latest session state, which may have ended.
+    /// The state of the latest session, which may have ended.
     fn current(&self) -> Arc<SessionState> {
         self.0.session_state.read().clone()
     }
 
-    /// A session state that is not known to have ended.
+    /// The state of a session that is not known to have ended.
     async fn session_state(&self) -> Result<Arc<SessionState>, Errno> {
         let session_state = self.current();
         if session_state.session.is_ended() {

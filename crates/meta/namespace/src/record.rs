@@ -69,7 +69,7 @@ pub struct Atime {
 }
 
 impl Atime {
-    /// It is logged late, and must not undo an access time that has been set since.
+    /// An access time is logged late, and must not undo one that has been set since.
     pub fn apply(&self, attr: &mut Attr) {
         if attr.changed == self.changed {
             attr.accessed = self.at;

@@ -95,7 +95,7 @@ impl Host {
             template: Config {
                 id: ShardId::default(),
                 name_key: config.cluster.name_key(),
-                // The manager agent tells each replica better, long before it can lead.
+                // The manager agent tells each replica the true count, long before it can lead.
                 shards: 1,
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,

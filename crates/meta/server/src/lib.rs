@@ -3,7 +3,7 @@
 //! ```text
 //! clients, other servers ── Relay ──(Intake)──▶ Replicas of Shards ──(Host)──▶ Relay, Peers
 //!                             ▲                        ▲
-//!                             └──────── ManagerAgent ───────┘── heartbeats ──▶ managers
+//!                             └───── ManagerAgent ─────┘── heartbeats ──▶ managers
 //! ```
 
 mod host;

@@ -42,7 +42,7 @@ struct Args {
     /// The size of each.
     #[arg(long)]
     bytes: u32,
-    /// Begins with an index of this many fragments of 1 MiB, whose log files are empty files.
+    /// Begins with an index of this many fragments of 1 MiB, whose log files are empty.
     #[arg(long, default_value_t = 0)]
     phantoms: usize,
     /// How many puts each of the 16 connections has under way.

@@ -49,7 +49,7 @@ impl Lease {
         now < self.kept_until
     }
 
-    /// Whether to send its renewal now. One at a time, so that a slow shard gets fewer.
+    /// Whether to ask for its renewal now. One at a time, so that a slow shard gets fewer.
     pub fn begin_renewal(&mut self, now: Time) -> bool {
         let is_due = self.is_worth_keeping(now) && self.end <= now + RENEWAL_MARGIN;
         is_due && !std::mem::replace(&mut self.is_renewal_under_way, true)

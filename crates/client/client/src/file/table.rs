@@ -57,7 +57,7 @@ struct Row {
     writers: usize,
 }
 
-/// A handle's place in the table of one session state, which it leaves when dropped.
+/// A handle's place in one session's table, which it leaves when dropped.
 pub struct Binding {
     pub inode: Arc<OpenInode>,
     pub permit: Permit,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a record is punched only when the file says that it is removed, or there is no file.
 //! Otherwise a restart would claim fragments that are gone. Additions need no such care: a start
-//! looks into every log file that the file does not call closed.
+//! looks into every log file that the index's file does not call closed.
 
 use std::io;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
-//! The format on disk: log file files, each a run of records and then a table of contents.
+//! The format on disk: log files, each a run of records and then a table of contents.
 //!
 //! ```text
-//! record:  label | a checksum for each block | zeros | the fragment, up to the end of a page
+//! record:   label | a checksum for each block | zeros | the fragment, up to the end of a page
 //! log file: record ... record | every record's part and offset | label
 //! ```
 //!
@@ -32,7 +32,7 @@ pub const BATCH_BYTES: u64 = 4 << 20;
 /// How much of a log file's end can be unsynced: one batch.
 const TAIL_BYTES: u64 = BATCH_BYTES + MAX_FRAGMENT_BYTES as u64 + 2 * PAGE_BYTES;
 
-/// Names a log file's file. Later log files order after earlier ones.
+/// Names a log file. Later ones order after earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogFileId {
     pub number: u64,
