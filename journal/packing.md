@@ -21,7 +21,7 @@ it *is* an object for each file, less the index entries. So we asked what else a
 Small objects keep to the same servers, a connection writes all the frames that have queued, and a server syncs all the puts that have. No request,
 id, capability or verdict had to change, nor repair or `fsck`.
 
-What a true pack could gain is bounded by a client that writes one file of 21 times the size. Those are the rows called *emulated*.
+What a true pack could gain is bounded by a client that writes one file of 21 times the size. That is the row called *emulated*.
 
 ## What was built
 
@@ -40,47 +40,55 @@ against 64 and 96. And 4+2 would leave nothing of the 1.6 for headers and names.
 
 ## Both sides
 
-`benchmarks/checkpoint-bytes.sh` at ec74261: 4 metadata and 12 object servers on one machine, 21 ranks a client, every byte read back by another client.
-One run each, of 600 clients, or 200 to 400 at 64 KiB, 120 at 256 and 40 at 1,024. **The load average was about 70 on 32 cores**, so trust the bytes, take the CPU
-as a ratio, and ignore small differences of time. Costs are for a rank. The CPU is that of `--cpu-of`, and in brackets with 15 s of deferred work and the sessions' opening.
+`benchmarks/checkpoint-bytes.sh` at 0b7debe: 4 metadata and 12 object servers, and 1,600 clients of 21 ranks (800 at 256 KiB, 200 at 1,024), on one otherwise idle
+machine of 32 cores and one disk. Another client read every byte back. One run each, and two of 6+2 at 64 KiB. Costs are for a rank, and the wire leaves out the 17 MB/s
+of an idle cluster. The metadata CPU is that of `--cpu-of`, and in brackets with 15 s of deferred work and the sessions' opening. The analysis is of files of 1 KiB,
+5,000 operations a second, from the same clients and cores. A commit cannot carry over 64 KiB, so the last two rows have no inline side.
 
-| KiB | stored as | wire | metadata: µs | KiB written | object servers: µs | KiB | close, s | read back, s |
-|---|---|---|---|---|---|---|---|---|
-| 0 | | | 87 (186) | 1.0 | | | 0.18 | 0.19 |
-| 4 | **inline** | 4.4 | 151 (203) | 25.5 | | | 0.54 | 0.37 |
-| | copies | 3.8 | 141 (160) | 1.5 | 102 | 24 | 0.73 | 0.54 |
-| 16 | inline | 3.8 | 446 (572) | 93.5 | | | 0.99 | 0.34 |
-| | **copies** | 3.15 | 132 (185) | 1.9 | 145 | 60 | 1.27 | 0.51 |
-| | pack, emulated | 1.43 | | | 163 | 23 | 1.23 | |
-| 32 | **6+2** | **1.49** | 168 (223) | 2.1 | 261 | 64 | 2.34 | 2.68 |
-| 64 | inline | 3.85 | 1,000 (1,741) | 388 | | | | |
-| | **6+2** | **1.42** | 178 (228) | 1.5 | 523 | 96 | | |
-| | pack, emulated | 1.31 | | | 304 | 82 | | |
-| 256 | 2+2, before | 2.02 | | | 1,210 | 528 | | |
-| | **6+2** | **1.36** | 440 (379) | 2.3 | 1,221 | 352 | | |
-| 1,024 | **8+2**, as before | **1.35** | 1,007 (776) | 3.8 | 3,600 | 1,415 | | |
+| KiB | stored as | wire | metadata: µs | KiB written | object servers: µs | KiB | slowest create, s | close | read back | analysis p99, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | | | 63 (153) | 0.9 | | | 0.14 | 0.14 | 0.14 | 178 |
+| 4 | **inline** | 4.14 | 147 (193) | 25 | | | 0.14 | 0.42 | 0.21 | 130 |
+| | copies | 3.49 | 124 (174) | 1.1 | 100 | 24 | 0.17 | 0.62 | 0.70 | 466 |
+| 16 | inline | 3.81 | 461 (501) | 100 | | | 0.14 | 0.99 | 0.28 | 127 |
+| | **copies** | 3.12 | 133 (187) | 1.3 | 159 | 60 | 0.16 | 0.96 | 0.79 | 132 |
+| 32 | **6+2** | 1.43 | 154 (215) | 1.2 | 310 | 64 | 0.20 | 1.30 | 3.81 | 321 |
+| 64 | inline | 3.77 | 2,161 (2,007) | 384 | | | 0.25 | 5.72 | 1.13 | 131 |
+| | **6+2** | 1.38 | 168 (225) | 1.3 | 374 | 97 | 0.22 | 1.81 | 4.07 | 260 |
+| | again | 1.38 | 194 (238) | 1.4 | 417 | 97 | 0.31 | 2.12 | 4.90 | 1,048 |
+| 256 | **6+2** | 1.34 | 263 (330) | 1.7 | 940 | 353 | 0.30 | 2.49 | 3.00 | 247 |
+| 1,024 | **8+2** | 1.25 | 533 (551) | 1.8 | 1,764 | 1,320 | 0.42 | 2.54 | 2.35 | 361 |
 
-So at 64 KiB a true pack would save a thirteenth of the wire, a seventh of the disks and two fifths of the object servers' CPU. It would save the
-metadata servers no commit, and judging each fragment is all that it could spare them. The last two rows share the servers' fixed costs among few ranks.
-A commit cannot carry over 64 KiB, so they have no inline side.
+The last two rows share the servers' fixed costs among fewer ranks. As 2+2, 256 KiB had put 2.02 on the wire.
 
-Times need a quiet machine. On 32 idle cores, with 1,600 clients, one run each, before credit and direct I/O came. The analysis is of files of 1 KiB, 5,000 operations a second,
-from the same clients and cores. The CPU includes 12 s of deferred work, less what the next 4 s showed to be idling, which may take off too much.
+**Reading pays.** A whole file of 64 KiB is six requests, and took about four times as long to read back as one inline. Here twelve servers share the
+cores and one disk, where the real machine has 300; we did not profile it. A read of a file's header still asks one server. Analysis beside the
+checkpoint was slower too, though its files are inline. Our guess is the cores that it shares with the writers' coding.
 
-| KiB | stored as | metadata µs | slowest create, s | slowest close, s | read back, s | analysis p99, ms |
+The emulated pack, at ec74261 with 400 clients, under a load average of 70:
+
+| 64 KiB a rank | wire | object servers: µs | KiB |
+|---|---|---|---|
+| an object for each file | 1.42 | 523 | 96 |
+| one for each node, emulated | 1.31 | 304 | 82 |
+
+So a true pack would save a thirteenth of the wire, a seventh of the disks and two fifths of the object servers' CPU, and would read a small file from one or two servers.
+At 16 KiB it would take 1.43 on the wire and 23 KiB of disk, against 3.15 and 60. It would spare the metadata servers verdicts, but no commit.
+
+The steps on the way, on the idle machine with 1,600 clients, before credit and direct I/O came. One run each. The CPU includes 12 s of deferred work, less what
+the next 4 s showed to be idling, which may take off too much.
+
+| KiB | stored as | metadata µs | slowest create, s | close | read back | analysis p99, ms |
 |---|---|---|---|---|---|---|
-| 0 | | 89 | 0.28 | 0.28 | 0.19 | 150 |
-| 4 | **inline** | 293 | 0.35 | 0.63 | 0.31 | 199 |
 | 16 | inline | 670 | 0.33 | 1.32 | 0.40 | 161 |
 | | 5+2 | 193 | 0.26 | 1.36 | 2.02 | 485 |
 | 68 | copies, before | 482 | 1.55 | 6.31 | 1.07 | 1,229 |
 | | 6+2 | 308 | 0.45 | 2.94 | 2.58 | 676 |
 | | **6+2, commits linger** | 203 | 0.47 | 2.55 | 2.26 | 431 |
 
-**Reading pays.** A whole file is six requests, and took twice as long to read back. At 16 KiB it took five times as long as inline, so coding
-from one page on (30ac2f2) gave way to copies below 32 KiB (ec74261). A read of a file's header still asks one server.
+We first coded everything over a page (30ac2f2). At 16 KiB that read back five times slower than inline, and gave way to copies below 32 KiB (ec74261).
 
-**4 KiB stays inline**, though it costs the metadata servers no less there. The client sends it once and not three times, and a reader gets it with the inode.
+**4 KiB stays inline**, though it costs the metadata servers no less there. It closes sooner, and a reader gets it with the inode.
 
 ## Commits that trickle
 
@@ -88,7 +96,7 @@ Creates come all at once, and share entries of the log by the hundred. Commits c
 and a sync however little it holds. Group commit gathers nothing when the log is idle between them, so something has to wait, and a lone `fsync` must not.
 
 The writer knows which it is: a commit may **linger** for a sixteenth of the time that it has waited for its objects, up to 100 ms. One whose upload took under 160 ms
-does not wait at all. That took a third off the CPU (the last two rows). Not built:
+does not wait at all. That took a third off the CPU (308 to 203 µs above). Not built:
 
 - *A fixed delay*, or one whenever another session has just committed: two programs that `fsync` in a loop would each pay it every time.
 - *A delay in proportion to the files open for writing*, like PostgreSQL's `commit_siblings`: a job's 400,000 log files would keep it on for ever.
@@ -116,7 +124,7 @@ So it zeroes page by page (3916cde). The disk itself probably never got those by
 
 ## Left
 
-- **100 µs is not shown.** A rank costs about twice what an empty file does, and an empty file cost us 87 where the customer saw 27 to 43.
+- **100 µs is missed.** At 32 to 64 KiB a rank costs 154 to 194, or 215 to 238 with all that is deferred. An empty file cost us 63 where the customer saw 27 to 43.
 - Nothing here ran on separate machines. With 32 relays a client's 21 commits go to different servers, and share fewer packets than with four.
 - Eight index entries for each small file, eight verdicts, and a repair that reads six fragments for one.
 - A `close` of 8 to 64 KiB now takes two syncs in a row, and waits if the object servers are away.
