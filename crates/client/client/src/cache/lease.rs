@@ -64,19 +64,21 @@ impl Lease {
         stamp >= self.epoch
     }
 
-    /// Returns whether the grant's locks count.
-    ///
     /// The lease runs from the first sending, which is the only moment that we know to be before
     /// the shard started its own count.
-    pub fn renew(&mut self, first_sent: Time, grant: &Grant) -> bool {
+    pub fn renew(&mut self, first_sent: Time, grant: &Grant) {
         if grant.epoch < self.epoch {
-            return false;
+            return;
         }
         if grant.epoch > self.epoch {
             (self.epoch, self.end) = (grant.epoch, Time::default());
         }
         self.end = self.end.max(first_sent + LEASE);
-        Some(grant.stamp) > self.released_through
+    }
+
+    /// Whether the locks of a grant that has renewed the lease count.
+    pub fn accepts(&self, grant: &Grant) -> bool {
+        grant.epoch == self.epoch && Some(grant.stamp) > self.released_through
     }
 
     pub fn ignore_grants_through(&mut self, stamp: Stamp) {

@@ -141,7 +141,7 @@ impl Cache {
             self.leases.entry(shard).or_default().end_renewal();
         }
         let Some((mut grant, first_sent)) = grant else { return };
-        let locks_count = self.leases.entry(shard).or_default().renew(first_sent, &grant);
+        self.leases.entry(shard).or_default().renew(first_sent, &grant);
         for key in &grant.outdated {
             self.give_up(shard, *key);
         }
@@ -152,7 +152,8 @@ impl Cache {
             (0..due.min(count.saturating_sub(FEWEST_LOCKS)))
                 .for_each(|_| self.give_up_oldest(shard));
         }
-        if !locks_count || grant.locks.is_empty() {
+        // Only now: a reply that was overtaken may just have released its own lock, at a later stamp.
+        if grant.locks.is_empty() || !self.leases[&shard].accepts(&grant) {
             return;
         }
         grant.locks.sort_unstable();

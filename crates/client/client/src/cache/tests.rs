@@ -245,3 +245,14 @@ fn leases_are_kept_up_only_while_paths_lead_through_many_shards() {
     // The others have yet to answer.
     assert_eq!(cache.begin_renewal(at(1200)), [HOME]);
 }
+
+#[test]
+fn an_overtaken_reply_does_not_bring_back_the_lock_that_it_has_had_released() {
+    let (mut cache, inode) = (cache(), LockKey::Inode(FILE));
+    cache.hear("a", 0, 1, 3);
+    let overtaken = Grant { outdated: vec![inode], ..grant(1, 2, &[inode]) };
+    let topic = Topic::Name(DIR, name("a"));
+    cache.handle_reply(at(0), HOME, &topic, &found(Stripes::ONE), Some((overtaken, at(0))));
+    assert_eq!(cache.released(), [inode]);
+    assert!(cache.inode(at(1), HOME, FILE).is_none());
+}
