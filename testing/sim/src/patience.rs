@@ -40,7 +40,7 @@ async fn create(client: &Client, number: u32) {
     client.make(&Caller::root(), FileId::ROOT, &name, node).await.unwrap();
 }
 
-async fn committed_size(client: &Client, file: FileId) -> u64 {
+pub async fn committed_size(client: &Client, file: FileId) -> u64 {
     let query = Query::Inode { file, intent: Intent::Walk, silent: Vec::new() };
     let answer = client.query(file.shard(), &Caller::root(), query).await;
     let Ok(Answer::Node(node)) = answer else { panic!("{answer:?}") };

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::panics;
+use crate::patience::committed_size;
 use crate::user::User;
 use crate::world::{Host, Millis};
 
@@ -496,6 +497,26 @@ fn a_stuck_writer_holds_another_up_until_it_wakes_or_is_evicted_whole() {
             assert_eq!((synced.is_ok(), &bytes[..]), (stop < 30_000, expected));
         });
     }
+}
+
+#[test]
+fn a_write_is_no_older_for_having_waited_for_its_lock() {
+    tell(|cluster, writer, other| {
+        let (files, ids) = open_files(cluster, writer, 1);
+        let id = ids[0];
+        let mut committed = other.begin(async move |client| {
+            sleep(Duration::from_millis(100)).await;
+            let file = open_to_write(client, id).await;
+            file.write(0, b"U").await.unwrap();
+            sleep(Duration::from_secs(20)).await;
+            let committed = committed_size(client, id).await;
+            file.close().await.unwrap();
+            committed
+        });
+        pause(cluster, &[writer.host], 60_000);
+        assert_eq!(committed.try_recv(), Ok(0));
+        writer.run(cluster, async |_| drop(files));
+    });
 }
 
 #[test]

@@ -133,7 +133,6 @@ impl OpenInode {
 
     /// Waits until the session has the write lock on `span`, and keeps it while the result lives.
     pub(super) async fn lock(&self, by: &Permit, span: Span) -> Result<SemaphorePermit<'_>, Errno> {
-        self.note_write(by);
         let shares = if let Span::Tail = span { ALONE } else { 1 };
         let mut gate = self.enter(shares).await;
         loop {
@@ -144,6 +143,8 @@ impl OpenInode {
                 }
             };
             if self.writing.lock().held.covers(&bytes) {
+                // Only now, since the wait may have been as long as an eviction.
+                self.note_write(by);
                 return Ok(gate);
             }
             drop(gate);
