@@ -49,14 +49,15 @@ a second run its own load was 37 on four cores, so we take that for starvation. 
 [Both](slow-metadata-servers.md) were read later. We found no lock that a client trusts and the new leader lacks, and no acknowledged change that a late disk can lose.
 With three voters a leader goes ahead only of entries that *both* followers have synced, and with fewer it cannot go ahead at all.
 
+One fault cost time. A split that had waited for handed-over locks woke before the table had dropped them, set the same timer again, and so was planned 8,192 times in one turn.
+With 1,000 names that read 8.2 million rows, in 1.6 s from memory, which outlasts the leader's lease. It is now 1,786 rows (`a_split_that_waited_for_handed_over_locks_is_not_planned_over_and_over`).
+
 Seed 110 of `nothing_is_lost_with_a_table_while_another_disk_is_old` was played again with leaders always going ahead, and is the [known case](damage.md).
 The member that lost its table was a follower, and had cut its log at 686 in the ordinary way. The absent one's ended at 681, and the old disk's at 657.
 Of seeds 0 to 1,999, 110 and 599 end so when leaders always go ahead, and 599 alone as built.
 
 ## Left
 
-- **A split that has waited for handed-over locks is planned 8,192 times in one turn.** Its timer is due before the table has dropped those locks, so it sets the same timer again.
-  With 1,000 names that turn read 8.2 million rows, in 1.6 s from memory. That is longer than the leader's lease. It costs time only, and the cure is to wait only while `now < until`.
 - **A lost table beside an old disk can lose acknowledged entries** if the third member is over 64 MiB of log behind. The group then waits, and gives no wrong answer. That is two bad disks, and one is
   promised. The only cure is a log without a bound. Seed 150 was in the test to reach that wait, and no longer does; 599 would.
 - **A change that was begun under the lease can still be applied late** ([eviction](eviction.md)). To stop repeating it when the lease ends would only

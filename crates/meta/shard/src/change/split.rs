@@ -114,7 +114,9 @@ impl Turn<'_, '_> {
         elsewhere: &mut BTreeMap<ShardId, Vec<Step>>,
     ) -> Result<(), Blocked> {
         // The last leader did not say who holds its locks, so they cannot be passed on.
-        if let Some(until) = self.leader.cache_locks.handed_over_until() {
+        if let Some(until) = self.leader.cache_locks.handed_over_until()
+            && self.cx.now < until
+        {
             return Err(self.block_until(id, until));
         }
         // Every create conflicts with this one. It is likely back long before its lease is over.

@@ -105,6 +105,21 @@ fn a_split_does_not_go_ahead_of_locks_that_were_handed_over() {
 }
 
 #[test]
+fn a_split_that_waited_for_handed_over_locks_is_not_planned_over_and_over() {
+    const NAMES: usize = 1000;
+    let mut world = World::new(4, 1);
+    let dir = world.mkdir(ROOT, "dir");
+    for number in 0..NAMES {
+        world.mkdir(dir, &number.to_string());
+    }
+    world.hand_over(dir.shard(), 1);
+    let split = world.begin(Change::Split { dir, stripes: 0 });
+    let costs = world.measure(|world| assert!(world.finish(&split).0.is_ok()));
+    let rows = costs.iter().map(|cost| cost.rows).max().unwrap();
+    assert!(rows < 10 * NAMES, "one turn touched {rows} rows");
+}
+
+#[test]
 fn one_lock_covers_a_directorys_subdirectories_and_only_their_removal_recalls_it() {
     let mut world = World::new(1, 1);
     let dirs = ["a", "b"].map(|text| (name(text), world.mkdir(ROOT, text)));
