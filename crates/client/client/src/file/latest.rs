@@ -27,11 +27,32 @@ impl Latest {
         self.young.insert(attr.file, attr);
     }
 
-    /// The links stay, as the file may have been found by a name.
+    /// A file keeps its last link, as it may have been found by that name.
     pub fn catch_up(&self, attr: &mut Attr) {
         let latest = self.young.get(&attr.file).or_else(|| self.old.get(&attr.file));
         if let Some(latest) = latest.filter(|latest| latest.version > attr.version) {
-            *attr = Attr { links: attr.links, ..latest.clone() };
+            let links = if latest.links == 0 { attr.links } else { latest.links };
+            *attr = Attr { links, ..latest.clone() };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::{Access, Entry, Kind, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn an_overtaken_answer_takes_the_later_count_of_links_unless_that_is_zero() {
+        let entry = Entry { file: FileId(7), kind: Kind::File };
+        let access = Access { uid: 0, gid: 0, mode: 0o644 };
+        let old = Attr { links: 1, ..Attr::new(entry, access, FileId::ROOT, Timestamp::default()) };
+        for (links, told) in [(2, 2), (0, 1)] {
+            let (mut latest, mut attr) = (Latest::default(), old.clone());
+            latest.note(Time::default(), Attr { links, version: old.version + 1, ..old.clone() });
+            latest.catch_up(&mut attr);
+            assert_eq!((attr.version, attr.links), (old.version + 1, told));
         }
     }
 }
