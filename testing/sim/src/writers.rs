@@ -457,6 +457,23 @@ fn the_dead_nodes_of_a_job_cost_a_serial_reader_one_deadline_each_until_they_are
     });
 }
 
+/// The recalls that it gets keep its connection from falling silent.
+#[test]
+fn a_writer_leaves_a_relay_that_it_hears_and_that_does_not_hear_it() {
+    for victim in 0..4 {
+        tell(|cluster, writer, reader| {
+            let Some(&server) = cluster.hosts_of(Some(Role::Meta)).get(victim) else { return };
+            let (files, ids) = open_files(cluster, writer, 1);
+            cluster.world.network.set_cut(writer.host, server, true);
+            let _size = reader.begin(async move |client| size_of(client, ids[0]).await);
+            let mut closed =
+                writer.begin(async |_| join_all(files.into_iter().map(File::close)).await);
+            cluster.world.run_for(15_000);
+            assert_eq!(closed.try_recv(), Ok(vec![Ok(())]), "server {victim}");
+        });
+    }
+}
+
 /// The reader remembers that it was silent, and the other shards have not heard from it since.
 #[test]
 fn a_writer_that_has_woken_is_seen_at_once_on_every_shard() {

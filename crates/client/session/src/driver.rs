@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::credit::Account;
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
-use crate::retrier::{Retrier, Wires};
+use crate::retrier::{Heard, Retrier, Wires};
 use crate::{Managers, Recalls};
 
 /// Recalls beyond this are dropped. Shards repeat them.
@@ -168,6 +168,7 @@ impl Shared {
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
                     self.with(|retrier, now| {
+                        retrier.hear(server, Heard::Answer);
                         retrier.heed(reply.seq, needs_credit);
                         retrier.answered(now, leader, reply, may_dial)
                     });
@@ -181,16 +182,23 @@ impl Shared {
             }
             FromRelay::Recall { shard } => {
                 let recall = codec::decode(&payload)?;
-                self.with(|retrier, _| retrier.wires.recalls.try_send((shard, recall)));
+                self.with(|retrier, _| {
+                    retrier.hear(server, Heard::Recall);
+                    retrier.wires.recalls.try_send((shard, recall))
+                });
             }
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true, sent } => {
                 self.is_vouched_for.store(true, Relaxed);
+                self.with(|retrier, _| retrier.hear(server, Heard::Answer));
                 let sent = Time(sent).min(self.endpoint.env().now());
                 self.lease.send_modify(|lease| lease.renew(sent));
             }
             FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
-                self.with(|retrier, now| retrier.flee(now, server));
+                self.with(|retrier, now| {
+                    retrier.hear(server, Heard::Answer);
+                    retrier.flee(now, server)
+                });
             }
             FromRelay::Stranded => {
                 self.with(|retrier, now| retrier.leave(now, server));

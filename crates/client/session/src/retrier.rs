@@ -43,6 +43,15 @@ pub trait Wires {
     fn reschedule(&mut self);
 }
 
+/// The best sign that a relay has given of hearing the session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    Nothing,
+    /// These come unasked.
+    Recall,
+    Answer,
+}
+
 pub struct Retrier<W> {
     pub wires: W,
     session: SessionId,
@@ -51,6 +60,8 @@ pub struct Retrier<W> {
     account: Account,
     links: Links,
     routes: Routes,
+    /// Since the last heartbeat.
+    heard: Heard,
     chance: fastrand::Rng,
     /// Stretches every pause. It differs between sessions, so that they do not act as one, but not
     /// between calls, so that a burst is repeated in one packet.
@@ -73,7 +84,9 @@ impl<W: Wires> Retrier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let (account, skew) = (Account::default(), 0.5 + chance.f64());
-        let mut retrier = Self { wires, session, map, calls, account, links, routes, chance, skew };
+        let heard = Heard::Nothing;
+        let mut retrier =
+            Self { wires, session, map, calls, account, links, routes, heard, chance, skew };
         retrier.dial(relay, Duration::ZERO);
         retrier.tidy_links(now);
         Some(retrier)
@@ -92,6 +105,21 @@ impl<W: Wires> Retrier<W> {
         // A shortcut may lead to a leader that has died in silence. Its successor must still hear us.
         if server != relay && *releases == Releases::Pending {
             self.wires.send(relay, ToRelay::Release { shard }, &payload);
+        }
+    }
+
+    pub fn hear(&mut self, server: NodeId, heard: Heard) {
+        if server == self.links.relay {
+            self.heard = self.heard.max(heard);
+        }
+    }
+
+    /// A relay that sends recalls and answers nothing, not even a heartbeat, does not hear us. Its
+    /// connection would never fall silent, since the shards repeat those recalls.
+    pub fn beat(&mut self, now: Time) {
+        match std::mem::replace(&mut self.heard, Heard::Nothing) {
+            Heard::Recall => self.lost(now, self.links.relay, true),
+            Heard::Nothing | Heard::Answer => self.send_heartbeat(now),
         }
     }
 
@@ -307,7 +335,7 @@ impl<W: Wires> Retrier<W> {
     fn adopt_relay(&mut self, now: Time, relay: NodeId, pause: Duration) {
         let demands = i32::from(self.account.is_waiting());
         self.count_debt(now, self.links.relay, -demands);
-        (self.links.relay, self.links.relay_since) = (relay, now);
+        (self.links.relay, self.links.relay_since, self.heard) = (relay, now, Heard::Nothing);
         self.connect(now, relay, pause);
         self.count_debt(now, relay, demands);
         self.send_heartbeat(now);
