@@ -8,10 +8,12 @@ use shoal_bench::op::Op;
 use super::{Subject, Topic};
 use crate::action::Action;
 use crate::actor::Player;
+use crate::history::Record;
 use crate::verdict::{Promise, Verdict};
 
-/// Paths here go stale as they are walked, and the kernel has its own words for that.
-pub const REFUSALS: &[&str] = &["ENOENT", "EINVAL", "ESTALE", "ELOOP"];
+/// Paths here go stale as they are walked, and the kernel has its own words for that. Each `EEXIST`
+/// is judged below.
+pub const REFUSALS: &[&str] = &["ENOENT", "EEXIST", "EINVAL", "ESTALE", "ELOOP"];
 
 const TREE_LIFE: Duration = Duration::from_secs(10);
 
@@ -44,6 +46,16 @@ fn last_name(path: &str) -> &str {
 }
 
 pub fn judge(tree: &Subject, verdict: &mut Verdict) {
+    // Only an actor that was killed and is back makes a directory twice, and then only the tree.
+    let makes_tree = |record: &Record| matches!(&record.action, Action::Name(Op::Mkdir { path }) if path == tree.path);
+    let first = tree.records.iter().position(|it| makes_tree(it) && it.outcome.result != "EEXIST");
+    for (place, &record) in tree.records.iter().enumerate() {
+        let is_repeat = makes_tree(record) && first.is_some_and(|first| first < place);
+        if record.outcome.result == "EEXIST" && !is_repeat {
+            verdict.contradicted(Promise::ExactlyOnce, "a call met its own effect", [record]);
+        }
+    }
+
     // Only the audit's walk meets a tree at rest.
     let Some(audit) = tree.audit() else { return };
     for &record in tree.records.iter().filter(|record| record.is_ok()) {

@@ -337,3 +337,13 @@ fn a_paged_read_may_be_torn_only_where_a_write_overlaps_it() {
         assert_eq!(story.broken(), broken);
     }
 }
+
+#[test]
+fn a_tree_of_moves_exists_only_if_an_earlier_call_may_have_made_it() {
+    for (earlier, broken) in [("/x", &[][..]), ("/y", &[Promise::ExactlyOnce])] {
+        let mut story = Story::default();
+        story.op(Op::Mkdir { path: format!("/check-rename-cycles{earlier}") }, "ok");
+        story.op(Op::Mkdir { path: "/check-rename-cycles/x".into() }, "EEXIST");
+        assert_eq!(story.broken(), broken);
+    }
+}
