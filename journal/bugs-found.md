@@ -77,6 +77,8 @@ run of real processes that did, with two bad disks in a group, see [the runs](fa
 | A transfer that waited for dead servers kept its pass, and held up all of its client's others for up to 120 s. | review |
 | **Wrong answer.** A `chmod` that took effect returned `ESTALE`, if its split directory was removed just after. | simulator |
 | **Lost data.** A server started on a disk of the earlier format set it aside and began empty, instead of refusing it. | review |
+| What a truncation's compaction stored in vain, in a failed put or a lost race, stayed until its session ended or wrote the file again: it abandoned nothing, to spare the writes beside it. Now it commits those, and then abandons. Abandoning without that commit fails their `close` with `ESTALE`. | simulator, seed 4,001,080 at 559cec4 |
+| So could what a compaction stored in vain while it made room for a commit. Mended from the code; no test shows it. | reading, after that seed |
 | A `close` could fail with `ESTALE`, and drop its writes, if the file's last opening was still compacting it. | [review](review.md#a-second-reading) |
 | A reader of an overwritten file could wait 65 s for a dead server that had the old bytes. | review |
 | With all managers down, writes and reads of objects could wait for a map until they returned. | `check faults --wide` |

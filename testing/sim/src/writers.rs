@@ -14,7 +14,8 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Intent, Query, SetAttr};
-use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, WRITER_DEADLINE};
+use shoal_proto::object::Depth;
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD, READER_GRACE, WRITER_DEADLINE};
 use shoal_proto::{Caller, FileId};
 use tokio::time::{Instant, sleep};
 
@@ -898,4 +899,34 @@ fn a_stat_that_is_overtaken_does_not_give_an_old_mode_with_a_new_size() {
             assert!(matches!(seen, Ok((0o644 | 0o600, 1) | (0o600, 2))), "{seen:?}");
         });
     }
+}
+
+/// The compaction is spoilt by another truncation or by a write, at each moment in turn.
+#[test]
+fn a_truncations_compaction_leaves_no_orphan_and_costs_no_write() {
+    const KIB: u64 = 1 << 10;
+    let mut cluster = Cluster::boot(0);
+    let [writer, _] = users(&mut cluster);
+    for (delay, writes) in (0..40).step_by(2).flat_map(|delay| [(delay, false), (delay, true)]) {
+        writer.run(&mut cluster, async move |client| {
+            let (file, bytes) =
+                (create_with_bytes(client, format!("/{delay}-{writes}")).await, vec![1; 4 << 20]);
+            file.write(0, &bytes[..1 << 20]).await.unwrap();
+            let truncate = async |size| {
+                file.set_attr(SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+            };
+            file.sync().await.unwrap();
+            let spoil = async {
+                sleep(Duration::from_millis(delay)).await;
+                if writes { file.write(0, &bytes).await.unwrap() } else { truncate(80 * KIB).await }
+            };
+            tokio::join!(biased; truncate(100 * KIB), spoil);
+            file.close().await.unwrap();
+        });
+    }
+    cluster.world.run_for(2 * READER_GRACE.as_millis() as Millis);
+    let found = writer.run(&mut cluster, async |client| {
+        shoal_fsck::check(&client.session(), Depth::Bytes, &drop).await.unwrap().objects
+    });
+    assert_eq!((found.orphan_objects, found.missing_objects), (0, 0), "{found:?}");
 }

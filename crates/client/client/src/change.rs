@@ -1,7 +1,9 @@
 //! Changes to names and inodes.
 
 use bytes::Bytes;
-use shoal_proto::meta::{Answer, Change, Found, NewNode, Node, RenameMode, SetAttr, XattrMode};
+use shoal_proto::meta::{
+    Answer, Change, Found, NewNode, Node, RenameMode, Scattered, SetAttr, XattrMode,
+};
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
 use crate::Client;
@@ -118,10 +120,9 @@ impl Client {
         }
         if let Some((scattered, capability)) = compaction {
             let permit = Permit::new(session_state, caller.clone(), capability);
-            for due in &scattered {
-                // The truncation stands, whether or not its space comes back.
-                let _ = Box::pin(permit.session_state.data.compact(&permit, due)).await;
-            }
+            // A task, so that a caller who gives up leaves no orphans.
+            let runtime = permit.session_state.runtime.clone();
+            let _ = runtime.spawn(compact(permit, scattered)).await;
         }
         // The change is made, even if the directory is gone before its stripes can be asked.
         Ok(self.complete(caller, attr.clone()).await.unwrap_or(attr))
@@ -149,5 +150,23 @@ impl Client {
         let (dir, name) = change.name().expect("it changes a name");
         let send = || self.at_stripe(dir, name, |at| self.try_change(at, caller, change.clone()));
         self.share_change(caller, change, send).await
+    }
+}
+
+/// Moves what a truncation has left of some objects. The truncation stands, whether or not that works.
+async fn compact(permit: Permit, scattered: Vec<Scattered>) {
+    let (data, files) = (&permit.session_state.data, &permit.session_state.files);
+    let first = data.next_serial();
+    for due in &scattered {
+        let _ = Box::pin(data.compact(&permit, due)).await;
+    }
+    // No write need ever follow, to give up the objects of the attempts that failed. Those of the
+    // session's writes so far would be given up with them, so they are committed first.
+    let end = data.next_serial();
+    if end > first {
+        if let Some(open) = files.get(permit.capability.file) {
+            let _told_to_writers = open.commit().await;
+        }
+        data.abandon(&permit, end).await;
     }
 }

@@ -104,7 +104,7 @@ impl Batch {
         let has_objects = state.dirty.has_packs();
         let mut commit = std::mem::take(&mut state.dirty).into_commit(self.0.mode);
         if has_objects {
-            commit.abandon_below = data.0.objects.next_serial();
+            commit.abandon_below = data.next_serial();
             let linger_ms = began.elapsed().as_millis() / LINGER_SHARE;
             commit.linger_ms = linger_ms.min(LONGEST_LINGER_MS.into()) as u8;
         }

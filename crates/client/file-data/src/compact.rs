@@ -22,7 +22,8 @@ static ZEROS: [u8; 4096] = [0; _];
 
 impl Data {
     /// Compacts a segment, unless it changes meanwhile. This gives up no earlier objects of the
-    /// file, so it may run beside writes that have some yet to commit.
+    /// file, so it may run beside writes that have some yet to commit. Nor does it give up its own:
+    /// the caller must [`abandon`](Self::abandon) what it may have stored in vain.
     pub async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
         let Some(batch) = self.rewrite(link, due, u64::MAX).await? else { return Ok(()) };
         match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {

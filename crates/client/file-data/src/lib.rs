@@ -23,6 +23,7 @@ mod streams;
 use std::sync::Arc;
 
 use shoal_proto::data::INLINE_BYTES;
+use shoal_proto::meta::Commit;
 use tokio::runtime::Handle;
 
 pub use cluster::Cluster;
@@ -55,6 +56,20 @@ impl Data {
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
         Self(Arc::new(Shared { settings, memory, objects, reader, pool }))
+    }
+
+    /// Above the serial of every object that the session has begun to store.
+    pub fn next_serial(&self) -> u64 {
+        self.0.objects.next_serial()
+    }
+
+    /// Gives up the session's uncommitted objects of a file with serials below `abandon_below`, so
+    /// that their space comes back. No write that is yet to commit may have one of them.
+    pub async fn abandon(&self, link: &impl Link, abandon_below: u64) {
+        let nothing = Commit { abandon_below, ..Commit::default() };
+        if let Err(errno) = Box::pin(link.commit(nothing)).await {
+            tracing::debug!(file = %link.capability().file, %errno, "could not give up objects");
+        }
     }
 
     /// The most bytes that a commit carries itself.

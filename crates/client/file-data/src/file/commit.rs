@@ -54,18 +54,12 @@ impl FileData {
         match &result {
             Ok(committed) => self.refresh(&committed.attr, None),
             // After a timeout the shard is out of reach, and the session's end will free them.
-            Err(errno) if has_objects && *errno != Errno::TimedOut => self.abandon(link).await,
+            Err(errno) if has_objects && *errno != Errno::TimedOut => {
+                self.data.abandon(link, self.data.next_serial()).await;
+            }
             Err(_) => {}
         }
         result
-    }
-
-    async fn abandon(&self, link: &impl Link) {
-        let abandon_below = self.data.0.objects.next_serial();
-        let nothing = Commit { abandon_below, ..Commit::default() };
-        if let Err(errno) = Box::pin(link.commit(nothing)).await {
-            tracing::debug!(file = %self.file, %errno, "could not give up objects");
-        }
     }
 
     /// Commits, making room for as long as other writers crowd the same segments.
@@ -82,7 +76,9 @@ impl FileData {
             }
             // Compacted segments have room for any commit. So each round is lost to another writer,
             // or there is nothing that we can do.
-            let version = Box::pin(self.make_room(link, commit)).await?;
+            let version = Box::pin(self.make_room(link, commit)).await;
+            commit.abandon_below = self.data.next_serial();
+            let version = version?;
             if crowded_version.replace(version) == Some(version) {
                 return Err(Errno::NoSpace);
             }
@@ -108,7 +104,7 @@ impl FileData {
         let batch = self.data.copy(link, layout, commit.mode, &inline).await?;
         batch.send().await;
         let spilled = batch.finish().await;
-        commit.abandon_below = self.data.0.objects.next_serial();
+        commit.abandon_below = self.data.next_serial();
         commit.extents.extend(spilled?.extents);
         Ok(())
     }
