@@ -1,0 +1,63 @@
+# The check of the round that brought write locks and credit
+
+Somebody who had written none of the file system listed its promises, read the judges, and ran them. It took three commits.
+[The results of the last](../docs/results/reliability.md) have their own page. This one has what failed before, and why.
+
+## Reading the checks
+
+| found | done |
+|---|---|
+| Nothing flipped bits on the wire under load. | `flipped-bits`. With the checksum ignored it breaks `Durable` and `Available`. |
+| No real object server's disk ever returned errors under load. | It is the eighth kind of `partial-faults`. |
+| A planted bug no longer applied. | Mended. |
+| A slow link or disk has stories and a benchmark, but no judged record beyond `faults`' slow syncs. Local users and bounded work have tests, with no faults. | Left. |
+
+Changed tests were read a second time. 15d8aca takes 95% of the writer's deadline, which is right, as a simulated clock may gain 4.5%; it also
+confines misses to one relay, which is stricter. ba9dc39 only splits a test. f62a71a excuses a reader after a silent metadata server, as the new
+contract does, and adds looks that nothing excuses. c684d26, 5c3d3f8 and 8325311 are as strict as before, or more.
+The two stories of `the_dead_nodes_of_a_job` can fail, but are **weaker** than the one that they replace: a serial `ls -l` after a job's nodes died
+took under 2 s, and may now take until their eviction. That came with deleting the broadcast of silence.
+
+## 559cec4
+
+12,000 seeds, 2,000 of each family, and 24 runs on real processes with 660 faults and changes of servers.
+
+| failure | cause | cure |
+|---|---|---|
+| Seeds 4000005, 4000029, 10000394: **a `stat` stayed stale** | Two replies crossed. The earlier told the client to give a lock up, which it did at the later one's stamp. It then kept the earlier one's grant of that same lock, having decided beforehand that the grant counted. The shard no longer knew of the lock, and never recalled it. | 6e536e9 decides afterwards. |
+| Seed 4000166: **a `stat` had a new mode with an old count of links** | An answer that its own client's `chmod` had overtaken was brought up to date in all but its links. | e7c3691 |
+| Seeds 10001055, 10001758: **a client stalled for as long as a partial fault lasted** | Its packets to its relay were lost. The shard's repeated recalls still arrived, so the connection never fell silent. | ce3b6b7: a relay that sends recalls and answers nothing between two heartbeats is left. |
+| Seeds 4001080, 4001488: an orphan stayed | A truncation's compaction never abandoned what it had stored in vain. | 2b759f7 |
+| `faults --wide --preload`, seeds 74 and 75: calls took 106 and 60.5 s | [An eviction starts afresh](#an-eviction-starts-afresh). | **None.** |
+| Seed 4001039: a reader passed over a writer too soon, said the judge | The writer was asked, began a slow commit, and was cut off 227 ms later, before the recall's first repeat. So it *was* silent for the deadline. The judge counts from the fault, and allows 200 ms. | None. Allowing more would weaken the judge for all seeds. |
+| `overlapping-writes`, seeds 70 and 71: an `EEXIST` | An actor that had been killed made its directory again, as it is meant to. The judge had lately stopped excusing that. | af26343 accepts it only after an earlier `mkdir` of that name. |
+| `overlapping-writes --preload`, seeds 71 and 72, on Linux 7.3: 24 files had a **size that was too small** | In each of the 16 that were told in full, another thread of that mount was making the file longer with `ftruncate`. Linux 7.3 then [tells the size that it last knew](../docs/use/semantics.md#bytes). 6.18 passed. | None for the kernel. 34c4ada leaves those sizes unjudged from Linux 7 on, about 130 a run, as `shared-files` does in its way. |
+
+The first three cures each have a test that fails without them. My wrong guess was that 4000166 and 4001039 were the first bug again.
+
+Four metadata, eight object and three manager processes also ran on four virtual machines that lose what was not synced. Each lost power once, and all
+together four times, under 4 mounts, 4 library clients and 48 small checkpoints. The record of 384,776 calls broke no promise, and the longest stall was 5.5 s.
+The output of its `fsck` was not kept.
+
+### An eviction starts afresh
+
+A new leader of the managers knows nothing of when each session was last heard, so it gives all of them another 30 s. That used to hold up only
+those who waited for a `flock`. Now every other writer of a dead client's file waits too. In seed 75 a client was killed, the managers had elections 20 and 30 s
+later, and it was evicted after 60 s. In seed 74 all managers were killed after 18 s, for 41 s, and again after 70 s.
+
+No answer was wrong. A cure must let silence outlast a leader: the relays could tell how long ago they heard a session, but its lease is also renewed by
+the managers directly, and that is not logged. It was too late in the round to change what a lease rests on.
+
+## 34c4ada
+
+The same seeds: only 4001039, 4001080 and 4001488 failed. Of 21 runs on virtual machines with Linux 7.3, with 465 faults and changes of servers, 19 passed, all three of
+`overlapping-writes` among them. Seed 74 of `faults --wide --preload` stalled as before, and **both it and seed 75 kept an orphan** past the 120 s; at 2b759f7 neither does.
+
+On one busy machine `stuck-holder` passed (1.52 s), as did `rush` (sessions open in 8.75 s). `recovery-storm` **missed its 5 s**, at a load average of 36 to 46 on 32 cores:
+the slowest create took 7.45 s and the slowest close 11.3 s. All 403,200 files were right. `scarce-locks` once could not fill its shard in time, at a load of over 200, and was cut off after 500 s.
+
+## Planted bugs
+
+These ran on 559cec4 with the first cure. The simulator caught all 18 that it can see, each within 600 seeds, and `shoal-check` 8 of the other 9.
+It **missed `unlock-before-commit`**, in 8 faults of `faults --wide --brief`. The likely reason is that it no longer gives a wrong answer there: the lock's next holder
+reads through a descriptor that is open for writing, which now has the last one commit. That was reasoned, not shown.
