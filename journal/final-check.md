@@ -1,6 +1,6 @@
 # The check of the round that brought write locks and credit
 
-Somebody who had written none of the file system listed its promises, read the judges, and ran them. It took three commits.
+Somebody who had written none of the file system listed its promises, read the judges, and ran them, on three commits in turn.
 [The results of the last](../docs/results/reliability.md) have their own page. This one has what failed before, and why.
 
 ## Reading the checks
