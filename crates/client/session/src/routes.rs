@@ -25,7 +25,7 @@ const BACKLOG: (usize, Duration) = (8, Duration::from_millis(20));
 
 pub struct Routes {
     policy: RoutePolicy,
-    /// Who last answered a steady session for each shard.
+    /// Who last answered for each shard. The leader that the map intends may have died in silence.
     leaders: HashMap<ShardId, NodeId>,
     streak: Streak,
     last_call: Time,
@@ -72,13 +72,8 @@ impl Routes {
         self.calls_in_a_row = 0;
         self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
         let is_steady = self.streak.extend(now, first_sent) && !self.has_backlog;
-        let is_deserved = self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady;
-        if is_deserved {
-            self.leaders.insert(shard, leader);
-        } else {
-            self.leaders.remove(&shard);
-        }
-        is_deserved
+        self.leaders.insert(shard, leader);
+        self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady
     }
 
     /// The server may have closed it for lack of files, so the next must be earned afresh.
