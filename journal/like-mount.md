@@ -34,7 +34,7 @@ again. Another test holds the model to one create in flight in a directory. Its 
   earns direct connections by 16 round trips in series, and the comment said that a checkpoint "is only a few". A mount's is 24. At full scale that is a handshake
   for each of its last creates, and more sockets than a server may have. 5d459ee counted only round trips of under 20 ms. **It was taken back:** it also kept shallow, slow traffic on the relay for good, which a routing test forbids,
   and a reader in `writers::` then took 4.02 s to get past a dead server, where 4 s are allowed. Asking for 32 round trips failed that story too. We first blamed the writer's
-  check of its relay, and doubling that changed nothing. So a mount whose checkpoint is quick still dials. The figures on this page are with 5d459ee.
+  check of its relay, and doubling that changed nothing. The 4 s had [another cause](full-scale-again.md#two-late-bugs). A mount whose checkpoint is quick still dials. The figures on this page are with 5d459ee.
 
 ## The lookup before a create
 

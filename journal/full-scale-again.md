@@ -1,0 +1,43 @@
+# What write locks, credit and the rest cost the checkpoint
+
+**Problem.** Each change had been timed alone, and each had looked like noise. We timed their sum against c160246, and it is not noise.
+**The checkpoint of library clients is slower than it was, and we have not found out why.**
+
+## Separate machines
+
+The shape of [results/checkpoint.md](../docs/results/checkpoint.md), with 4 KiB a rank and 100 cleaners. Each row is a new cluster on the same machines, in this order.
+
+| | rounds | slowest create, s: median, worst | slowest close | messages for a rank, after the first round |
+|---|---|---|---|---|
+| 2b759f7 | 10 | 0.77, 1.92 | 3.15, 4.25 | 2.71 to 2.95 |
+| c160246 | 10 | 0.56, 1.04 | 2.05, 2.95 | 2.40 to 2.72 |
+| 2b759f7 | 6 | 0.66, 0.78 | 2.30, 2.74 | 2.53 to 2.71 |
+
+With 68 KiB a rank, 2b759f7 did not finish one round and its reading back in 70 s. We did not learn which of the two was slow.
+[On one machine](packing.md) reading coded files back is the slower, by a factor of two.
+
+## One machine
+
+32 idle cores, three runs of each in turns. The checkpoints have 8 metadata servers, 9,600 clients and three rounds in each run.
+
+| | c160246 | 559cec4 |
+|---|---|---|
+| Empty files: slowest create, s | 0.49 (0.48 to 0.52) | **0.59 (0.54 to 0.63)** |
+| 4 KiB: slowest create, s | 0.69 (0.56 to 1.09) | 0.74 (0.60 to 0.90) |
+| its slowest close, s | 1.80 (1.62 to 2.12) | 1.91 (1.73 to 2.07) |
+| Recovery storm: slowest create, s | 2.68 to 2.80 | 2.85 to 2.86 |
+| its slowest close, s | 3.32 to 3.40 | **3.69 to 3.94** |
+| `mount-storm.sh`: the whole run, s | 11 to 13 | 13 to 14 |
+| MiB that the managers sent in it | 14 to 15 | **59 to 61** |
+| `slabs`: a write's cost over a create's, where 10 is the limit | 44 to 129 | 9.6 (8.8 to 11.9; 3 of 9 over) |
+
+With write locks alone, empty files took [0.55 s against 0.52](write-locks.md#what-it-costs). Our suspects, none of them tested, are the record that
+deregisters an empty file's writer, the checksum on each frame, the replicas' digests, the probes between servers, and the messages that ask for credit.
+
+## Two late bugs
+
+- **A write aged while it waited for its lock.** Its 30 s until a commit ran from the call, so after a wait for an eviction the first bytes of an overwrite were committed
+  within a second. `an_overwrite_whose_client_is_killed_is_there_wholly_or_not_at_all` saw that on a loaded machine. The time now runs from the grant.
+- **A shortcut to a dead leader.** Two stories of a server that dies in silence took 4.02 to 4.06 s, where 4 are allowed, and passed or failed with unrelated changes.
+  We blamed the writer's check of its relay, and then [the rule for dialling](like-mount.md). A trace of one showed the cause. A session that was not steady forgot who had answered
+  for a shard, fell back on the leader that the map intends, and still had a connection to it. It now always remembers who answered. That is later than the figures above.
