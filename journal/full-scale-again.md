@@ -14,7 +14,7 @@ The shape of [results/checkpoint.md](../docs/results/checkpoint.md), with 4 KiB 
 | 2b759f7 | 6 | 0.66, 0.78 | 2.30, 2.74 | 2.53 to 2.71 |
 
 With 68 KiB a rank, 2b759f7 did not finish one round and its reading back in 70 s, and we do not know why. On a second set of machines that took about 45 s.
-There the slowest create of three rounds took 0.9 to 3.7 s, the slowest close 11 to 20 s, and reading back 19 to 20 s. c160246 was not run beside it.by a factor of two.
+There the slowest create of three rounds took 0.9 to 3.7 s, the slowest close 11 to 20 s, and reading back 19 to 20 s. c160246 was not run beside it.
 
 ## One machine
 
