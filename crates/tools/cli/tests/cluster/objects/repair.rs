@@ -179,7 +179,7 @@ fn rot_that_a_reader_meets_is_read_around_and_mended() {
 
 #[test]
 fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
-    // Stripes so small that each server has fragments enough for an index.
+    // Stripes so small that some server has an index, even if the writer goes around a slow one.
     const BYTES: u64 = 160 * MIB;
     let cluster = cluster!(object: 3);
     let user = User::of(&cluster);
@@ -188,15 +188,18 @@ fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
         user.client.paths(&user.caller).set_attr("/", SetAttr { layout, ..SetAttr::default() });
     user.runtime.block_on(narrow).unwrap();
     user.write(0, 0, BYTES).unwrap();
-    let index = cluster.node("object0").place.path().join("index");
-    eventually("an index", TIMEOUT, || index.exists());
+    let servers = cluster.names(Role::Object);
+    let index_of = |at: usize| cluster.node(servers[at]).place.path().join("index");
+    let indexed = || (0..servers.len()).find(|at| index_of(*at).exists());
+    eventually("an index", TIMEOUT, || indexed().is_some());
+    let victim = indexed().unwrap();
 
-    let damaged = fs::File::options().write(true).open(&index).unwrap();
+    let damaged = fs::File::options().write(true).open(index_of(victim)).unwrap();
     damaged.write_all_at(&[0xff; 4096], 4096).unwrap();
     User::of(&cluster).check(0, 0, BYTES).unwrap();
     eventually("thrown away", TIMEOUT, || damaged.metadata().unwrap().nlink() == 0);
     assert_whole_once_healthy(&cluster);
-    cluster.kill("object1");
+    cluster.kill(servers[(victim + 1) % servers.len()]);
     User::of(&cluster).check(0, 0, BYTES).unwrap();
 }
 
