@@ -24,11 +24,6 @@ use crate::blocks::Stamp;
 pub static IS_OLD_KERNEL: LazyLock<bool> =
     LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it < KernelVersion::new(6, 6, 0)));
 
-/// While a truncation makes a file longer, such a kernel tells the last size that it knew. Linux 6.18
-/// still passes our answer on, and 7.3 does not.
-pub static KERNEL_KEEPS_SIZES: LazyLock<bool> =
-    LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(7, 0, 0)));
-
 /// Offsets and lengths are in cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

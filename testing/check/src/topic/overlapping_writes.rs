@@ -19,14 +19,13 @@ use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, Op};
 use super::{Subject, Topic};
 use crate::action::{Action, Outcome};
 use crate::actor::{Actor, OUTSIDER, Player};
-use crate::cells::{IS_OLD_KERNEL, KERNEL_KEEPS_SIZES};
+use crate::cells::IS_OLD_KERNEL;
 use crate::history::Record;
 use crate::syscall::errno;
 use crate::verdict::{Promise, Verdict};
 
 pub const READS_OF_UNSYNCED: &str = "reads of what another client had written and not synced";
 const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
-const KERNELS_SIZES: &str = "sizes that the kernel may have told by itself, amid a truncation";
 const BETWEEN_FILES: Duration = Duration::from_secs(4);
 
 /// Starts threads on each new file, even while those on the last wait for somebody's eviction.
@@ -158,10 +157,6 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
     let (mut calls, mut records) = (Vec::new(), Vec::<&Record>::new());
     for &record in &file.records {
         let Action::Shared { descriptor, op, .. } = record.action else { continue };
-        if *KERNEL_KEEPS_SIZES && is_amid_growth(file, record) {
-            verdict.count(KERNELS_SIZES, 1);
-            continue;
-        }
         let Record { client, start, ref outcome, .. } = *record;
         let answer = Answer { cells: outcome.cells.clone(), bytes: outcome.number };
         let (end, answer) = (record.acknowledged(), record.is_ok().then_some(answer));
@@ -183,18 +178,4 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
             verdict.contradicted(Promise::SharedFile, breach.why, evidence);
         }
     }
-}
-
-/// Whether `look` is for the size, and overlaps its own client's truncation to more than it was told.
-fn is_amid_growth(file: &Subject, look: &Record) -> bool {
-    let (Action::Shared { op: Op::Size, .. }, Some(size)) = (&look.action, look.outcome.number)
-    else {
-        return false;
-    };
-    let grows = |it: &Record| match it.action {
-        Action::Shared { op: Op::Truncate { len }, .. } => size < len * habit(file.path).cell_bytes,
-        _ => false,
-    };
-    let mut own = file.records.iter().filter(|it| it.client == look.client);
-    own.any(|it| it.start < look.end && look.start < file.history.given_up(it) && grows(it))
 }
