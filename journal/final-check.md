@@ -61,3 +61,11 @@ the slowest create took 7.45 s and the slowest close 11.3 s. All 403,200 files w
 These ran on 559cec4 with the first cure. The simulator caught all 18 that it can see, each within 600 seeds, and `shoal-check` 8 of the other 9.
 It **missed `unlock-before-commit`**, in 8 faults of `faults --wide --brief`. The likely reason is that it no longer gives a wrong answer there: the lock's next holder
 reads through a descriptor that is open for writing, which now has the last one commit. That was reasoned, not shown.
+
+## Taken back, and failed once
+
+- **The allowance of 34c4ada is gone.** It hid a wrong size. So `overlapping-writes` fails on Linux 7.3 until the mount finds a way round that kernel.
+- **Two MPI tests failed on 6.1** while the emulator's host had a load of 170, and a time limit of ours lost their messages. They passed at a lower load. At a higher
+  one, one of them failed because its cluster did not start in 180 s. We take that for the cause of the first two as well, and have not shown it.
+- **`a_running_server_whose_index_is_damaged_reads_its_segments_again`** once found no index on `object0`, whose log had no error. We first suspected a race with `fsck`.
+  A writer that goes around a slow server can leave it under the 4,096 changes that an index takes. That is inferred. The test now damages any server that has an index.
