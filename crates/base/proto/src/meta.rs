@@ -90,11 +90,21 @@ impl From<Errno> for Refusal {
 pub enum Intent {
     /// On the way to something else. Attributes are as last committed.
     Walk,
+    /// A `Walk` that an `Open` for reading is about to follow. It is taken for that open if the open
+    /// would succeed without waiting.
+    WalkToRead,
     /// Other sessions' unflushed writes are committed first, unless they are silent.
     Stat,
     /// Checks permission, and for a regular file fills in [`Node::opened`]. Without the right to
     /// write it is also a `Stat`.
     Open(Rights),
+}
+
+impl Intent {
+    /// Whoever passes through a directory has no use for its attributes.
+    pub fn is_walk(self) -> bool {
+        matches!(self, Self::Walk | Self::WalkToRead)
+    }
 }
 
 /// A request that changes nothing, and so is neither logged nor remembered.

@@ -30,17 +30,19 @@ impl Client {
     }
 
     /// As [`Self::lookup`], with the attributes as last committed unless it is a directory. Nobody
-    /// is made to commit.
+    /// is made to commit. If a request is needed and the file `will_be_read`, it serves the open too.
     pub async fn walk(
         &self,
         caller: &Caller,
         dir: FileId,
         name: &Name,
+        will_be_read: bool,
     ) -> Result<(Entry, Option<Attr>), Errno> {
-        let node = match self.find(caller, dir, name, Intent::Walk).await? {
+        let intent = if will_be_read { Intent::WalkToRead } else { Intent::Walk };
+        let node = match self.find(caller, dir, name, intent).await? {
             (entry, _) if entry.kind == Kind::Directory => return Ok((entry, None)),
             (_, Some(node)) => node,
-            (_, None) => self.node_at(caller, dir, name, Intent::Walk).await?,
+            (_, None) => self.node_at(caller, dir, name, intent).await?,
         };
         let mut attr = node.attr;
         self.current().files.reconcile(&mut attr);
@@ -99,6 +101,11 @@ impl Client {
     /// Whether the cache knows what `name` stands for, or that it is absent.
     pub fn is_cached(&self, dir: FileId, name: &Name) -> bool {
         self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()
+    }
+
+    /// Whether [`Self::directory_access`] would need no request.
+    pub fn has_access_cached(&self, dir: FileId) -> bool {
+        self.peek(|cache, now| cache.access(now, dir)).is_some()
     }
 
     /// Whether `dir` is known to have split.
@@ -228,7 +235,7 @@ impl Client {
             let node = self.peek(|cache, now| cache.inode(now, shard, file)?.answer(intent))?;
             let is_allowed = match intent {
                 Intent::Open(rights) => node.attr.access.check(node.attr.kind, caller, rights),
-                Intent::Walk | Intent::Stat => Ok(()),
+                Intent::Walk | Intent::WalkToRead | Intent::Stat => Ok(()),
             };
             Some(is_allowed.map(|()| Answer::Node(node)))
         };

@@ -7,8 +7,8 @@
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
 //! `page_cache` corrects what the kernel keeps all the same, and `watchdog` makes that safe.
-//! `fence` stops a process that has lost a lock. `queue` works ahead for threads that wait in
-//! the kernel. `bypass` serves programs that have the preload library.
+//! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
+//! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
@@ -27,7 +27,7 @@ mod model;
 mod names;
 mod page_cache;
 mod permissions;
-mod queue;
+mod prefetch;
 mod removed;
 mod threads;
 mod users;

@@ -20,7 +20,7 @@ use crate::inodes::Place;
 use crate::listing::OpenDirectory;
 use crate::page_cache::PageCache;
 use crate::removed::Walker;
-use crate::threads::{Purpose, Threads};
+use crate::threads::{Aim, PathCall, Purpose, Threads};
 use crate::users::User;
 use crate::volume::Volume;
 use crate::{Options, convert};
@@ -48,14 +48,14 @@ pub struct Descriptor {
 
 /// What `/proc` would tell of each system call that is under way.
 #[derive(Default)]
-struct ModelThreads(Mutex<HashMap<u32, (Purpose, Option<Name>)>>);
+struct ModelThreads(Mutex<HashMap<u32, (Purpose, Option<PathCall>)>>);
 
 impl Threads for ModelThreads {
     fn purpose(&self, thread: u32) -> Option<Purpose> {
         Some(self.0.lock()[&thread].0)
     }
 
-    fn wanted_names(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<Name>> {
+    fn path_calls(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {
         let calls = self.0.lock();
         Box::pin(ready(threads.iter().filter_map(|it| calls.get(it)?.1.clone()).collect()))
     }
@@ -163,8 +163,11 @@ impl ModelMount {
     }
 
     pub async fn lstat(&self, path: &str) -> Result<FileAttr, Errno> {
-        self.call(async |call| call.attributes(call.walk(path).await?.ino, Purpose::Stat).await)
-            .await
+        self.call(async |call| {
+            call.show_path(path, Aim::Look);
+            call.attributes(call.walk(path).await?.ino, Purpose::Stat).await
+        })
+        .await
     }
 
     pub async fn fstat(&self, file: &Descriptor) -> Result<FileAttr, Errno> {
@@ -192,12 +195,12 @@ impl ModelMount {
     /// As `open(2)` without `O_TRUNC`. `mode` is after the umask.
     pub async fn open(&self, path: &str, flags: i32, mode: u16) -> Result<Descriptor, Errno> {
         self.call(async |call| {
+            call.show_path(path, Aim::of_open(flags));
             if flags & libc::O_CREAT == 0 {
                 return call.open_existing(call.walk(path).await?, flags).await;
             }
             let (place, is_exclusive) =
                 (call.walk_to_parent(path).await?, flags & libc::O_EXCL != 0);
-            call.show(|shown| shown.1 = (!is_exclusive).then(|| place.1.clone()));
             let lock = self.lock(place.0).write_owned().await;
             call.check(place.0).await?;
             if is_exclusive && !self.dentries.lock().contains(&place) {
@@ -278,8 +281,12 @@ impl Call<'_> {
         Walker { caller: mount.caller.clone(), thread, trail: mount.volume.walks.take(thread) }
     }
 
-    fn show(&self, change: impl FnOnce(&mut (Purpose, Option<Name>))) {
+    fn show(&self, change: impl FnOnce(&mut (Purpose, Option<PathCall>))) {
         change(self.mount.threads.0.lock().get_mut(&self.thread).expect("it is under way"));
+    }
+
+    fn show_path(&self, path: &str, aim: Aim) {
+        self.show(|shown| shown.1 = Some(PathCall { path: path.into(), aim }));
     }
 
     /// A `GETATTR`.
@@ -319,6 +326,10 @@ impl Call<'_> {
     async fn step(&self, place: &Place) -> Result<FileAttr, Errno> {
         let is_new = !self.mount.dentries.lock().contains(place);
         let _lock = if is_new { Some(self.mount.lock(place.0).read_owned().await) } else { None };
+        self.show(|(purpose, call)| {
+            let is_read = call.as_ref().is_some_and(|call| call.aim == Aim::Read);
+            *purpose = if is_read { Purpose::Read } else { Purpose::Stat };
+        });
         self.ask(place).await
     }
 
@@ -344,8 +355,8 @@ impl Call<'_> {
 
     /// Queues for the directory in which `path` is to be made or removed.
     async fn lock_parent(&self, path: &str) -> Result<(Place, OwnedRwLockWriteGuard<()>), Errno> {
+        self.show_path(path, Aim::Change);
         let place = self.walk_to_parent(path).await?;
-        self.show(|shown| shown.1 = Some(place.1.clone()));
         let lock = self.mount.lock(place.0).write_owned().await;
         Ok((place, lock))
     }

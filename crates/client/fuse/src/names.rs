@@ -26,15 +26,22 @@ impl Volume {
             let inode = Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO };
             return Ok(self.placed(inode, (parent, name)));
         }
-        let inode = match self.is_left_to_create(caller, thread, dir, &name).await {
-            true => Err(Errno::NotFound),
-            false => self.walk(caller, dir, &name).await,
+        let purpose = match self.client().is_cached(dir, &name) {
+            true => Purpose::Stat,
+            false => self.purpose(thread).await,
+        };
+        let inode = match purpose {
+            Purpose::ExclusiveCreate if self.may_add(caller, dir).await => Err(Errno::NotFound),
+            _ => self.walk(caller, dir, &name, purpose == Purpose::Read).await,
         };
         let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
         let is_twin = trail.extend(dir, &name, found);
         trail.is_at_directory = inode.as_ref().is_ok_and(|it| it.attr.kind == FileType::Directory);
         self.walks.record(thread, trail);
         let mut inode = inode?;
+        if inode.attr.kind == FileType::Directory {
+            self.step_ahead(caller, thread, FileId(inode.attr.ino.0), &name).await;
+        }
         inode.attr = self.owned(caller, inode.attr).await?;
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
         // Had another client made the same rename in between, both would be told that they had
@@ -46,32 +53,18 @@ impl Volume {
         Ok(self.placed(inode, (parent, name)))
     }
 
-    /// Whether a lookup can be answered "absent" without asking. Before an exclusive create it can:
-    /// the kernel shows that answer to nobody, and the create fails if the name exists. But the kernel
-    /// sends no create for a caller who may not add names, who is still owed `EEXIST` for an old one.
-    async fn is_left_to_create(
-        &self,
-        caller: &Caller,
-        thread: u32,
-        dir: FileId,
-        name: &Name,
-    ) -> bool {
-        let may_add = async || {
-            self.client().directory_access(caller, dir).await?.check(
-                Kind::Directory,
-                caller,
-                Rights::WRITE | Rights::EXECUTE,
-            )
-        };
-        !self.client().is_cached(dir, name)
-            && self.purpose(thread).await == Purpose::ExclusiveCreate
-            && may_add().await.is_ok()
+    /// The lookup before an exclusive create is answered "absent" without asking: the kernel shows
+    /// that answer to nobody, and the create fails if the name exists. But the kernel sends no create
+    /// for a caller who may not add names, who is still owed `EEXIST` for an old one.
+    async fn may_add(&self, caller: &Caller, dir: FileId) -> bool {
+        let (access, rights) = (self.client().directory_access(caller, dir).await, Rights::WRITE | Rights::EXECUTE);
+        access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
     }
 
     /// Every path is walked through here, so a directory's attributes are not fetched: they change
     /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
-    async fn walk(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<Inode, Errno> {
-        let attr = match self.client().walk(caller, dir, name).await? {
+    async fn walk(&self, caller: &Caller, dir: FileId, name: &Name, will_be_read: bool) -> Result<Inode, Errno> {
+        let attr = match self.client().walk(caller, dir, name, will_be_read).await? {
             (_, Some(attr)) => convert::attributes(&attr),
             (entry, None) => convert::bare_attributes(entry.file, entry.kind),
         };

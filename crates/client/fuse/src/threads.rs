@@ -32,8 +32,58 @@ pub enum Purpose {
     Access,
     /// A check of permissions on the way to other requests.
     Step,
+    /// A lookup in an `open` that only reads.
+    Read,
     /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
     ExclusiveCreate,
+}
+
+/// A system call that takes a path. Its program may say anything here, so this is good only for hints.
+#[derive(Clone)]
+pub struct PathCall {
+    pub path: Vec<u8>,
+    pub aim: Aim,
+}
+
+/// What a [`PathCall`] will do with its last name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    /// Ask about it, or open it other than below.
+    Look,
+    /// Open it, only to read.
+    Read,
+    /// Make or remove it, after a lookup.
+    Change,
+    /// Create it, which needs no lookup.
+    CreateNew,
+}
+
+impl Aim {
+    pub fn of_open(flags: i32) -> Self {
+        const UNUSUAL: i32 = libc::O_PATH | libc::O_DIRECTORY | libc::O_TRUNC;
+        match (flags & libc::O_CREAT != 0, flags & libc::O_EXCL != 0) {
+            (true, true) => Self::CreateNew,
+            (true, false) => Self::Change,
+            _ if flags & (libc::O_ACCMODE | UNUSUAL) == libc::O_RDONLY => Self::Read,
+            _ => Self::Look,
+        }
+    }
+}
+
+impl PathCall {
+    pub fn last_name(&self) -> Option<Name> {
+        Name::new(self.components().next_back()?).ok()
+    }
+
+    /// If `name` occurs twice, the deeper directory is the less likely to be cached.
+    pub fn name_after(&self, name: &Name) -> Option<Name> {
+        let components = Vec::from_iter(self.components());
+        Name::new(components.windows(2).rfind(|pair| pair[0] == name.as_bytes())?[1]).ok()
+    }
+
+    fn components(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.path.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."))
+    }
 }
 
 /// The threads that use a mount.
@@ -41,9 +91,8 @@ pub trait Threads: Send + Sync {
     /// `thread` must be waiting for us. `None` if it is too early to tell.
     fn purpose(&self, thread: u32) -> Option<Purpose>;
 
-    /// The names that `threads` will look up once they have their directory's lock, as far as can be
-    /// told soon.
-    fn wanted_names(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<Name>>;
+    /// The calls that `threads` are blocked in, as far as can be told soon.
+    fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>>;
 }
 
 impl Volume {
@@ -70,9 +119,11 @@ impl Threads for Procfs {
         let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Stat) };
         let shows = |function| stack.contains(function);
         match shows(" fuse_permission") {
-            false if shows(" fuse_atomic_open") && shows("_sys_open") && is_exclusive(thread) => {
-                Some(Purpose::ExclusiveCreate)
-            }
+            false if shows(" fuse_") && shows("_sys_open") => Some(match aim(thread) {
+                Some(Aim::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
+                Some(Aim::Read) => Purpose::Read,
+                _ => Purpose::Stat,
+            }),
             false => shows(" fuse_").then_some(Purpose::Stat),
             true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Step),
             true if shows("faccessat") || shows("chdir") => Some(Purpose::Access),
@@ -80,9 +131,9 @@ impl Threads for Procfs {
         }
     }
 
-    fn wanted_names(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<Name>> {
+    fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {
         // A process's memory cannot be read while it is in `execve`, which may be waiting for us.
-        let read = move || Some(Vec::from_iter(threads.into_iter().filter_map(wanted_name)));
+        let read = move || Some(Vec::from_iter(threads.into_iter().filter_map(path_call)));
         Box::pin(async move {
             timeout(NOTICE_PERIOD, user.run_blocking(read)).await.ok().flatten().unwrap_or_default()
         })
@@ -107,36 +158,33 @@ fn kernel_stack(thread: u32) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&frames[..length]).into())
 }
 
-/// Where a call that makes or removes a name has its path, and with which flags if it is an `open`.
-fn change_in_progress(process: &Process) -> Option<(u64, i32)> {
+/// Where the call that `process` is blocked in has its path, and what it is for.
+fn call_in_progress(process: &Process) -> Option<(u64, Aim)> {
     let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall().ok()?
     else {
         return None;
     };
-    let creating = |path, flags| (flags & libc::O_CREAT != 0).then_some((path, flags));
     match (syscall_number, argument_registers) {
-        (libc::SYS_openat, [_, path, flags, ..]) => creating(path, flags as i32),
-        (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, 0)),
+        (libc::SYS_openat, [_, path, flags, ..]) => Some((path, Aim::of_open(flags as i32))),
+        (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, Aim::Change)),
+        (libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_faccessat2, [_, path, ..]) => Some((path, Aim::Look)),
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => Some((path, 0)),
+        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => Some((path, Aim::Change)),
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, [path, ..]) => Some((path, Aim::Look)),
         _ => None,
     }
 }
 
-/// The flags are in a register, which no other thread can change.
-fn is_exclusive(thread: u32) -> bool {
-    let call = Process::new(thread as i32).ok().and_then(|process| change_in_progress(&process));
-    call.is_some_and(|(_, flags)| flags & libc::O_EXCL != 0)
+/// It comes from registers, which no other thread can change.
+fn aim(thread: u32) -> Option<Aim> {
+    Some(call_in_progress(&Process::new(thread as i32).ok()?)?.1)
 }
 
-/// The last component of the path that `thread` is blocked in making or removing, unless it will
-/// need no lookup.
-fn wanted_name(thread: u32) -> Option<Name> {
+fn path_call(thread: u32) -> Option<PathCall> {
     let process = Process::new(thread as i32).ok()?;
-    let (address, _) =
-        change_in_progress(&process).filter(|(_, flags)| flags & libc::O_EXCL == 0)?;
+    let (address, aim) = call_in_progress(&process)?;
     let mut path = [0; PATH_BYTES];
     process.mem().ok()?.read_at(&mut path, address).ok()?;
-    let path = CStr::from_bytes_until_nul(&path).ok()?.to_bytes();
-    Name::new(path.rsplit(|&byte| byte == b'/').next()?).ok()
+    Some(PathCall { path: CStr::from_bytes_until_nul(&path).ok()?.to_bytes().into(), aim })
 }

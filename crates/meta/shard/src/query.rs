@@ -125,10 +125,9 @@ impl Turn<'_, '_> {
         Ok(match *query {
             Query::Lookup { dir, ref name, intent, with_siblings, ref silent } => {
                 let mut found = self.lookup(id, reader, dir, name, with_siblings)?;
-                // Whoever passes through a directory has no use for its attributes.
                 let wanted = found.entry.filter(|entry| {
                     entry.file.shard() == self.config.id
-                        && (intent != Intent::Walk || entry.kind != Kind::Directory)
+                        && !(intent.is_walk() && entry.kind == Kind::Directory)
                 });
                 found.node =
                     wanted.map(|it| self.node(id, reader, it.file, intent, silent)).transpose()?;
@@ -256,6 +255,16 @@ impl Turn<'_, '_> {
         let session = reader.asker.session;
         let inode = self.settled(id, reader, file)?;
         let (mut attr, target) = (inode.attr.clone(), inode.target.clone());
+        let is_readable_now = || {
+            attr.kind == Kind::File
+                && attr.access.check(attr.kind, &reader.caller, Rights::READ).is_ok()
+                && !self.has_other_writers(&inode, session)
+        };
+        let intent = match intent {
+            Intent::WalkToRead if is_readable_now() => Intent::Open(Rights::READ),
+            Intent::WalkToRead => Intent::Walk,
+            intent => intent,
+        };
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
             if attr.kind == Kind::Directory && rights.contains(Rights::WRITE) {
