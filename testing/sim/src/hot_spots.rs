@@ -1,7 +1,10 @@
 //! The shapes of real programs' I/O, and what each costs the busiest shard.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use shoal_client::{Client, OpenFlags, Paths};
+use shoal_proto::map::Role;
 use shoal_proto::meta::{Answer, Query, SetAttr};
 use shoal_proto::{Caller, Errno, ShardId};
 
@@ -224,5 +227,28 @@ fn the_same_script_in_every_rank_costs_a_few_requests_a_node_for_each_line() {
         // Each line lets a node's ranks drift one request further apart.
         let requests = job.total(&["unlink", "link", "setattr"]);
         assert!(requests <= 4 * 3 * NODES, "{requests}");
+    });
+}
+
+#[test]
+fn a_file_that_every_node_goes_on_reading_costs_its_shards_a_few_requests_for_each_relay() {
+    const SECONDS: u64 = 10;
+    tell(100, |job| {
+        job.prepare(async |paths| {
+            paths.mkdir("/case", 0o755).await.unwrap();
+            paths.open("/case/grid", NEW_FILE).await.unwrap().close().await.unwrap();
+        });
+        job.run(async |paths, _| {
+            for _ in 0..SECONDS * 10 {
+                paths.open("/case/grid", OpenFlags::READ).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        // Each node asks once for each name, and once more to be told of the new access time.
+        let questions = job.total(&["lookup", "getattr", "open"]);
+        assert!(questions <= 3 * job.nodes.len() as u64, "{questions}");
+        let relays = job.cluster.hosts_of(Some(Role::Meta)).len() as u64;
+        let renewals = job.requests(&["renew"]);
+        assert!(renewals.iter().all(|count| *count <= 5 * SECONDS * relays), "{renewals:?}");
     });
 }

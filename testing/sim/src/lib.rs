@@ -18,6 +18,8 @@ mod history;
 #[cfg(test)]
 mod hot_spots;
 mod job;
+#[cfg(test)]
+mod leases;
 mod linearize;
 mod model;
 #[cfg(test)]

@@ -22,12 +22,10 @@ pub enum Class {
     Batch,
     /// A commit. It may carry file data, and any other request may be waiting for it.
     Bulk,
-    /// Renews a lease that has a while to run. Nobody waits for it.
-    Background,
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Interactive, Self::Batch, Self::Bulk, Self::Background];
+    pub const ALL: [Self; 3] = [Self::Interactive, Self::Batch, Self::Bulk];
 }
 
 /// A hash of a [`Caller`]'s user and job. It is short, which bounds the number of queues. Jobs that

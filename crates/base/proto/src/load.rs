@@ -25,11 +25,10 @@ pub enum WaitKind {
 }
 
 impl WaitKind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 8] = [
         Self::Queue(Class::Interactive),
         Self::Queue(Class::Batch),
         Self::Queue(Class::Bulk),
-        Self::Queue(Class::Background),
         Self::Credit,
         Self::Lock,
         Self::Split,
@@ -42,7 +41,6 @@ impl WaitKind {
             Self::Queue(Class::Interactive) => "queue_interactive",
             Self::Queue(Class::Batch) => "queue_batch",
             Self::Queue(Class::Bulk) => "queue_bulk",
-            Self::Queue(Class::Background) => "queue_background",
             Self::Credit => "credit",
             Self::Lock => "lock",
             Self::Split => "split",

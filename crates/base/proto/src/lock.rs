@@ -2,12 +2,13 @@
 //! keep writes to itself, and *file locks* are those that programs take.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::data::MAX_FILE_BYTES;
-use crate::{FileId, NameHash, SessionId, Term};
+use crate::{FileId, NameHash, SessionId, ShardId, Term};
 
 /// Every byte that a file can have.
 pub const WHOLE_FILE: Range<u64> = 0..MAX_FILE_BYTES;
@@ -46,6 +47,23 @@ pub struct Grant {
     pub is_scarce: bool,
     /// Locks that the session had better give up. Nobody waits for that, and this may be lost.
     pub outdated: Vec<LockKey>,
+}
+
+/// A session's wish to have its leases renewed. It is neither held nor repeated: if it is lost they
+/// lapse, and their next use renews them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub session: SessionId,
+    /// On the session's own clock. The lease runs from then, however late the answer comes.
+    pub sent: Duration,
+}
+
+/// One shard's answer to a [`Renewal`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewed {
+    pub renewal: Renewal,
+    pub shard: ShardId,
+    pub grant: Grant,
 }
 
 /// Ends a cache lock that was granted at or before `stamp`. A shard sends it to call the lock back. A

@@ -17,6 +17,8 @@ pub enum ToRelay {
     Request(Envelope),
     /// Carries [`Releases`](crate::lock::Releases).
     Release { shard: ShardId },
+    /// Carries the shards whose leases are to be renewed. `sent` is the time on the session's clock.
+    Renew { sent: Duration },
     /// Answered with a `Map` if the relay has one later than `epoch`, and then a `Heartbeat`, which
     /// repeats `sent`: the time on the session's clock.
     Heartbeat { epoch: u64, sent: Duration },
@@ -46,6 +48,8 @@ pub enum FromRelay {
     Overloaded { seq: RequestSeq },
     /// Carries a [`Recall`](crate::lock::Recall).
     Recall { shard: ShardId },
+    /// Carries the [`Renewed`](crate::lock::Renewed) of the shards that have answered a `Renew`.
+    Renewed,
     /// Carries a [`MapUpdate`](crate::map::MapUpdate) from the epoch of the session's heartbeat.
     Map,
     /// Not safe if the managers may be hearing other relays and not this one, and so be counting

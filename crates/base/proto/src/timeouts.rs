@@ -47,17 +47,19 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long a server takes a lease to last.
 pub const LEASE_WITH_DRIFT: Duration = scale(LEASE, 11, 10);
-/// How often a client looks for leases to renew ahead of time.
-pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 5);
-/// It renews one when this much is left.
-pub const RENEWAL_MARGIN: Duration = scale(LEASE, 45, 100);
+/// How often a client that uses its cache renews its leases.
+pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
+/// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.
+pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
+/// How long it gathers the shards' answers, before it sends each session one message with all.
+pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 40);
 /// How long a client that only reads waits for a writer that says nothing.
 pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
 
 // Clocks drift by up to 5% each.
 const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));
-// A renewal that only just missed a round is still sent, and answered, in time.
-const _: () = assert!(fit(&[RENEWAL_PERIOD, RENEWAL_PERIOD], RENEWAL_MARGIN));
+// A renewal is answered before the lease lapses, with a quarter of it to spare for queues.
+const _: () = assert!(fit(&[RENEWAL_PERIOD, RENEWAL_BATCH, RENEWED_BATCH], scale(LEASE, 3, 4)));
 // A stuck client is waited out in time, though its silence is noticed only at the next resend.
 const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
 const _: () = assert!(fit(&[WRITER_DEADLINE, RESEND_PERIOD], STUCK_CLIENT_LIMIT));

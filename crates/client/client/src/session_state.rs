@@ -2,14 +2,13 @@
 
 use std::sync::{Arc, Weak};
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{Recall, Releases};
+use shoal_proto::lock::{Recall, Releases, Renewed};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
-use shoal_session::{OpenError, Outcome, Recalls, Session};
+use shoal_session::{Notice, Notices, OpenError, Outcome, Session};
 use tokio::runtime::Handle;
 
 use crate::Options;
@@ -35,7 +34,7 @@ impl SessionState {
         endpoint: &Endpoint,
         options: Options,
     ) -> Result<Arc<Self>, OpenError> {
-        let (session, recalls) = Session::open(endpoint, options.session).await?;
+        let (session, notices) = Session::open(endpoint, options.session).await?;
         let session_state = Arc::new(Self {
             runtime: runtime.clone(),
             data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
@@ -43,7 +42,7 @@ impl SessionState {
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
-        runtime.spawn(answer_recalls(Arc::downgrade(&session_state), recalls));
+        runtime.spawn(heed_notices(Arc::downgrade(&session_state), notices));
         Ok(session_state)
     }
 
@@ -94,25 +93,15 @@ impl SessionState {
         self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change)).await
     }
 
-    /// What the cache knows of a name. Leases are kept up only from here, so an idle client sends
+    /// What the cache knows of a name. Leases are renewed only from here, so an idle client sends
     /// nothing.
-    pub fn look_up(self: &Arc<Self>, dir: FileId, name: &Name) -> Option<Found> {
+    pub fn look_up(&self, dir: FileId, name: &Name) -> Option<Found> {
         let (found, due) =
             self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_renewal(now)));
         if !due.is_empty() {
-            self.keep_up(due);
+            self.session.renew(&due);
         }
         found
-    }
-
-    fn keep_up(self: &Arc<Self>, shards: Vec<ShardId>) {
-        let session_state = self.clone();
-        self.runtime.spawn(async move {
-            let renew = |shard| {
-                session_state.learn(shard, Topic::Renewal, session_state.session.keep_up(shard))
-            };
-            join_all(shards.into_iter().map(renew)).await;
-        });
     }
 
     /// The caller gets the answer itself, not what the cache makes of it, and so finishes even if
@@ -129,23 +118,30 @@ impl SessionState {
         result
     }
 
-    fn answer(self: &Arc<Self>, shard: ShardId, recall: Recall) {
-        match recall {
-            Recall::CacheLocks(locks) => {
+    fn heed(self: &Arc<Self>, notice: Notice) {
+        match notice {
+            Notice::Recall(shard, Recall::CacheLocks(locks)) => {
                 self.with_cache(|cache, _| {
                     locks.iter().for_each(|it| cache.handle_recall(shard, *it))
                 });
                 self.session.release(shard, Releases::CacheLocks(locks));
             }
-            Recall::WriteLocks(locks) => self.files.answer(self, shard, locks),
+            Notice::Recall(shard, Recall::WriteLocks(locks)) => {
+                self.files.answer(self, shard, locks)
+            }
+            Notice::Renewed(renewed) => self.with_cache(|cache, _| {
+                for Renewed { renewal, shard, grant } in renewed {
+                    cache.renew(shard, &grant, Time(renewal.sent));
+                }
+            }),
         }
     }
 }
 
-async fn answer_recalls(session_state: Weak<SessionState>, mut recalls: Recalls) {
-    while let Some((shard, recall)) = recalls.next().await
+async fn heed_notices(session_state: Weak<SessionState>, mut notices: Notices) {
+    while let Some(notice) = notices.next().await
         && let Some(session_state) = session_state.upgrade()
     {
-        session_state.answer(shard, recall);
+        session_state.heed(notice);
     }
 }

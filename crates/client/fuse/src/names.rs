@@ -57,13 +57,20 @@ impl Volume {
     /// that answer to nobody, and the create fails if the name exists. But the kernel sends no create
     /// for a caller who may not add names, who is still owed `EEXIST` for an old one.
     async fn may_add(&self, caller: &Caller, dir: FileId) -> bool {
-        let (access, rights) = (self.client().directory_access(caller, dir).await, Rights::WRITE | Rights::EXECUTE);
+        let (access, rights) =
+            (self.client().directory_access(caller, dir).await, Rights::WRITE | Rights::EXECUTE);
         access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
     }
 
     /// Every path is walked through here, so a directory's attributes are not fetched: they change
     /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
-    async fn walk(&self, caller: &Caller, dir: FileId, name: &Name, will_be_read: bool) -> Result<Inode, Errno> {
+    async fn walk(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        will_be_read: bool,
+    ) -> Result<Inode, Errno> {
         let attr = match self.client().walk(caller, dir, name, will_be_read).await? {
             (_, Some(attr)) => convert::attributes(&attr),
             (entry, None) => convert::bare_attributes(entry.file, entry.kind),

@@ -29,7 +29,9 @@ impl Volume {
         let is_directory = inode == INodeNo::ROOT || self.inodes.lock().is_directory(inode);
         let ask = |file| self.owner_and_mode(&walker, file, is_directory);
         let attr = match purpose {
-            Purpose::Stat | Purpose::Read | Purpose::ExclusiveCreate => return self.stat(&walker, inode).await,
+            Purpose::Stat | Purpose::Read | Purpose::ExclusiveCreate => {
+                return self.stat(&walker, inode).await;
+            }
             Purpose::Access => self.inquire(&walker, inode, ask).await?,
             Purpose::Step => self.unless_removed(inode, ask(file).await)?,
         };

@@ -167,11 +167,18 @@ fn call_in_progress(process: &Process) -> Option<(u64, Aim)> {
     match (syscall_number, argument_registers) {
         (libc::SYS_openat, [_, path, flags, ..]) => Some((path, Aim::of_open(flags as i32))),
         (libc::SYS_mkdirat | libc::SYS_unlinkat, [_, path, ..]) => Some((path, Aim::Change)),
-        (libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_faccessat2, [_, path, ..]) => Some((path, Aim::Look)),
+        (
+            libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_faccessat2,
+            [_, path, ..],
+        ) => Some((path, Aim::Look)),
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => Some((path, Aim::Change)),
+        (libc::SYS_creat | libc::SYS_mkdir | libc::SYS_unlink, [path, ..]) => {
+            Some((path, Aim::Change))
+        }
         #[cfg(target_arch = "x86_64")]
-        (libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, [path, ..]) => Some((path, Aim::Look)),
+        (libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, [path, ..]) => {
+            Some((path, Aim::Look))
+        }
         _ => None,
     }
 }

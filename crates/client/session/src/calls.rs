@@ -31,7 +31,6 @@ pub struct NewCall {
 pub enum Ask {
     Query(Query),
     Change(Change),
-    Renewal,
 }
 
 pub struct Call {
@@ -113,7 +112,6 @@ impl Calls {
         let may_give_up = !matches!(new_call.ask, Ask::Change(Change::Lock { .. }));
         let (slot, body) = match new_call.ask {
             Ask::Query(query) => (None, Body::Query(query)),
-            Ask::Renewal => (None, Body::Query(Query::Renew { open: Vec::new() })),
             Ask::Change(change) => {
                 let slots = self.slots.entry(new_call.shard).or_default();
                 let Some(slot) = slots.take(class) else {
@@ -162,16 +160,14 @@ impl Calls {
         Some((call, next))
     }
 
-    /// How many of them somebody waits for.
-    pub fn awaited(&self) -> usize {
-        self.open.len() - self.classes[Class::Background as usize]
+    pub fn len(&self) -> usize {
+        self.open.len()
     }
 
     fn class_of(&self, ask: &Ask) -> Class {
         match ask {
             Ask::Change(Change::Commit { .. }) => Class::Bulk,
-            Ask::Renewal => Class::Background,
-            _ if self.awaited() - self.classes[Class::Bulk as usize] >= BATCH => Class::Batch,
+            _ if self.len() - self.classes[Class::Bulk as usize] >= BATCH => Class::Batch,
             _ => Class::Interactive,
         }
     }

@@ -10,12 +10,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
-use shoal_proto::lock::Recall;
 use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
 use shoal_proto::timeouts::CONNECTION_TIMEOUT;
-use shoal_proto::{NodeId, SessionId, ShardId, Time};
+use shoal_proto::{NodeId, SessionId, Time};
 use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, mpsc, watch};
@@ -26,10 +25,10 @@ use crate::credit::Account;
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
 use crate::retrier::{Heard, Retrier, Wires};
-use crate::{Managers, Recalls};
+use crate::{Managers, Notice, Notices};
 
-/// Recalls beyond this are dropped. Shards repeat them.
-const QUEUED_RECALLS: usize = 1024;
+/// Notices beyond this are dropped. Shards repeat their recalls, and a lease may always lapse.
+const QUEUED_NOTICES: usize = 1024;
 /// Requests beyond this wait and are offered again.
 const OUTBOX_BYTES: usize = 32 << 20;
 
@@ -53,7 +52,7 @@ pub struct Shared {
 
 pub struct Connections {
     shared: Weak<Shared>,
-    recalls: mpsc::Sender<(ShardId, Recall)>,
+    notices: mpsc::Sender<Notice>,
     lines: SmallVec<[Line; 1]>,
     unreported: u64,
 }
@@ -72,7 +71,7 @@ impl Shared {
         managers: Managers,
         policy: RoutePolicy,
         map: Arc<ClusterMap>,
-    ) -> Option<(Arc<Self>, Recalls)> {
+    ) -> Option<(Arc<Self>, Notices)> {
         let (now, seed) = (endpoint.env().now(), endpoint.env().random());
         let shared = Arc::new(Self {
             id,
@@ -87,10 +86,10 @@ impl Shared {
             relinked: Notify::new(),
             retrier: Mutex::new(None),
         });
-        let (recalls, recalled) = mpsc::channel(QUEUED_RECALLS);
+        let (notices, noticed) = mpsc::channel(QUEUED_NOTICES);
         let wires = Connections {
             shared: Arc::downgrade(&shared),
-            recalls,
+            notices,
             lines: SmallVec::new(),
             unreported: 0,
         };
@@ -98,7 +97,7 @@ impl Shared {
         let mut retrier = shared.retrier.lock();
         *retrier = Some(Retrier::new(now, id, map, policy, seed, wires)?);
         drop(retrier);
-        Some((shared, Recalls(recalled)))
+        Some((shared, Notices(noticed)))
     }
 
     /// Does nothing once the session has ended. The time is read before anything is sent.
@@ -184,8 +183,12 @@ impl Shared {
                 let recall = codec::decode(&payload)?;
                 self.with(|retrier, _| {
                     retrier.hear(server, Heard::Recall);
-                    retrier.wires.recalls.try_send((shard, recall))
+                    retrier.wires.notices.try_send(Notice::Recall(shard, recall))
                 });
+            }
+            FromRelay::Renewed => {
+                let renewed = Notice::Renewed(codec::decode(&payload)?);
+                self.with(|retrier, _| retrier.wires.notices.try_send(renewed));
             }
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true, sent } => {

@@ -35,7 +35,7 @@ pub use probe::Prober;
 pub use proxy::ManagerProxy;
 pub use reporter::Reporter;
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
-use shoal_proto::lock::{Grant, Recall, Release, Releases};
+use shoal_proto::lock::{Grant, Recall, Release, Releases, Renewed};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::timeouts::CALL_TIMEOUT;
@@ -108,12 +108,19 @@ pub struct Outcome {
     pub sent: Time,
 }
 
-/// The locks that shards want back.
-pub struct Recalls(mpsc::Receiver<(ShardId, Recall)>);
+/// What shards say of a session's locks, other than in a reply.
+#[derive(Debug, PartialEq)]
+pub enum Notice {
+    Recall(ShardId, Recall),
+    Renewed(Vec<Renewed>),
+}
 
-impl Recalls {
+/// A session's notices, as they come.
+pub struct Notices(mpsc::Receiver<Notice>);
+
+impl Notices {
     /// `None` once the session is over.
-    pub async fn next(&mut self) -> Option<(ShardId, Recall)> {
+    pub async fn next(&mut self) -> Option<Notice> {
         self.0.recv().await
     }
 }
@@ -148,24 +155,24 @@ impl Drop for Owner {
 
 impl Session {
     /// Opens a process's only session. One with many should share an [`Endpoint`] among them.
-    pub async fn connect(config: &ClientConfig) -> Result<(Self, Recalls), OpenError> {
+    pub async fn connect(config: &ClientConfig) -> Result<(Self, Notices), OpenError> {
         Self::open(&Endpoint::for_client(config)?, config.into()).await
     }
 
-    pub async fn open(endpoint: &Endpoint, options: Options) -> Result<(Self, Recalls), OpenError> {
+    pub async fn open(endpoint: &Endpoint, options: Options) -> Result<(Self, Notices), OpenError> {
         let answer = Box::pin(opening::apply(endpoint, &options.managers, options.name)).await?;
         let manager::Answer::Session { id, secret, map } = answer else {
             return Err(ManagerError::Unexpected.into());
         };
         let endpoint = endpoint.with_session(id, secret);
         let managers = Managers::new(&endpoint, options.managers);
-        let (shared, recalls) = Shared::start(id, endpoint, managers, options.route, map)
+        let (shared, notices) = Shared::start(id, endpoint, managers, options.route, map)
             .ok_or(ManagerError::Unexpected)?;
         let keeper = AbortOnDropHandle::new(tokio::spawn(keeper::run(shared.clone())));
         let (refreshing, proxies) = Default::default();
         let session = Self(Arc::new(Owner { shared, refreshing, proxies, _keeper: keeper }));
         let _ = timeout(CONNECT_LIMIT, session.0.shared.connected()).await;
-        Ok((session, recalls))
+        Ok((session, notices))
     }
 
     /// The request is sent at once, and seen through, whatever becomes of the future.
@@ -190,14 +197,10 @@ impl Session {
         self.call(NewCall { shard, caller, released, ask: Ask::Change(change) })
     }
 
-    /// Renews a lease that has a while to run. That is slow, and costs the servers hardly a packet.
-    pub fn keep_up(&self, shard: ShardId) -> impl Future<Output = Outcome> + Send + use<> {
-        self.call(NewCall {
-            shard,
-            caller: Caller::root(),
-            released: Vec::new(),
-            ask: Ask::Renewal,
-        })
+    /// Renews leases that have a while to run. That is slow, and one message however many they are.
+    /// The answers, if any, come as a [`Notice`].
+    pub fn renew(&self, shards: &[ShardId]) {
+        self.0.shared.with(|retrier, now| retrier.renew(now, shards));
     }
 
     fn call(&self, new_call: NewCall) -> impl Future<Output = Outcome> + Send + use<> {

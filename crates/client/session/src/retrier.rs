@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_config::RoutePolicy;
-use shoal_proto::flow::Class;
 use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
@@ -108,6 +107,11 @@ impl<W: Wires> Retrier<W> {
         }
     }
 
+    pub fn renew(&mut self, now: Time, shards: &[ShardId]) {
+        let head = ToRelay::Renew { sent: now.0 };
+        self.wires.send(self.links.relay, head, &codec::encode(&shards).into());
+    }
+
     pub fn hear(&mut self, server: NodeId, heard: Heard) {
         if server == self.links.relay {
             self.heard = self.heard.max(heard);
@@ -154,14 +158,12 @@ impl<W: Wires> Retrier<W> {
 
     /// `may_dial` says whether the process can spare a connection for a shortcut.
     pub fn answered(&mut self, now: Time, leader: NodeId, reply: Reply, may_dial: bool) {
-        let open = self.calls.awaited();
+        let open = self.calls.len();
         let Some(call) = self.calls.get_mut(reply.seq) else { return };
         if matches!(reply.result, Err(Refusal::NotLeader | Refusal::Overloaded)) {
             return self.refused(now, reply.seq);
         }
-        let is_steady =
-            call.flow.class != Class::Background && self.routes.answered(now, call, leader, open);
-        if is_steady && may_dial {
+        if self.routes.answered(now, call, leader, open) && may_dial {
             self.connect(now, leader, Duration::ZERO);
         }
         self.finish(now, reply);
@@ -271,8 +273,7 @@ impl<W: Wires> Retrier<W> {
             return self.fail(now, seq, Errno::TooLarge);
         }
         let shard = call.shard;
-        let has_company = call.flow.class == Class::Background || self.routes.called(now);
-        let server = if has_company { self.links.relay } else { self.route(shard) };
+        let server = if self.routes.called(now) { self.links.relay } else { self.route(shard) };
         self.send(now, seq, server);
     }
 

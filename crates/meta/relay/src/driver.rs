@@ -131,6 +131,9 @@ impl Driver {
             Sender::Releaser(session) => {
                 codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
             }
+            Sender::Renewer(relay) => {
+                codec::decode(&payload).map(|renewals| Inbound::Renew(relay, renewals))
+            }
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)
@@ -202,7 +205,7 @@ impl Driver {
         loop {
             self.reminder_wanted.notified().await;
             sleep(REMINDER).await;
-            self.turn(Router::grant_credit);
+            self.turn(Router::remember);
         }
     }
 

@@ -87,9 +87,8 @@ impl Front {
         Self { held, sessions, classes, bursts, last_burst, latency }
     }
 
-    /// How many requests somebody waits for.
-    pub fn awaited(&self) -> usize {
-        self.held.len() - self.classes[Class::Background as usize].requests
+    pub fn len(&self) -> usize {
+        self.held.len()
     }
 
     /// Takes all the requests of one read. Returns those that it now holds, and those for which
@@ -132,14 +131,11 @@ impl Front {
     /// Also says how its reply might wait for others to the same session.
     pub fn answered(&mut self, now: Time, key: Key) -> Option<(Held, Option<Linger>)> {
         let held = self.remove(key)?;
-        if held.class() != Class::Background {
-            self.latency.record(now - held.since);
-        }
+        self.latency.record(now - held.since);
         let batch = || self.sessions.get(&(key.0, Class::Batch)).map_or(0, |it| it.requests);
         let linger = match (self.bursts.contains_key(&held.burst), held.class()) {
             (false, Class::Interactive) => None,
             (false, _) => (batch() >= DEEP).then_some(Linger::Company),
-            (true, Class::Background) => Some(Linger::Leisure),
             (true, _) => Some(Linger::Gather),
         };
         Some((held, linger))

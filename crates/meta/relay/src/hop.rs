@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::flow::Flow;
+use shoal_proto::lock::{Renewal, Renewed};
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
 /// The head of a frame. The payload is as the client or the shard encoded it.
@@ -28,6 +29,11 @@ pub enum Hop {
         session: SessionId,
         shard: ShardId,
     },
+    Renew {
+        shard: ShardId,
+        renewals: Vec<Renewal>,
+    },
+    Renewed(Vec<Renewed>),
     Peer {
         from: ShardId,
         to: ShardId,

@@ -4,7 +4,7 @@
 //! holds their requests, passes them to the shards' leaders in batches, and passes them again when
 //! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
 //! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
-//! A relay also grants its sessions `credit` for their file data.
+//! A relay also grants its sessions `credit` for their file data, and batches their `renewals`.
 //!
 //! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
@@ -16,6 +16,7 @@ mod hop;
 mod leaders;
 mod linger;
 mod manager_contact;
+mod renewals;
 mod router;
 mod wiring;
 
@@ -24,10 +25,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_proto::flow::Flow;
 use shoal_proto::load::{CreditLevel, Delay};
-use shoal_proto::lock::{Recall, Releases};
+use shoal_proto::lock::{Recall, Releases, Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences};
 use shoal_proto::meta::{FromShard, Refusal, Request};
-use shoal_proto::{SessionId, ShardId, Term};
+use shoal_proto::{NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,6 +47,8 @@ pub trait Shards: Send + Sync + 'static {
 pub enum Inbound {
     Request(SessionId, Request, Flow),
     Release(SessionId, Releases),
+    /// From the sessions of this relay.
+    Renew(NodeId, Vec<Renewal>),
     /// From this other shard.
     Peer(ShardId, Bytes),
 }
@@ -56,6 +59,8 @@ pub enum Outbound {
     Client(SessionId, FromShard),
     /// To a session that may be anywhere, and so by way of every relay.
     Broadcast(SessionId, Recall),
+    /// To the relay that asked.
+    Renewed(NodeId, Vec<Renewed>),
     /// To the leader of this other shard.
     Peer(ShardId, Bytes),
     /// This server's replica is ready for requests.

@@ -17,8 +17,6 @@ const LONGEST: Duration = Duration::from_millis(10);
 const COMPANY_FACTOR: u32 = 6;
 /// How much longer a part of a client's replies waits for the rest.
 const GATHER_FACTOR: u32 = 16;
-/// Well within what is left of a lease when it is renewed in the background.
-const LEISURE: Duration = Duration::from_millis(100);
 
 /// Each of these has one timer, for all messages that wait so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,35 +29,22 @@ pub enum Linger {
     Company,
     /// To a client that has more replies of the same burst to come. The last of them takes it along.
     Gather,
-    /// Nobody waits for it, so it lingers even on an idle server.
-    Leisure,
 }
 
 impl Linger {
-    pub const ALL: [Self; 5] =
-        [Self::Brief, Self::Batch, Self::Company, Self::Gather, Self::Leisure];
+    pub const ALL: [Self; 4] = [Self::Brief, Self::Batch, Self::Company, Self::Gather];
 
-    /// For a request on its way to a leader.
-    pub fn of_request(class: Class, load: usize) -> Option<Self> {
+    /// For a request on its way to a leader, and for its reply on the way back to the relay.
+    pub fn of(class: Class, load: usize) -> Option<Self> {
         match class {
             Class::Interactive => Self::Brief.under(load),
             Class::Batch | Class::Bulk => Self::Batch.under(load),
-            Class::Background => Some(Self::Leisure),
-        }
-    }
-
-    /// For its reply, on the way back to the relay.
-    pub fn of_reply(class: Class, load: usize) -> Option<Self> {
-        match class {
-            // They came together, and are answered together.
-            Class::Background => Some(Self::Brief),
-            _ => Self::of_request(class, load),
         }
     }
 
     /// `None` if the server is so idle that the message goes at once.
     pub fn under(self, load: usize) -> Option<Self> {
-        (load >= BUSY || self == Self::Leisure).then_some(self)
+        (load >= BUSY).then_some(self)
     }
 
     pub fn span(self, load: usize) -> Duration {
@@ -70,7 +55,6 @@ impl Linger {
             Self::Batch => batch,
             Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,
-            Self::Leisure => LEISURE,
         }
     }
 }

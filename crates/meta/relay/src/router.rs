@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_proto::flow::{Class, Flow};
+use shoal_proto::lock::{Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
 use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
@@ -21,6 +22,7 @@ use crate::hop::{Fate, Hop};
 use crate::leaders::Leaders;
 use crate::linger::Linger;
 use crate::manager_contact::ManagerContact;
+use crate::renewals::Renewals;
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
@@ -55,7 +57,7 @@ pub trait Wires {
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
-    /// Has [`Router::grant_credit`] called again within milliseconds.
+    /// Has [`Router::remember`] called within milliseconds.
     fn remind(&mut self);
 }
 
@@ -64,6 +66,8 @@ pub trait Wires {
 pub enum Sender {
     Requester(SessionId, RequestSeq, Flow),
     Releaser(SessionId),
+    /// A relay, for its sessions.
+    Renewer(NodeId),
     Shard(ShardId),
 }
 
@@ -72,6 +76,7 @@ pub enum Emitted {
     Reply(SessionId, RequestSeq, Fate, Bytes),
     Recall(SessionId, Bytes),
     Broadcast(SessionId, Bytes),
+    Renewed(NodeId, Vec<Renewed>),
     Peer(ShardId, Bytes),
     Leading(Term),
     Following,
@@ -98,6 +103,7 @@ impl From<Outbound> for Emitted {
             Outbound::Broadcast(session, recall) => {
                 Self::Broadcast(session, codec::encode(&recall).into())
             }
+            Outbound::Renewed(relay, renewed) => Self::Renewed(relay, renewed),
             Outbound::Peer(to, payload) => Self::Peer(to, payload),
             Outbound::Leading(term) => Self::Leading(term),
             Outbound::Following => Self::Following,
@@ -110,6 +116,7 @@ pub struct Router<W> {
     me: NodeId,
     front: Front,
     credit: Credit,
+    renewals: Renewals,
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
@@ -133,6 +140,7 @@ impl<W: Wires> Router<W> {
             me,
             front: Front::new(),
             credit: Credit::new(credit_window),
+            renewals: Renewals::default(),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
@@ -153,7 +161,7 @@ impl<W: Wires> Router<W> {
 
     /// How many requests this server has under way.
     pub fn load(&self) -> usize {
-        self.front.awaited().max(self.back.len())
+        self.front.len().max(self.back.len())
     }
 
     /// Takes all that one read brought, so that a burst is known for one from its first request.
@@ -187,6 +195,14 @@ impl<W: Wires> Router<W> {
                         linger,
                     );
                 }
+                ToRelay::Renew { sent } => {
+                    let mut shards: Vec<ShardId> = codec::decode(&payload).unwrap_or_default();
+                    shards.sort_unstable();
+                    shards.dedup();
+                    shards.retain(|shard| self.leaders.of(*shard).is_some());
+                    self.renewals.want(now, Renewal { session, sent }, shards);
+                    self.wires.remind();
+                }
                 ToRelay::Demand(demand) => {
                     self.credit.demand(now, session, demand);
                     self.grant_credit(now);
@@ -206,8 +222,23 @@ impl<W: Wires> Router<W> {
         refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
     }
 
+    /// Does what was put off for a moment.
+    pub fn remember(&mut self, now: Time) {
+        self.grant_credit(now);
+        for (shard, renewals) in self.renewals.due_to_shards(now) {
+            self.pass_to_leader(now, shard, Hop::Renew { shard, renewals }, Bytes::new(), None);
+        }
+        for (session, renewed) in self.renewals.due_to_sessions(now) {
+            let renewed = codec::encode(&renewed).into();
+            self.wires.send_client(session, FromRelay::Renewed, &renewed, None);
+        }
+        if !self.renewals.is_empty() {
+            self.wires.remind();
+        }
+    }
+
     /// Lets in the file data whose turn has come.
-    pub fn grant_credit(&mut self, now: Time) {
+    fn grant_credit(&mut self, now: Time) {
         for Grant { session, bytes } in self.credit.grant(now) {
             self.tell(session, FromRelay::Credit { bytes, needs_credit: self.credit.is_scarce() });
         }
@@ -242,6 +273,14 @@ impl<W: Wires> Router<W> {
             Hop::Recall { session, shard } => {
                 self.wires.send_client(session, FromRelay::Recall { shard }, &payload, None);
             }
+            Hop::Renew { shard, renewals } => {
+                renewals.iter().for_each(|it| self.back.hear(now, it.session, server));
+                self.wires.deliver(shard, Sender::Renewer(server), codec::encode(&renewals).into());
+            }
+            Hop::Renewed(renewed) => {
+                renewed.into_iter().for_each(|it| self.renewals.answer(now, it));
+                self.wires.remind();
+            }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
@@ -256,7 +295,7 @@ impl<W: Wires> Router<W> {
         match output {
             Emitted::Reply(session, seq, fate, payload) => {
                 for Origin { relay, lane, class } in self.back.take(session, seq) {
-                    let linger = Linger::of_reply(class, self.load());
+                    let linger = Linger::of(class, self.load());
                     let hop = Hop::Reply { session, seq, fate };
                     self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), linger);
                 }
@@ -268,6 +307,10 @@ impl<W: Wires> Router<W> {
             }
             Emitted::Recall(session, payload) | Emitted::Broadcast(session, payload) => {
                 self.tell_all(now, Hop::Recall { session, shard }, payload);
+            }
+            Emitted::Renewed(relay, renewed) => {
+                let wire = Wire::Dialled(relay, Lane::Control);
+                self.pass(now, wire, Hop::Renewed(renewed), Bytes::new(), None);
             }
             Emitted::Peer(to, payload) => {
                 self.pass_to_leader(now, to, Hop::Peer { from: shard, to }, payload, None);
@@ -387,7 +430,7 @@ impl<W: Wires> Router<W> {
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
         let (hop, request) = (Hop::Request { session, shard, seq, flow }, held.request.clone());
-        let linger = Linger::of_request(flow.class, load);
+        let linger = Linger::of(flow.class, load);
         self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
     }
 

@@ -38,7 +38,8 @@ impl Intake {
 
 impl Shards for Intake {
     fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
-        // Requests that are already taken wait for releases and for peers, so those go first.
+        // Requests that are already taken wait for releases and for peers, so those go first. So do
+        // renewals, or a long queue would let leases lapse, and so grow.
         let (queue, input) = match inbound {
             Inbound::Request(session, request, flow) => {
                 let queue = match request.body {
@@ -50,6 +51,7 @@ impl Shards for Intake {
             Inbound::Release(session, locks) => {
                 (Queue::Control, Input::Client(session, ToShard::Release(locks)))
             }
+            Inbound::Renew(relay, renewals) => (Queue::Control, Input::Renew(relay, renewals)),
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
                 (Queue::Control, Input::Peer(from, message))
@@ -137,6 +139,7 @@ impl Owner for Host {
                 None
             }
             Output::Peer(to, message) => Some(Outbound::Peer(to, codec::encode(&message).into())),
+            Output::Renewed(relay, renewed) => Some(Outbound::Renewed(relay, renewed)),
             Output::Leading(term) => Some(Outbound::Leading(term)),
             Output::Broadcast(session, recall) => Some(Outbound::Broadcast(session, recall)),
             Output::Fenced(version) => {

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::load::WaitKind;
-use shoal_proto::lock::{LockKey, Recall, Releases, Stamp};
+use shoal_proto::lock::{LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, ToShard,
 };
 use shoal_proto::timeouts::LEASE_WITH_DRIFT;
 use shoal_proto::{
-    Caller, FileId, HashMap, HashSet, RequestSeq, SessionId, ShardId, Term, Time, mark,
+    Caller, FileId, HashMap, HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark,
 };
 use shoal_state_machine::Context;
 
@@ -194,6 +194,24 @@ impl Turn<'_, '_> {
             Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
         };
         self.run(id, Box::new(op));
+    }
+
+    /// A session that is not renewed is told nothing.
+    pub fn on_renewals(&mut self, relay: NodeId, renewals: Vec<Renewal>) {
+        self.leader.tally.count_verb("renew");
+        if !self.is_serving() {
+            return;
+        }
+        let (shard, fences) = (self.config.id, self.namespace.fences());
+        let renewals = renewals.into_iter().filter(|it| !fences.has_ended(it.session));
+        let renewed = renewals.filter_map(|renewal| {
+            self.leader.write_locks.hear(renewal.session);
+            let grant = self.leader.cache_locks.grant(self.cx.now, renewal.session, [])?;
+            mark!("a lease was renewed in its relay's batch");
+            Some(Renewed { renewal, shard, grant })
+        });
+        let renewed = renewed.collect();
+        self.cx.outputs.push(Output::Renewed(relay, renewed));
     }
 
     fn on_releases(&mut self, session: SessionId, releases: Releases) {

@@ -38,10 +38,12 @@ use std::sync::Arc;
 pub use peer::PeerMessage;
 use shoal_namespace::{Batch, Handover, Namespace, Record};
 use shoal_proto::load::Delays;
-use shoal_proto::lock::Recall;
+use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
-use shoal_proto::{CapabilityKey, NameKey, RequestSeq, SessionId, ShardId, Term, Time, codec};
+use shoal_proto::{
+    CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec,
+};
 use shoal_state_machine::{Context, Empty, Machine, Read};
 pub use thresholds::Thresholds;
 
@@ -66,6 +68,8 @@ pub struct Config {
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
+    /// From the sessions of this relay.
+    Renew(NodeId, Vec<Renewal>),
     /// From another shard.
     Peer(ShardId, PeerMessage),
     Fences(Arc<Fences>),
@@ -81,6 +85,8 @@ pub enum Output {
     Client(SessionId, FromShard),
     /// For a session that was not found where it was last heard.
     Broadcast(SessionId, Recall),
+    /// For the relay that asked.
+    Renewed(NodeId, Vec<Renewed>),
     /// For the leader of another shard. It may be lost.
     Peer(ShardId, PeerMessage),
     Leading(Term),
@@ -157,6 +163,7 @@ impl Machine for Shard {
         match (input, self.turn(cx)) {
             (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
             (Input::UnheardSessions, Some(turn)) => turn.leader.collector.hold(turn.cx.now),
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
             (Input::Fences(fences), turn) => {

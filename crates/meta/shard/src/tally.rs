@@ -25,13 +25,17 @@ pub struct Tally {
 
 impl Tally {
     pub fn count(&mut self, Request { body, caller, .. }: &Request) {
-        *self.requests.entry(body.verb()).or_default() += 1;
+        self.count_verb(body.verb());
         if self.jobs.len() > MAX_JOBS {
             self.jobs.clear();
         }
         let clipped = caller.job.get(..MAX_JOB_BYTES).map(Bytes::copy_from_slice);
         let job = clipped.unwrap_or_else(|| caller.job.clone());
         *self.jobs.entry((caller.uid, job)).or_default() += 1;
+    }
+
+    pub fn count_verb(&mut self, verb: &'static str) {
+        *self.requests.entry(verb).or_default() += 1;
     }
 
     pub fn note_wait(&mut self, stage: WaitKind, wait: Duration) {

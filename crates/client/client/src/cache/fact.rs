@@ -83,7 +83,6 @@ impl Fact {
 pub enum Topic {
     Name(FileId, Name),
     Listing(FileId),
-    Renewal,
     Other,
 }
 

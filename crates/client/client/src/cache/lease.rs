@@ -6,12 +6,12 @@ use hashlink::LinkedHashMap;
 use shoal_proto::Time;
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::timeouts::{LEASE, RENEWAL_MARGIN};
+use shoal_proto::timeouts::LEASE;
 
 use super::fact::Fact;
 
-/// A lease is worth keeping up for this long after a path led through its shard.
-const WORTH_KEEPING: Duration = Duration::from_secs(2);
+/// A lease counts as in use for this long after it has answered a lookup.
+const IN_USE: Duration = Duration::from_secs(5);
 
 /// A lock, and what it vouches for.
 pub struct Held {
@@ -30,8 +30,7 @@ pub struct Lease {
     released_through: Option<Stamp>,
     /// Dropped, and waiting for a request to ride on.
     untold: Vec<Release>,
-    kept_until: Time,
-    is_renewal_under_way: bool,
+    in_use_until: Time,
 }
 
 impl Lease {
@@ -41,22 +40,17 @@ impl Lease {
         (now < self.end && held.stamp >= self.epoch).then_some(&held.fact)
     }
 
-    pub fn note_descent(&mut self, now: Time) {
-        self.kept_until = now + WORTH_KEEPING;
+    /// `None` if it has lapsed.
+    pub fn end(&self, now: Time) -> Option<Time> {
+        (now < self.end).then_some(self.end)
     }
 
-    pub fn is_worth_keeping(&self, now: Time) -> bool {
-        now < self.kept_until
+    pub fn note_use(&mut self, now: Time) {
+        self.in_use_until = now + IN_USE;
     }
 
-    /// Whether to ask for its renewal now. One at a time, so that a slow shard gets fewer.
-    pub fn begin_renewal(&mut self, now: Time) -> bool {
-        let is_due = self.is_worth_keeping(now) && self.end <= now + RENEWAL_MARGIN;
-        is_due && !std::mem::replace(&mut self.is_renewal_under_way, true)
-    }
-
-    pub fn end_renewal(&mut self) {
-        self.is_renewal_under_way = false;
+    pub fn is_in_use(&self, now: Time) -> bool {
+        now < self.in_use_until
     }
 
     /// Whether the shard still knows of a lock with this stamp.

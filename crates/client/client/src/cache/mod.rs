@@ -12,7 +12,7 @@ mod tests;
 
 use shoal_proto::lock::{Grant, LockKey, Release, Stamp};
 use shoal_proto::meta::{Answer, DirView, Found, PAGE_ITEMS, Refusal};
-use shoal_proto::timeouts::RENEWAL_PERIOD;
+use shoal_proto::timeouts::{LEASE, RENEWAL_PERIOD};
 use shoal_proto::{Access, Entry, FileId, HashMap, Kind, Name, NameKey, ShardId, Time};
 
 use fact::Fact;
@@ -22,9 +22,6 @@ use lease::{Held, Lease};
 
 /// A session keeps so many of a shard's locks however scarce they are: enough for its paths.
 const FEWEST_LOCKS: usize = 256;
-/// A session whose paths lead through so many shards keeps their leases up, in rounds this far
-/// apart. Each that lapsed would cost a path one more round trip, and both ends a packet.
-const MANY_SHARDS: usize = 8;
 
 pub struct Cache {
     pub hints: Hints,
@@ -66,24 +63,25 @@ impl Cache {
             _ => Some(self.subdir(now, shard, dir, name)?),
         };
         let access = self.access_at(now, shard, dir)?;
-        if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
-            self.leases.get_mut(&shard)?.note_descent(now);
-        }
+        self.leases.get_mut(&shard)?.note_use(now);
         let dir = DirView { access, stripes: self.hints.stripes(dir), is_crowded: false };
         Some(Found { dir, entry, node: None, siblings: Vec::new() })
     }
 
-    /// The shards whose leases should be renewed now. The reply to each is about [`Topic::Renewal`].
+    /// The shards whose leases should be renewed now: all that are in use, once one of them is half over.
     pub fn begin_renewal(&mut self, now: Time) -> Vec<ShardId> {
         if now < self.next_renewal {
             return Vec::new();
         }
-        self.next_renewal = now + RENEWAL_PERIOD;
-        if self.leases.values().filter(|lease| lease.is_worth_keeping(now)).count() < MANY_SHARDS {
+        let in_use = || self.leases.iter().filter(|(_, lease)| lease.is_in_use(now));
+        let first_end = in_use().filter_map(|(_, lease)| lease.end(now)).min();
+        let left = first_end.map_or(LEASE, |end| end - now);
+        if left > LEASE - RENEWAL_PERIOD {
+            self.next_renewal = now + (left - (LEASE - RENEWAL_PERIOD));
             return Vec::new();
         }
-        let leases = self.leases.iter_mut();
-        leases.filter_map(|(shard, lease)| lease.begin_renewal(now).then_some(*shard)).collect()
+        self.next_renewal = now + RENEWAL_PERIOD;
+        in_use().map(|(shard, _)| *shard).collect()
     }
 
     /// Whether a lookup in `dir` should bring its subdirectories. Not if we have them and only the
@@ -137,21 +135,8 @@ impl Cache {
         grant: Option<(Grant, Time)>,
     ) {
         self.hints.handle_reply(now, topic, result);
-        if let Topic::Renewal = topic {
-            self.leases.entry(shard).or_default().end_renewal();
-        }
         let Some((mut grant, first_sent)) = grant else { return };
-        self.leases.entry(shard).or_default().renew(first_sent, &grant);
-        for key in &grant.outdated {
-            self.give_up(shard, *key);
-        }
-        if grant.is_scarce {
-            // The more it has, the more it gives.
-            let count = self.leases[&shard].locks.len();
-            let due = 2 * grant.locks.len() + count / FEWEST_LOCKS;
-            (0..due.min(count.saturating_sub(FEWEST_LOCKS)))
-                .for_each(|_| self.give_up_oldest(shard));
-        }
+        self.renew(shard, &grant, first_sent);
         // Only now: a reply that was overtaken may just have released its own lock, at a later stamp.
         if grant.locks.is_empty() || !self.leases[&shard].accepts(&grant) {
             return;
@@ -167,6 +152,21 @@ impl Cache {
         while self.weight > self.capacity {
             let fullest = self.leases.iter().max_by_key(|(_, lease)| lease.locks.len());
             self.give_up_oldest(*fullest.expect("weight comes from locks").0);
+        }
+    }
+
+    /// Takes in all of a grant but its locks.
+    pub fn renew(&mut self, shard: ShardId, grant: &Grant, first_sent: Time) {
+        self.leases.entry(shard).or_default().renew(first_sent, grant);
+        for key in &grant.outdated {
+            self.give_up(shard, *key);
+        }
+        if grant.is_scarce {
+            // The more it has, the more it gives.
+            let count = self.leases[&shard].locks.len();
+            let due = 2 * grant.locks.len() + count / FEWEST_LOCKS;
+            (0..due.min(count.saturating_sub(FEWEST_LOCKS)))
+                .for_each(|_| self.give_up_oldest(shard));
         }
     }
 

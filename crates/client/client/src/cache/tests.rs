@@ -52,7 +52,7 @@ impl Cache {
         self.handle_reply(at(sent), HOME, &topic, &found(Stripes::ONE), Some((grant, at(sent))));
     }
 
-    fn renew(&mut self, sent: u64, epoch: u64, serial: u64) {
+    fn hear_nothing(&mut self, sent: u64, epoch: u64, serial: u64) {
         let grant = grant(epoch, serial, &[]);
         self.handle_reply(
             at(sent),
@@ -84,7 +84,7 @@ fn a_lease_runs_from_the_first_sending_and_one_reply_revives_all_its_locks() {
     assert!(cache.knows("a", 1099));
     assert!(!cache.knows("a", 1100));
 
-    cache.renew(5000, 1, 3);
+    cache.hear_nothing(5000, 1, 3);
     assert!(cache.knows("a", 5500) && cache.knows("b", 5500));
 }
 
@@ -102,7 +102,7 @@ fn an_answer_without_a_lock_is_not_kept() {
 fn a_new_epoch_voids_the_old_locks_and_a_late_grant_of_the_old_one_renews_nothing() {
     let mut cache = cache();
     cache.hear("a", 0, 1, 1);
-    cache.renew(10, 5, 5);
+    cache.hear_nothing(10, 5, 5);
     assert!(!cache.knows("a", 20));
 
     cache.hear("b", 20, 5, 6);
@@ -232,18 +232,23 @@ fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
 }
 
 #[test]
-fn leases_are_kept_up_only_while_paths_lead_through_many_shards() {
-    assert_eq!(roamer(7).0.begin_renewal(at(600)), []);
-    assert_eq!(roamer(8).0.begin_renewal(at(2100)), []);
+fn all_leases_in_use_are_renewed_together_when_one_is_half_over() {
+    assert_eq!(
+        roamer(8).0.begin_renewal(at(1100)),
+        [],
+        "a lapsed lease is renewed by its next use"
+    );
 
     let (mut cache, dirs) = roamer(8);
-    assert_eq!(cache.begin_renewal(at(300)), []);
-    assert_eq!(cache.begin_renewal(at(600)).len(), 8);
-    let renewal = Some((grant(1, 2, &[]), at(600)));
-    cache.handle_reply(at(700), HOME, &Topic::Renewal, &Ok(Answer::Done), renewal);
-    assert!(cache.lookup(at(1200), dirs[0], &name("sub")).is_some());
-    // The others have yet to answer.
-    assert_eq!(cache.begin_renewal(at(1200)), [HOME]);
+    assert_eq!(cache.begin_renewal(at(499)), []);
+    for now in (500..5000).step_by(500) {
+        assert_eq!(cache.begin_renewal(at(now)).len(), 8);
+        assert_eq!(cache.begin_renewal(at(now + 499)), [], "also while no answer comes");
+        cache.renew(HOME, &grant(1, 2, &[]), at(now));
+    }
+    assert!(cache.lookup(at(5000), dirs[0], &name("sub")).is_some());
+    assert!(cache.lookup(at(5000), dirs[1], &name("sub")).is_none());
+    assert_eq!(cache.begin_renewal(at(5000)), [HOME]);
 }
 
 #[test]

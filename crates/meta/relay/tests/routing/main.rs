@@ -12,7 +12,8 @@ use shoal_config::RoutePolicy;
 use shoal_proto::data::Extent;
 use shoal_proto::flow::Class;
 use shoal_proto::lock::{
-    FencingToken, FileLock, LockFamily, LockKey, LockMode, Recall, Release, Releases, Stamp,
+    FencingToken, FileLock, Grant, LockFamily, LockKey, LockMode, Recall, Release, Releases,
+    Renewed, Stamp,
 };
 use shoal_proto::meta::{
     Answer, Body, Change, Commit, CommitMode, FromShard, NewNode, Query, Refusal, XattrMode,
@@ -22,8 +23,8 @@ use shoal_proto::{
     Caller, CapabilityKey, Errno, FileId, Kind, Name, NodeId, Rights, ShardId, Slot, Term,
 };
 use shoal_relay::{Inbound, Outbound};
-use shoal_session::{Outcome, Session};
-use tokio::time::{Instant, sleep};
+use shoal_session::{Notice, Outcome, Session};
+use tokio::time::{Instant, sleep, timeout};
 use world::{CLIENTS, Delivery, SERVERS, World, ip};
 
 /// Led by server 1, whereas the first session's relay is server 0.
@@ -332,10 +333,10 @@ async fn recalls_releases_and_peers_find_their_way() {
     let recall = Recall::CacheLocks(locks.clone());
 
     world.emit(1, SHARD, Outbound::Client(session.id(), FromShard::Recall(recall.clone())));
-    assert_eq!(recalls.next().await, Some((SHARD, recall.clone())));
+    assert_eq!(recalls.next().await, Some(Notice::Recall(SHARD, recall.clone())));
     // Also from a server that has never heard of the session.
     world.emit(3, ShardId(3), Outbound::Broadcast(session.id(), recall.clone()));
-    assert_eq!(recalls.next().await, Some((ShardId(3), recall)));
+    assert_eq!(recalls.next().await, Some(Notice::Recall(ShardId(3), recall)));
     let locks = Releases::CacheLocks(locks);
     session.release(SHARD, locks.clone());
     let Delivery { server: 1, input: Inbound::Release(_, released), .. } = world.next().await
@@ -393,27 +394,38 @@ async fn steady_traffic_stays_with_the_relay_only_if_it_is_both_deep_and_slow() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_renewal_of_many_sessions_shares_its_packets_and_comes_back_in_time() {
+async fn renewals_cost_a_session_one_message_each_way_and_a_shard_one_for_each_relay() {
     const SESSIONS: u64 = 200;
-    let (mut world, mut sessions, mut calls) = (World::start().await, Vec::new(), Vec::new());
+    let (mut world, mut sessions) = (World::start().await, Vec::new());
     for _ in 0..SESSIONS {
-        sessions.push(world.open(RoutePolicy::Auto).await.0);
+        sessions.push(world.open(RoutePolicy::Auto).await);
     }
+    let shards = Vec::from_iter((0..SERVERS.into()).map(ShardId));
     let before = world.packets_from_servers();
     for ten in sessions.chunks(10) {
-        for (session, shard) in ten.iter().flat_map(|it| (0..SERVERS).map(move |at| (it, at))) {
-            calls.push(tokio::spawn(session.keep_up(ShardId(shard.into()))));
+        ten.iter().for_each(|(session, _)| session.renew(&shards));
+        sleep(MOMENT / 2).await;
+    }
+    let mut requests = 0;
+    for _ in 0..14 {
+        for Delivery { server, shard, input } in arrivals(&mut world, MOMENT).await {
+            let Inbound::Renew(relay, renewals) = input else { panic!("{input:?}") };
+            let (epoch, stamp, locks, is_scarce, outdated) = Default::default();
+            let grant = Grant { epoch, stamp, locks, is_scarce, outdated };
+            let renew = |renewal| Renewed { renewal, shard, grant: grant.clone() };
+            let renewed = renewals.into_iter().map(renew).collect();
+            world.emit(server, shard, Outbound::Renewed(relay, renewed));
+            requests += 1;
         }
-        let arrived = arrivals(&mut world, MOMENT / 2).await;
-        arrived.iter().for_each(|renewal| world.reply(renewal, Ok(Answer::Done)));
     }
-    for _ in 0..12 {
-        let arrived = arrivals(&mut world, MOMENT).await;
-        arrived.iter().for_each(|renewal| world.reply(renewal, Ok(Answer::Done)));
+    assert_eq!(requests, SERVERS * SERVERS);
+    for (session, notices) in &mut sessions {
+        let notice = timeout(Duration::ZERO, notices.next()).await;
+        let Ok(Some(Notice::Renewed(renewed))) = notice else { panic!("{notice:?}") };
+        assert_eq!(renewed.len(), shards.len());
+        assert!(renewed.iter().all(|it| it.renewal.session == session.id()));
     }
-    assert!(calls.iter().all(|call| call.is_finished()));
-    // Each session gets its own relay's answer, and then all the others.
-    let between_servers = world.packets_from_servers() - before - 2 * SESSIONS;
+    let between_servers = world.packets_from_servers() - before - SESSIONS;
     assert!(between_servers < SESSIONS / 2, "{between_servers}");
 }
 

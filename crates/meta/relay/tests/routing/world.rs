@@ -15,7 +15,7 @@ use shoal_proto::timeouts::REPORT_PERIOD;
 use shoal_proto::{HashMap, NameKey, NodeId, SessionId, ShardId, Term};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Identity, Lane, Listener, MemoryNet};
-use shoal_session::{Edition, Gossip, ManagerProxy, Options, Recalls, Session, Uplink};
+use shoal_session::{Edition, Gossip, ManagerProxy, Notices, Options, Session, Uplink};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -111,12 +111,12 @@ impl World {
     }
 
     /// Sessions are numbered from 0.
-    pub async fn open(&self, route: RoutePolicy) -> (Session, Recalls) {
+    pub async fn open(&self, route: RoutePolicy) -> (Session, Notices) {
         self.open_at(MANAGER, route).await
     }
 
     /// Each connection that this session makes to the manager stands in line for `wait`.
-    pub async fn open_behind_a_crowd(&self, wait: Duration) -> (Session, Recalls) {
+    pub async fn open_behind_a_crowd(&self, wait: Duration) -> (Session, Notices) {
         let env = self.net.host(ip(LINE), 100, 0);
         let mut line = env.net().listen(address(LINE)).unwrap();
         tokio::spawn(async move {
@@ -131,7 +131,7 @@ impl World {
         self.open_at(LINE, RoutePolicy::Relay).await
     }
 
-    async fn open_at(&self, manager: u8, route: RoutePolicy) -> (Session, Recalls) {
+    async fn open_at(&self, manager: u8, route: RoutePolicy) -> (Session, Notices) {
         let managers = vec![address(manager).to_string()];
         Session::open(&self.clients, Options { managers, route, name: "test".into() })
             .await

@@ -276,7 +276,10 @@ impl World {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }
                 },
-                Output::Leading(_) | Output::Fenced(_) | Output::Waited(_) => {}
+                Output::Leading(_)
+                | Output::Renewed(..)
+                | Output::Fenced(_)
+                | Output::Waited(_) => {}
             }
         }
     }

@@ -80,6 +80,37 @@ async fn the_servers_count_the_same_requests_as_from_a_real_mount() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_stat_or_read_in_a_directory_that_was_never_entered_is_one_request() {
+    let cluster = cluster!(mounts: 1);
+    let observer = cluster.client().await;
+    let doors = [Door::Mount(Arc::new(Mount(cluster.mount(0)))), like_mount(&cluster).await];
+    let ops: [fn(String) -> Op; 3] = [
+        |dir| Op::Stat { path: dir + "/file" },
+        |dir| Op::Read { path: dir + "/file" },
+        |dir| Op::Stat { path: dir + "/none" },
+    ];
+    let mut dirs = (0..).map(|number| format!("/{number}"));
+    for (door, op) in doors.iter().flat_map(|door| ops.map(|op| (door, op))) {
+        let counts = loop {
+            let dir = dirs.next().unwrap();
+            root(&observer).mkdir(&dir, 0o755).await.unwrap();
+            write_new(&observer, &format!("{dir}/file"), b"text").await;
+            tokio::time::sleep(LEASE).await;
+            let began = Instant::now();
+            door.perform(&Op::Stat { path: "/none".into() }).await;
+            let before = Counts::take(&observer).await;
+            door.perform(&op(dir)).await;
+            let counts = Counts::take(&observer).await.since(&before);
+            if began.elapsed() < LEASE / 2 {
+                break counts;
+            }
+        };
+        // The other one finds the directory.
+        assert_eq!(counts, Counts::of([("lookup", 2)]), "{:?}", op(String::new()));
+    }
+}
+
 /// The runtime has one thread, so no answer can come while we poll. What was sent goes on without us.
 #[tokio::test]
 async fn a_client_like_a_mount_has_one_create_in_flight_in_a_directory() {
