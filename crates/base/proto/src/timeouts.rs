@@ -52,7 +52,7 @@ pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
 /// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.
 pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
 /// How long it gathers the shards' answers, before it sends each session one message with all.
-pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 40);
+pub const RENEWED_BATCH: Duration = scale(LEASE, 1, 50);
 /// How long a client that only reads waits for a writer that says nothing.
 pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
 

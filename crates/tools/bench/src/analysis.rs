@@ -40,6 +40,8 @@ pub struct Options {
     /// Operations a second, by all of them together.
     pub rate: u32,
     pub files: u64,
+    /// How long it runs before anything is measured.
+    pub warm_up: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,8 +51,8 @@ pub(crate) struct Analysis {
 }
 
 impl Options {
-    /// Makes a new tree under `parent`, and starts the analysis on it. Returns how many operations
-    /// failed in making it.
+    /// Makes a new tree under `parent`, starts the analysis on it, and lets it warm up. Returns how
+    /// many operations failed in making it.
     pub(crate) async fn start(mut self, crew: &mut Crew, parent: &str) -> Result<u64, Error> {
         let root = crew.outsider.make_new_directory(parent, "analysis").await?;
         let fanout = (self.files as f64).powf(1.0 / f64::from(LEVELS + 1)).ceil() as u64;
@@ -64,6 +66,7 @@ impl Options {
         errors += crew.run("making files", Batch::new(&tree, Verb::Create)).await?.errors();
         self.clients = self.clients.min(crew.shape.clients);
         crew.start_analysis(Analysis { options: self, tree }).await?;
+        tokio::time::sleep(self.warm_up).await;
         Ok(errors)
     }
 
@@ -75,9 +78,11 @@ impl Options {
         span: Duration,
     ) -> Result<Report, Error> {
         let errors = self.start(crew, parent).await?;
+        let lap = crew.lap().await?;
         let requests = pause(crew, span).await;
-        let lap = crew.stop_analysis().await?.into_iter().fold(Tally::default(), Tally::merge);
-        Ok(Report { errors: errors + lap.errors(), ..Report::new(&lap, requests) })
+        let laps = crew.stop_analysis().await?;
+        let errors = errors + laps.iter().map(Tally::errors).sum::<u64>();
+        Ok(Report { errors, ..Report::new(&laps[lap], requests) })
     }
 }
 

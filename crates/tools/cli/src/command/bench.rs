@@ -168,6 +168,9 @@ struct Analysts {
     /// The files in their tree.
     #[arg(long, default_value = "1000000")]
     analysis_files: NonZeroU64,
+    /// How long they run before they are measured.
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+    analysis_warm_up: Duration,
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {
@@ -285,6 +288,7 @@ impl Job {
 impl Analysts {
     fn options(&self) -> analysis::Options {
         let (clients, rate) = (self.analysis_clients.get(), self.analysis_rate.get());
-        analysis::Options { clients, rate, files: self.analysis_files.get() }
+        let (files, warm_up) = (self.analysis_files.get(), self.analysis_warm_up);
+        analysis::Options { clients, rate, files, warm_up }
     }
 }
