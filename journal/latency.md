@@ -46,7 +46,7 @@ The second run had row 2 as well: 4.6, 16.9, 3.6; 12.7, 26.1, 13.4. A burst is n
 rounds each of `benchmarks/one-machine.sh`, the slowest create took 0.83 to 0.98 s before, and 0.80 to
 0.99 s after. The runs against the peers are in [preload.md](preload.md).
 
-**Look ahead for the threads that queue** (`fuse/src/queue.rs`). Linux 7.3 still has no atomic open for
+**Look ahead for the threads that queue** (`fuse/src/prefetch.rs`). Linux 7.3 still has no atomic open for
 FUSE, and no creates side by side in one directory. But with timeouts of zero we see each thread walk
 into the directory, and `/proc` has the path that it is blocked on. So while one create waits, all the
 others' names are looked up in one burst: 22 round trips in series for 21 ranks, not 42 (counted, not timed
