@@ -6,17 +6,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Charge, Create, File, OpenFlags};
-use shoal_proto::{Caller, Errno, FileId, Name, Rights};
+use shoal_proto::{Attr, Caller, Errno, FileId, Name, Rights};
 
 use crate::convert;
 use crate::dispatch::{Inode, Opened};
 use crate::mappings::{Contents, Mapping};
-use crate::page_cache::{PageCache, WHOLE_FILE};
+use crate::page_cache::{PageCache, WHOLE_FILE, is_own_thread};
 use crate::removed::Walker;
 use crate::volume::Volume;
 
@@ -103,7 +103,8 @@ impl Volume {
     pub async fn revalidate(&self, walker: &Walker, handle: FileHandle) -> Result<Inode, Errno> {
         let open = self.files.get(handle)?;
         let writes = open.mapping.overtaken.lock().writes();
-        let attr = self.client().stat(&walker.caller, open.file.id()).await?;
+        let stat = || self.client().stat(&walker.caller, open.file.id());
+        let attr = stat().await?;
         if open.is_direct && !open.is_writable {
             return Ok(self.inode(&attr));
         }
@@ -113,7 +114,8 @@ impl Volume {
         let current = Some(Contents { version: attr.version, size: attr.size, writes });
         let is_first_look = validated.is_none() && !has_pages && !open.is_writable;
         let is_changed = *validated != current && !is_first_look;
-        let refresh_size = open.page_cache.refresh_size(walker.thread, &attr, &open.mapping.turn);
+        let refresh_size =
+            open.page_cache.refresh_size(vec![walker.thread], &attr, &open.mapping.turn, stat);
         if is_changed && refresh_size.await.is_err() {
             // All that is left is this reply, which an invalidation would have the kernel discard.
             return Ok(self.inode(&attr));
@@ -126,20 +128,40 @@ impl Volume {
         Ok(self.inode(&attr))
     }
 
+    /// The attributes for a `stat`. While a truncation or an allocation is making a file longer, Linux 7.3
+    /// caps their size at the one that it holds, which other clients' writes have left behind. Such a
+    /// call may begin after our reply is sent. So if the inode has a writer here, the kernel is corrected first.
+    pub async fn uncapped(&self, walker: &Walker, inode: INodeNo, attr: Attr) -> Attr {
+        let Some(mapping) = self.mappings.get(inode) else { return attr };
+        let writer = mapping.last_writer.load(Ordering::Relaxed);
+        // Older kernels cap nothing, and one that may keep attributes is not held to others' writes.
+        let may_be_capped = writer != 0 && attr.size > 0 && self.is_all_direct.get() == Some(&true);
+        if !may_be_capped || is_own_thread(walker.thread) {
+            return attr;
+        }
+        let stat = || self.client().stat(&walker.caller, attr.file);
+        let threads = vec![walker.thread, writer];
+        self.page_cache().refresh_size(threads, &attr, &mapping.turn, stat).await.unwrap_or(attr)
+    }
+
     fn keep(&self, opener: u32, inode: INodeNo, file: File, flags: i32, _charge: Charge) -> Opened {
         let rights = convert::open_flags(flags).rights;
         // A descriptor that cannot read cannot be mapped. Only we know where an append lands.
         let is_direct = self.is_all_direct.get() == Some(&true)
             || rights == Rights::WRITE
             || flags & (libc::O_APPEND | libc::O_DIRECT) != 0;
+        let (mapping, is_writable) = (self.mappings.of(inode), rights.contains(Rights::WRITE));
+        if is_writable {
+            mapping.last_writer.store(opener, Ordering::Relaxed);
+        }
         let handle = self.files.insert(OpenFile {
             file,
             opener,
             locker: AtomicU32::new(0),
-            mapping: self.mappings.of(inode),
+            mapping,
             page_cache: self.page_cache().clone(),
             is_direct,
-            is_writable: rights.contains(Rights::WRITE),
+            is_writable,
             _charge,
         });
         let direct = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;

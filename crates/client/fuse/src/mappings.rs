@@ -6,6 +6,7 @@
 //! before the call returned, and counts as overwritten.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::INodeNo;
@@ -31,6 +32,8 @@ pub struct Mapping {
     pub first_fetch: OnceLock<SessionId>,
     /// What the file held when the kernel's pages and size were last made right.
     pub validated: tokio::sync::Mutex<Option<Contents>>,
+    /// The thread that last opened it to write, or zero.
+    pub last_writer: AtomicU32,
     pub inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
 }
@@ -46,15 +49,20 @@ pub struct Contents {
 }
 
 impl Mappings {
+    pub fn get(&self, inode: INodeNo) -> Option<Arc<Mapping>> {
+        self.0.lock().get(&inode)?.upgrade()
+    }
+
     pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
         let mut all = self.0.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (turn, overtaken, first_fetch, validated) = Default::default();
+            let (turn, overtaken, first_fetch, validated, last_writer) = Default::default();
             let mapping = Arc::new(Mapping {
                 turn,
                 overtaken,
                 first_fetch,
                 validated,
+                last_writer,
                 inode,
                 all: self.0.clone(),
             });

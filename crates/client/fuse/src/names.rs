@@ -93,7 +93,9 @@ impl Volume {
     /// another client may have removed or replaced it since the first.
     pub async fn stat(&self, walker: &Walker, inode: INodeNo) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        let stat = |file| self.client().stat(&walker.caller, file);
+        let stat = |file| async move {
+            Ok(self.uncapped(walker, inode, self.client().stat(&walker.caller, file).await?).await)
+        };
         Ok(match self.inquire(walker, inode, stat).await? {
             None => removed(file),
             Some(attr) if attr.file != file => {

@@ -1,5 +1,5 @@
 //! Corrects the two things that the kernel keeps of an open file whatever we ask: its pages, and the
-//! size at which a cached read stops and from which `SEEK_END` counts.
+//! size at which a cached read stops, from which `SEEK_END` counts, and which may cap a `stat`.
 //!
 //! A reply cannot be trusted with either. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, and goes on with what it had.
@@ -18,6 +18,8 @@ use shoal_proto::{Attr, Errno, FileId};
 use tokio::sync::RwLock;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+
+use crate::threads::first_argument;
 
 pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 /// How long writes pause at most for the first try at a size. Each further try has this much more.
@@ -42,44 +44,55 @@ impl PageCache {
         sent.await.ok().and_then(Result::ok).ok_or(Errno::Io)
     }
 
-    /// Has the kernel ask for the file's size until it holds one that is no older than `attr`. Fails if
-    /// `thread` has no descriptor of the file that we can use for that. Writes share `turn`.
-    pub async fn refresh_size(
+    /// Has the kernel ask for the file's size until it holds one that is no older than `attr`, and
+    /// returns attributes no older than `attr` whose size is at most that one. Fails if none of
+    /// `threads` has a descriptor of the file that we can use for that. Writes share `turn`.
+    pub async fn refresh_size<F: Future<Output = Result<Attr, Errno>>>(
         &self,
-        thread: u32,
+        threads: Vec<u32>,
         attr: &Attr,
         turn: &RwLock<()>,
-    ) -> io::Result<()> {
+        stat_afresh: impl Fn() -> F,
+    ) -> io::Result<Attr> {
         let (device, file) = (self.device, attr.file);
-        let descriptor = spawn_blocking(move || find_descriptor(thread, device, file)).await??;
-        let (mut newest, mut pause) = (attr.size, FIRST_PAUSE);
-        loop {
-            let held = stat(&descriptor, AtFlags::STATX_DONT_SYNC)?.stx_size;
-            if (attr.size.min(newest)..=attr.size.max(newest)).contains(&held) {
-                return Ok(());
-            }
+        let find = move || threads.into_iter().find_map(|it| find_descriptor(it, device, file));
+        let descriptor = spawn_blocking(find).await?.ok_or(io::ErrorKind::NotFound)?;
+        let held_size = || stat(&descriptor, AtFlags::STATX_DONT_SYNC).map(|it| it.stx_size);
+        let (mut held, mut newest, mut pause) = (held_size()?, attr.clone(), FIRST_PAUSE);
+        while !(attr.size.min(newest.size)..=attr.size.max(newest.size)).contains(&held) {
             // A write that ends meanwhile has the answer discarded, so writes pause. Not to the end:
             // a kernel that takes the answer drops its pages, and may wait for a write to do that.
             let (paused, descriptor) = (turn.write().await, descriptor.clone());
             let mut asking = spawn_blocking(move || stat(&descriptor, AtFlags::STATX_FORCE_SYNC));
             let early = timeout(pause, &mut asking).await;
             drop(paused);
-            let answer = match early {
-                Ok(answer) => answer,
-                Err(_) => asking.await,
+            match early {
+                Ok(answer) => answer??,
+                Err(_) => asking.await??,
             };
-            (newest, pause) = (answer??.stx_size, pause + FIRST_PAUSE);
+            // The size in that answer may be the kernel's own, so it proves nothing.
+            held = held_size()?;
+            newest = stat_afresh().await.map_err(|it| io::Error::from_raw_os_error(it.code()))?;
+            pause += FIRST_PAUSE;
         }
+        Ok(if newest.size < attr.size { newest } else { attr.clone() })
     }
 }
 
+/// Whether a request is one of those that [`PageCache::refresh_size`] has the kernel make.
+pub fn is_own_thread(thread: u32) -> bool {
+    Path::new(&format!("/proc/self/task/{thread}")).exists()
+}
+
 /// A path to the kernel's inode that takes no lookup, and works also if the file has no name.
-fn find_descriptor(thread: u32, device: (u32, u32), file: FileId) -> io::Result<PathBuf> {
+fn find_descriptor(thread: u32, device: (u32, u32), file: FileId) -> Option<PathBuf> {
     let is_file =
         |it: Statx| ((it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == (device, file.0);
-    let mut descriptors = fs::read_dir(format!("/proc/{thread}/fd"))?.flatten().map(|it| it.path());
-    let found = descriptors.find(|path| stat(path, AtFlags::STATX_DONT_SYNC).is_ok_and(is_file));
-    found.ok_or(io::ErrorKind::NotFound.into())
+    let folder = PathBuf::from(format!("/proc/{thread}/fd"));
+    let likeliest = first_argument(thread).map(|it| folder.join(it.to_string()));
+    let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
+    let mut descriptors = likeliest.into_iter().chain(all);
+    descriptors.find(|path| stat(path, AtFlags::STATX_DONT_SYNC).is_ok_and(is_file))
 }
 
 fn stat(path: &Path, sync: AtFlags) -> io::Result<Statx> {

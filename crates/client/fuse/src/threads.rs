@@ -158,6 +158,14 @@ fn kernel_stack(thread: u32) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&frames[..length]).into())
 }
 
+/// The first argument of the system call that `thread` is blocked in, which is often a descriptor.
+pub fn first_argument(thread: u32) -> Option<u64> {
+    match Process::new(thread as i32).ok()?.syscall().ok()? {
+        Syscall::Blocked { argument_registers: [first, ..], .. } => Some(first),
+        _ => None,
+    }
+}
+
 /// Where the call that `process` is blocked in has its path, and what it is for.
 fn call_in_progress(process: &Process) -> Option<(u64, Aim)> {
     let Syscall::Blocked { syscall_number, argument_registers, .. } = process.syscall().ok()?

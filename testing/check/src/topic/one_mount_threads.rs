@@ -17,7 +17,6 @@ use crate::action::Action;
 use crate::actor::Player;
 use crate::blocks::Stamp;
 use crate::cells::{self, Call, Descriptor, HOLE};
-use crate::clock::Nanos;
 use crate::history::{NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
@@ -146,18 +145,6 @@ impl Model for LocalFile {
     }
 }
 
-/// The earliest moment that a call may tell of. While a truncation makes a file longer, Linux tells
-/// the size that it had before, whatever it is told.
-fn since(subject: &Subject, call: &Record) -> Nanos {
-    let Some(size) = call.outcome.seen.got_size else { return call.start };
-    let is_longer = |it: &&&Record| match it.action {
-        Action::Cells { call: Call::Truncate { len }, cell_bytes, .. } => size < len * cell_bytes,
-        _ => false,
-    };
-    let earlier = subject.records.iter().take_while(|it| it.start < call.start);
-    earlier.filter(|it| it.end > call.start).find(is_longer).map_or(call.start, |it| it.start)
-}
-
 fn is_change(record: &Record) -> bool {
     match record.action {
         Action::Cells { call: Call::Open { truncates, .. }, .. } => truncates,
@@ -198,7 +185,7 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
         };
         Some(Operation::<LocalFile> {
             client_id: None,
-            call_time: since(subject, record),
+            call_time: record.start,
             return_time: if record.is_ok() { record.end } else { NEVER },
             op: Step { record: record.clone(), blurred },
             metadata: None,

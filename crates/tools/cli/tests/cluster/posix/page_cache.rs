@@ -64,6 +64,29 @@ fn a_seek_finds_the_end_that_another_mount_has_made_while_the_name_is_looked_up(
     });
 }
 
+/// Linux 7.3 caps a `stat` at the size that it holds, during any call that makes the file longer.
+#[test]
+fn a_stat_finds_the_end_that_another_mount_has_made_while_a_neighbour_extends_the_file() {
+    const STEP: u64 = 1000;
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, mut looker, neighbour) = (open(&there), open(&here), open(&here));
+    for round in 0..300 {
+        let written = round * STEP + 1;
+        writer.write_all_at(b"!", written - 1).unwrap();
+        let size = thread::scope(|threads| {
+            threads.spawn(|| neighbour.set_len((round + 1) * STEP).unwrap());
+            thread::sleep(Duration::from_micros(2 * round));
+            match round % 3 {
+                0 => looker.metadata().unwrap().len(),
+                1 => here.metadata().unwrap().len(),
+                _ => looker.seek(SeekFrom::End(0)).unwrap(),
+            }
+        });
+        assert!([written, (round + 1) * STEP].contains(&size), "round {round} found {size} bytes");
+    }
+}
+
 /// Each of the neighbour's writes has the kernel discard the attributes that it is waiting for.
 #[test]
 fn a_read_finds_another_mounts_bytes_and_end_while_a_neighbour_writes() {
