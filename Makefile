@@ -58,13 +58,14 @@ quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 
 # The tests that depend on the kernel, under one of Debian's in an emulator. Debian 12's own is 6.1.
 KERNEL ?= linux-image-amd64
-KERNEL_TESTS ?= posix::page_cache posix::programs::ranks_on mapping appends_from_two_mounts \
-	a_reader_follows_a_file fallocate_extends in_a_short_run however_slowly that_share_a_file
+# The longest come first.
+KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping \
+	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))
 	$(ROCKSDB_ONCE) cargo test --locked --test cluster --no-fail-fast \
-		--config 'target."cfg(unix)".runner = ["$(CURDIR)/testing/kernel/boot", "$(TARGET)/kernels", "$(KERNEL)"]' \
-		-- --test-threads 1 --include-ignored $(KERNEL_TESTS)
+		--config 'target."cfg(unix)".runner = ["$(CURDIR)/testing/kernel/test-each", "$(TARGET)/kernels", "$(KERNEL)"]' \
+		-- $(KERNEL_TESTS)
 
 $(TARGET)/rocksdb:
 	$(MAKE) rocksdb
