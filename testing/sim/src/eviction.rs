@@ -206,3 +206,83 @@ fn the_managers_renew_no_lease_past_the_eviction_of_a_client_that_reaches_only_t
         assert!(!victim.run(cluster, async move |_| session.has_lease()));
     });
 }
+
+/// Restarts these servers all at once, every `period`, until `is_done` or for `limit`.
+fn restart_until(
+    cluster: &mut Cluster,
+    servers: &[Host],
+    (period, limit): (Millis, Millis),
+    mut is_done: impl FnMut() -> bool,
+) -> bool {
+    (0..limit / period).any(|_| {
+        servers.iter().for_each(|host| cluster.kill(*host));
+        servers.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_until(period, &mut is_done)
+    })
+}
+
+#[test]
+fn a_silence_outlasts_the_managers_elections_and_they_cost_a_live_client_nothing() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        let (first, began) = (session(cluster, other), cluster.world.now());
+        cluster.world.set_paused(victim.host, true);
+        let mut successor = other.begin(take_flock);
+        let is_freed = || successor.try_recv().is_ok_and(|it| it.is_ok());
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        assert!(restart_until(cluster, &managers, (12_000, 60_000), is_freed));
+        assert!(cluster.world.now() - began >= 30_000);
+        restart_until(cluster, &managers, (9_000, 180_000), || false);
+        assert_eq!(session(cluster, other), first);
+    });
+}
+
+/// The victim leaves a write unflushed and stops, and the other client appends to that file.
+fn append_behind(
+    cluster: &mut Cluster,
+    victim: &User,
+    other: &User,
+) -> (Rc<File>, impl FnMut() -> bool + use<>) {
+    let unflushed = victim.run(cluster, async |client| {
+        let file = open(client, "/log").await;
+        file.append(b"victim").await.map(|_| file).unwrap()
+    });
+    cluster.world.set_paused(victim.host, true);
+    let mut appended = other.begin(async |client| {
+        let file = open(client, "/log").await;
+        file.append(b"other").await.and(file.sync().await)
+    });
+    (unflushed, move || appended.try_recv().is_ok_and(|it| it.is_ok()))
+}
+
+#[test]
+fn a_shard_evicts_a_silent_writer_through_its_own_elections_while_the_managers_are_away() {
+    tell(|cluster, victim, other| {
+        let (unflushed, is_appended) = append_behind(cluster, victim, other);
+        let began = cluster.world.now();
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        let servers = cluster.hosts_of(Some(Role::Meta));
+        assert!(restart_until(cluster, &servers, (15_000, 60_000), is_appended));
+        assert!(cluster.world.now() - began >= 30_000);
+
+        cluster.world.set_paused(victim.host, false);
+        assert_eq!(victim.run(cluster, async move |_| unflushed.sync().await), Err(Errno::Io));
+        let log = other.run(cluster, async |client| open(client, "/log").await.read(0, 99).await);
+        assert_eq!(log.unwrap(), &b"other"[..]);
+    });
+}
+
+#[test]
+fn a_shard_holds_no_silence_against_a_writer_that_has_spoken_since() {
+    tell(|cluster, victim, other| {
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        for _ in 0..3 {
+            let (unflushed, is_appended) = append_behind(cluster, victim, other);
+            cluster.world.run_for(25_000);
+            cluster.world.set_paused(victim.host, false);
+            assert!(cluster.world.run_until(5000, is_appended));
+            assert_eq!(victim.run(cluster, async move |_| unflushed.sync().await), Ok(()));
+            restart_until(cluster, &cluster.hosts_of(Some(Role::Meta)), (9000, 9000), || false);
+        }
+    });
+}

@@ -114,6 +114,8 @@ const _: () = assert!(fit(&[DOWN_AFTER, HANDSHAKE_TIMEOUT], GONE_AFTER));
 
 /// How often a client shows that its session lives.
 pub const HEARTBEAT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 6);
+/// A client that lives is heard within this, also if its relay has died in silence.
+pub const HEARTBEAT_DEADLINE: Duration = HEARTBEAT_PERIOD.saturating_add(CONNECTION_TIMEOUT);
 /// How long a client may count on not having been evicted, from a heartbeat that was vouched for.
 pub const SESSION_LEASE: Duration = scale(EVICTION_TIMEOUT, 2, 3);
 /// The longest that it may last by another node's clock.

@@ -3,7 +3,7 @@
 //! It has at most one record in flight. So it decides everything from applied state, knows each
 //! answer before the record commits, and takes all that arrives meanwhile as one batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,9 @@ use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
-use shoal_proto::timeouts::{DOWN_AFTER, SESSION_LEASE_WITH_DRIFT};
+use shoal_proto::timeouts::{
+    DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
+};
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
 use shoal_rpc::Identity;
 
@@ -22,12 +24,12 @@ use crate::machine::{Call, Config, Cx};
 use crate::roll::Roll;
 use crate::state::{OpenSession, Record, State};
 use crate::survey::Survey;
-use crate::watch::Watch;
+use crate::watch::{Silence, Watch};
 use crate::{health, review};
 
 /// How often the leader looks for something to put right.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
-/// How often it brings its metrics up to date.
+/// How often it brings its metrics up to date, and the silences in the log.
 const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
 /// How long a status waits for a server that is taken to be up.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -64,12 +66,14 @@ enum Wish {
 }
 
 impl<Ticket> Lead<Ticket> {
-    pub fn new(now: Time, term: Term, me: NodeId) -> Self {
+    pub fn new(now: Time, term: Term, me: NodeId, state: &State) -> Self {
         // From zero, or Prometheus would not see the first eviction as an increase.
         metrics::counter!("shoal_evictions_total").increment(0);
+        let silence =
+            |&session| (session, state.silences.get(&session).copied().unwrap_or_default());
         Self {
             term,
-            watch: Watch::new(now, me),
+            watch: Watch::new(now, me, state.sessions.keys().map(silence)),
             all_heard_at: None,
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
@@ -115,6 +119,7 @@ impl<Ticket> Lead<Ticket> {
             self.next_review = cx.now + REVIEW_PERIOD;
             self.review(cx.now, config, state, &mut next, &mut record);
         }
+        record.ended.iter().for_each(|session| self.watch.forget_session(*session));
         if next != *cluster {
             next.map_mut().succeed(&cluster.map);
             review::narrate(cluster, &next);
@@ -187,7 +192,7 @@ impl<Ticket> Lead<Ticket> {
     fn keep_alive(&mut self, now: Time, state: &State, session: SessionId) -> Reply {
         state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
         self.watch.hear_session_directly(now, session);
-        let is_expiring = self.watch.is_overdue(now + SESSION_LEASE_WITH_DRIFT, session);
+        let is_expiring = self.watch.silence(session).is_overdue_in(SESSION_LEASE_WITH_DRIFT);
         Ok(if is_expiring { Answer::Expiring } else { Answer::Done })
     }
 
@@ -257,12 +262,13 @@ impl<Ticket> Lead<Ticket> {
         record: &mut Record,
     ) {
         self.watch.look(now, &cluster.map);
-        self.evict_the_silent(now, state, cluster, record);
-
         let survey: Survey<'_> = self.watch.heartbeats(now).collect();
+        self.all_heard_at =
+            self.evict_the_silent(now, state, cluster, &survey, record).then_some(now);
         if now >= self.next_publication {
             self.next_publication = now + PUBLICATION_PERIOD;
             health::publish(&health::status(cluster, &self.watch, &survey, state));
+            record.silences = Some(self.silences(state)).filter(|it| *it != state.silences);
         }
         review::mark_servers(cluster, &self.watch, now);
         review::stand_down(cluster, &self.watch);
@@ -287,30 +293,44 @@ impl<Ticket> Lead<Ticket> {
         self.settle_fences(state, in_force, record);
     }
 
+    /// Returns whether all the others have been heard.
     fn evict_the_silent(
-        &mut self,
+        &self,
         now: Time,
         state: &State,
         cluster: &Cluster,
+        survey: &Survey<'_>,
         record: &mut Record,
-    ) {
-        // These are already forgotten, and would pass for silent.
+    ) -> bool {
         let closing = BTreeSet::from_iter(record.ended.iter().copied());
         let is_client = cluster.is_client();
-        self.all_heard_at = Some(now);
+        // A session may have come back while no leader listened, and got a lease. A shard without a
+        // leader will not log the fence, and counts on that lease having ended.
+        let is_led = cluster
+            .numbered()
+            .take(cluster.born())
+            .all(|(id, _)| survey.shard(id).leader().is_some());
+        let may_evict =
+            self.watch.listened(now) >= if is_led { HEARTBEAT_DEADLINE } else { EVICTION_TIMEOUT };
+        let mut are_all_heard = true;
         let open = state.sessions.iter().filter(|(session, _)| !closing.contains(session));
         for (&session, OpenSession { host, .. }) in open {
-            if self.watch.is_overdue(now, session) {
+            if may_evict && self.watch.silence(session).is_overdue_in(Duration::ZERO) {
                 if is_client(host) {
                     tracing::warn!(%session, host, "evicting a silent client");
                     metrics::counter!("shoal_evictions_total").increment(1);
                 }
-                self.watch.forget_session(session);
                 record.ended.push(session);
-            } else if !self.watch.is_session_heard(now, session) {
-                self.all_heard_at = None;
+            } else {
+                are_all_heard &= self.watch.is_session_heard(now, session);
             }
         }
+        are_all_heard
+    }
+
+    fn silences(&self, state: &State) -> BTreeMap<SessionId, Silence> {
+        let all = state.sessions.keys().map(|&session| (session, self.watch.silence(session)));
+        all.filter(|(_, silence)| silence.unrelayed >= HEARTBEAT_DEADLINE).collect()
     }
 
     fn settle_fences(&mut self, state: &State, in_force: u64, record: &mut Record) {

@@ -57,7 +57,7 @@ impl<Ticket: Send + 'static> Machine for Manager<Ticket> {
     }
 
     fn lead(&mut self, cx: &mut Cx<'_, Ticket>, term: Term, _: Time) {
-        self.lead = Some(Lead::new(cx.now, term, self.config.me));
+        self.lead = Some(Lead::new(cx.now, term, self.config.me, &self.state));
     }
 
     fn follow(&mut self, cx: &mut Cx<'_, Ticket>) {

@@ -39,7 +39,6 @@ impl<'a> Roll<'a> {
     pub fn end(&mut self, session: SessionId) -> Result<(), Refusal> {
         if !self.state.ledger.fences.has_ended(session) {
             self.state.sessions.get(&session).ok_or(Refusal::NoSuchSession)?;
-            self.watch.forget_session(session);
             self.record.ended.push(session);
         }
         Ok(())

@@ -12,9 +12,11 @@ use shoal_proto::{SessionId, codec};
 use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
+use crate::watch::Silence;
 
 const CLUSTER_KEY: &[u8] = b"c";
 const LEDGER_KEY: &[u8] = b"l";
+const SILENCES_KEY: &[u8] = b"q";
 const SESSION_PREFIX: u8 = b's';
 
 /// One entry of the log: all that the leader has decided since its last.
@@ -26,6 +28,7 @@ pub struct Record {
     pub ended: Vec<SessionId>,
     /// These fences are in force on every shard.
     pub logged: Option<Arc<Fences>>,
+    pub silences: Option<BTreeMap<SessionId, Silence>>,
 }
 
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub struct State {
     pub sessions: BTreeMap<SessionId, OpenSession>,
     /// The same sessions, by their nonces.
     pub applicants: BTreeMap<Nonce, SessionId>,
+    /// Of the sessions that have missed a heartbeat. Only a new leader reads them.
+    pub silences: BTreeMap<SessionId, Silence>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +65,7 @@ impl State {
         let mut state = Self {
             cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
             ..Self::default()
         };
         store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
@@ -70,10 +76,14 @@ impl State {
     }
 
     pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
-        let Record { cluster, opened, ended, logged } = decode(entry);
+        let Record { cluster, opened, ended, logged, silences } = decode(entry);
         if let Some(cluster) = cluster {
             store.put(CLUSTER_KEY, &codec::encode(&cluster));
             self.cluster = Some(cluster);
+        }
+        if let Some(silences) = silences {
+            store.put(SILENCES_KEY, &codec::encode(&silences));
+            self.silences = silences;
         }
         for Application { nonce, host } in opened {
             self.ledger.last_opened.0 += 1;

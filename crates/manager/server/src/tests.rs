@@ -343,11 +343,29 @@ fn nobody_is_evicted_or_replaced_for_a_silence_that_was_the_managers_own() {
     for deafen in deafnesses {
         let mut world = World::formed(4);
         let (session, members) = (world.open(), world.duties().members.clone());
-        world.run(25);
+        world.run(15);
+        let young = world.open();
         deafen(&mut world);
+        let mut ended_after = |seconds| {
+            world.run(seconds);
+            assert_eq!(world.duties().members, members);
+            [session, young].map(|id| world.fences().has_ended(id))
+        };
+        assert_eq!([ended_after(14), ended_after(3)], [[false, false], [true, false]]);
+        assert_eq!([ended_after(12), ended_after(2)], [[true, false], [true, true]]);
+    }
+}
+
+#[test]
+fn a_new_leader_lets_a_session_speak_first_and_while_a_shard_is_leaderless_outlasts_its_lease() {
+    for (stalled, listens) in [(None, 6), (Some(5), 29)] {
+        let mut world = World::formed(3);
+        let session = world.open();
         world.run(29);
+        world.stalled.extend(stalled);
+        world.fail_over();
+        world.run(listens);
         assert!(!world.fences().has_ended(session));
-        assert_eq!(world.duties().members, members);
         world.run(2);
         assert!(world.fences().has_ended(session));
     }

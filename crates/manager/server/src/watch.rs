@@ -1,12 +1,14 @@
 //! What a leader has heard, and what it may conclude from silence.
 //!
-//! None of this is logged, so a new leader restarts every timer. Silence counts against others
-//! only while the leader has reason to think that it would have heard them.
+//! Silence counts against others only while the leader has reason to think that it would have
+//! heard them. A server's begins anew after a break. A session's adds up, and is logged for the
+//! next leader, because other clients may be waiting for its locks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{DOWN_AFTER, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT};
@@ -27,17 +29,34 @@ pub struct Watch {
     /// When it hears fewer, the fault is more likely its own than theirs.
     hears_meta_since: Time,
     hears_object_since: Time,
+    /// The sessions' silences include all up to this time.
+    counted_until: Time,
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
     sessions: HashMap<SessionId, Heard>,
 }
 
-/// When a session last showed that it lives.
+/// When a session last showed this leader that it lives.
 #[derive(Clone, Copy, Default)]
 struct Heard {
-    /// To a metadata server.
+    /// Through a metadata server.
     relayed: Option<Time>,
-    /// To us, for want of one.
-    directly: Time,
+    /// That way or, for want of one, directly.
+    at_all: Time,
+    silence: Silence,
+}
+
+/// For how long this leader and earlier ones have listened for a session in vain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Silence {
+    pub unrelayed: Duration,
+    total: Duration,
+}
+
+impl Silence {
+    /// Whether the session is due for eviction, if it stays silent for so much `more`.
+    pub fn is_overdue_in(self, more: Duration) -> bool {
+        self.total + more >= EVICTION_TIMEOUT || self.unrelayed + more >= UNRELAYED_TIMEOUT
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,15 +69,22 @@ pub enum Presence {
 }
 
 impl Watch {
-    pub fn new(now: Time, me: NodeId) -> Self {
+    /// `sessions` are all that are open.
+    pub fn new(
+        now: Time,
+        me: NodeId,
+        sessions: impl Iterator<Item = (SessionId, Silence)>,
+    ) -> Self {
+        let inherit = |(session, silence)| (session, Heard { silence, ..Heard::default() });
         Self {
             me,
             last_look: now,
             awake_since: now,
             hears_meta_since: now,
             hears_object_since: now,
+            counted_until: now,
             servers: BTreeMap::new(),
-            sessions: HashMap::default(),
+            sessions: sessions.map(inherit).collect(),
         }
     }
 
@@ -71,16 +97,31 @@ impl Watch {
         }
         self.last_look = now;
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
-        let since = |role, so_far: Time| {
-            let expected = map.nodes.iter().filter(|(_, node)| node.role == role && !node.gone);
-            let (heard, silent): (Vec<_>, Vec<_>) =
-                expected.partition(|(id, _)| self.is_heard(now, **id));
-            if heard.len() < silent.len() { now } else { so_far.max(self.awake_since) }
+        let (metas, objects) =
+            (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
+        let since = |half_heard: Option<Time>, so_far: Time| match half_heard {
+            Some(at) if now - at < DOWN_AFTER => so_far.max(self.awake_since),
+            _ => now,
         };
-        (self.hears_meta_since, self.hears_object_since) = (
-            since(Role::Meta, self.hears_meta_since),
-            since(Role::Object, self.hears_object_since),
-        );
+        (self.hears_meta_since, self.hears_object_since) =
+            (since(metas, self.hears_meta_since), since(objects, self.hears_object_since));
+
+        // Sessions' heartbeats come through the metadata servers, so their silence is known only
+        // as far as those have reported.
+        let from = self.counted_until.max(self.hears_meta_since);
+        self.counted_until = from.max(metas.unwrap_or_default());
+        for Heard { relayed, at_all, silence } in self.sessions.values_mut() {
+            silence.unrelayed += self.counted_until - from.max(relayed.unwrap_or_default());
+            silence.total += self.counted_until - from.max(*at_all);
+        }
+    }
+
+    /// The latest time since which at least half of the servers of a role have been heard.
+    fn half_heard(&self, now: Time, map: &ClusterMap, role: Role) -> Option<Time> {
+        let expected = map.nodes.iter().filter(|(_, node)| node.role == role && !node.gone);
+        let mut heard = Vec::from_iter(expected.map(|(id, _)| self.servers.get(id).map(|it| it.0)));
+        heard.sort_unstable();
+        heard.get(heard.len() / 2).copied().unwrap_or(Some(now))
     }
 
     /// The heartbeat of a server whose disk has failed is no sign of life: it can do no work.
@@ -91,11 +132,13 @@ impl Watch {
     }
 
     pub fn hear_session(&mut self, now: Time, session: SessionId) {
-        self.sessions.entry(session).or_default().relayed = Some(now);
+        let heard = Heard { relayed: Some(now), at_all: now, silence: Silence::default() };
+        self.sessions.insert(session, heard);
     }
 
     pub fn hear_session_directly(&mut self, now: Time, session: SessionId) {
-        self.sessions.entry(session).or_default().directly = now;
+        let heard = self.sessions.entry(session).or_default();
+        (heard.at_all, heard.silence.total) = (now, Duration::ZERO);
     }
 
     pub fn forget_session(&mut self, session: SessionId) {
@@ -120,12 +163,13 @@ impl Watch {
         }
     }
 
-    /// Sessions' heartbeats come through the metadata servers, so their silence means nothing
-    /// while those are not heard.
-    pub fn is_overdue(&self, now: Time, session: SessionId) -> bool {
-        let heard = self.sessions.get(&session).copied().unwrap_or_default();
-        let relayed = heard.relayed.unwrap_or_default().max(self.hears_meta_since);
-        now - relayed.max(heard.directly) >= EVICTION_TIMEOUT || now - relayed >= UNRELAYED_TIMEOUT
+    pub fn silence(&self, session: SessionId) -> Silence {
+        self.sessions.get(&session).map(|heard| heard.silence).unwrap_or_default()
+    }
+
+    /// For how long it has listened for sessions without a break.
+    pub fn listened(&self, now: Time) -> Duration {
+        now - self.hears_meta_since
     }
 
     /// Whether a session is known to have reached a metadata server within the eviction timeout.

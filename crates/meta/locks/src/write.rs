@@ -65,6 +65,8 @@ pub struct WriteEffects {
     pub repeats: Vec<(SessionId, Vec<WriteLock>)>,
     /// Whoever waits for one of these should try again.
     pub cleared: Vec<Obstacle>,
+    /// To be logged for the next leader: how many deadlines in a row these holders have let pass.
+    pub strikes: Vec<(SessionId, u32)>,
 }
 
 /// The write locks of the files that have been asked about.
@@ -81,12 +83,12 @@ pub struct WriteLocks {
 }
 
 impl WriteLocks {
-    pub fn new(term: Term, room: usize) -> Self {
+    pub fn new(term: Term, room: usize, strikes: Vec<(SessionId, u32)>) -> Self {
         Self {
             last_stamp: Stamp { term, serial: 0 },
             files: HashMap::default(),
             written: BTreeMap::new(),
-            recalls: Recalls::default(),
+            recalls: Recalls::inheriting(strikes),
             ranges: 0,
             room,
             effects: WriteEffects::default(),
@@ -135,6 +137,7 @@ impl WriteLocks {
             ended.flat_map(|(session, files)| files.iter().map(|file| (*file, *session))),
         );
         ended.iter().for_each(|(file, session)| self.remove_writer(*file, *session));
+        self.recalls.forget(has_ended);
         ended
     }
 
@@ -239,6 +242,11 @@ impl WriteLocks {
         self.recalls.is_silent(session)
     }
 
+    /// The holders that have left recalls unanswered for the eviction timeout.
+    pub fn overdue(&self) -> impl Iterator<Item = SessionId> {
+        self.recalls.overdue()
+    }
+
     /// Lets time pass.
     pub fn poll(&mut self, now: Time) -> WriteEffects {
         while let Some((session, files)) = self.recalls.next_due(now) {
@@ -250,6 +258,7 @@ impl WriteLocks {
                 self.effects.cleared.extend(passed);
             }
         }
+        self.effects.strikes = std::mem::take(&mut self.recalls.unlogged);
         std::mem::take(&mut self.effects)
     }
 

@@ -132,6 +132,10 @@ impl Writer<'_> {
             Record::Forget(txns) => txns.iter().for_each(|txn| DECISIONS.delete(self.store, txn)),
             Record::Format => self.format(),
             Record::Fence(fences) => self.fence(fences),
+            Record::Strikes(counts) => counts.iter().for_each(|row| match row {
+                (session, 0) => STRIKES.delete(self.store, session),
+                (session, _) => STRIKES.put(self.store, session, row),
+            }),
             Record::FreeLocks => self.shard.locks.free_departed(self.store),
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Register(writer) => self.register(writer),
@@ -244,9 +248,7 @@ impl Writer<'_> {
     }
 
     fn fence(&mut self, fences: Arc<Fences>) {
-        if fences.version <= self.shard.fences.version {
-            return;
-        }
+        self.discards.has_new_fences = true;
         // A fence is for good, whatever a later list leaves out.
         let mut merged = Fences::clone(&self.shard.fences);
         for settled in fences.settled.iter() {
@@ -256,7 +258,7 @@ impl Writer<'_> {
                 self.shard.locks.depart(sessions);
             }
         }
-        merged.version = fences.version;
+        merged.version = merged.version.max(fences.version);
         merged.ended.extend(fences.ended.iter().cloned());
         merged.settled.extend(fences.settled.iter().cloned());
         FENCES.put(self.store, &(), &merged);

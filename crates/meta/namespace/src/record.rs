@@ -38,7 +38,10 @@ pub enum Record {
     },
     /// Every other shard in these transactions has resolved them.
     Forget(Vec<TxnId>),
+    /// From the managers or, with no version, the shard's own evictions.
     Fence(Arc<Fences>),
+    /// The new counts of silent writers' strikes.
+    Strikes(Vec<(SessionId, u32)>),
     /// Ends some more of the file locks of sessions that have settled.
     FreeLocks,
     /// Nobody can have these unlinked inodes open any more.
@@ -169,6 +172,8 @@ pub enum Applied {
 pub struct Discards {
     /// In the order in which they were made.
     pub writers: Vec<WriterChange>,
+    /// Sessions may have ended, and left their write locks.
+    pub has_new_fences: bool,
     pub unlinked: Vec<FileId>,
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.

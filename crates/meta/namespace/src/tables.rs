@@ -29,6 +29,8 @@ pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
 pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
 /// Each file's registered writers, but for its creator.
 pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Table::new(b'W');
+/// How many deadlines in a row each silent writer has let pass.
+pub const STRIKES: Table<SessionId, (SessionId, u32)> = Table::new(b'q');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
 

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
-use shoal_proto::{Attr, Entry, FileId, Name};
+use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 use shoal_state_machine::Read;
 
 use crate::segment::Root;
@@ -118,6 +118,10 @@ impl View<'_> {
         DECISIONS.all(self.0, &())
     }
 
+    pub fn strikes(self) -> Vec<(SessionId, u32)> {
+        STRIKES.all(self.0, &())
+    }
+
     pub fn prepared(self) -> Vec<Prepared> {
         PREPARED.all(self.0, &())
     }
@@ -126,6 +130,7 @@ impl View<'_> {
     pub fn leftovers(self, Leftovers([unlinked, garbage, backlogs]): &mut Leftovers) -> Discards {
         Discards {
             writers: Vec::new(),
+            has_new_fences: false,
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
             overwritten: self.page(&GARBAGE, garbage, |_, object| object),
             reaped: Vec::new(),

@@ -142,6 +142,10 @@ impl Owner for Host {
             Output::Renewed(relay, renewed) => Some(Outbound::Renewed(relay, renewed)),
             Output::Leading(term) => Some(Outbound::Leading(term)),
             Output::Broadcast(session, recall) => Some(Outbound::Broadcast(session, recall)),
+            Output::Evicting(session) => {
+                tracing::warn!(%shard, %session, "evicting a silent writer");
+                None
+            }
             Output::Fenced(version) => {
                 self.fenced.lock().insert(shard, version);
                 None

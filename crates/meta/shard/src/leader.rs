@@ -84,14 +84,19 @@ pub struct Leader {
     pub collector: Collector,
     pub atimes: PendingAtimes,
     fences_proposed: u64,
-    fences_reported: u64,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
     locks_freed_at: u64,
     pub tally: Tally,
 }
 
 impl Leader {
-    pub fn new(config: &Config, namespace: &Namespace, term: Term, vacant_since: Time) -> Self {
+    pub fn new(
+        config: &Config,
+        namespace: &Namespace,
+        view: View<'_>,
+        term: Term,
+        vacant_since: Time,
+    ) -> Self {
         // No leader grants anything before the shard is formatted.
         let changes_from =
             if namespace.is_formatted() { vacant_since + LEASE_WITH_DRIFT } else { vacant_since };
@@ -108,7 +113,7 @@ impl Leader {
             lock_waits: HashMap::default(),
             log: Log::new(config.thresholds),
             cache_locks: CacheLocks::new(term, config.thresholds.lock_room),
-            write_locks: WriteLocks::new(term, config.thresholds.lock_room),
+            write_locks: WriteLocks::new(term, config.thresholds.lock_room, view.strikes()),
             claims: Claims::default(),
             lines: Lines::default(),
             doubts: BTreeSet::new(),
@@ -119,7 +124,6 @@ impl Leader {
             collector: Collector::default(),
             atimes: PendingAtimes::default(),
             fences_proposed: namespace.fences().version,
-            fences_reported: namespace.fences().version,
             locks_freed_at: 0,
             tally: Tally::default(),
         }
@@ -251,9 +255,7 @@ impl Turn<'_, '_> {
 
     /// One entry has been applied. As we lead, its records are the oldest that we pushed.
     pub fn on_applied(&mut self, applied: Vec<Applied>, mut discards: Discards) {
-        let version = self.namespace.fences().version;
-        let has_new_fences =
-            std::mem::replace(&mut self.leader.fences_reported, version) != version;
+        let has_new_fences = discards.has_new_fences;
         self.on_writers_changed(std::mem::take(&mut discards.writers), has_new_fences);
         for applied in applied {
             let Some(id) = self.leader.log.pop() else { continue };
@@ -270,7 +272,7 @@ impl Turn<'_, '_> {
         self.leader.collector.add(self.cx.now, discards);
         self.leader.waits.signal(Event::Applied);
         if has_new_fences {
-            self.cx.outputs.push(Output::Fenced(version));
+            self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }
     }
 
@@ -326,6 +328,9 @@ impl Turn<'_, '_> {
         let cache = self.leader.cache_locks.poll(self.cx.now);
         let write = self.leader.write_locks.poll(self.cx.now);
         self.leader.tally.note_recalls((cache.recalls.len() + write.recalls.len()) as u64);
+        if !write.strikes.is_empty() {
+            self.leader.log.note(Record::Strikes(write.strikes));
+        }
         let outputs = &mut *self.cx.outputs;
         for (session, locks) in cache.recalls {
             self.leader.write_locks.expect_word(self.cx.now, session);

@@ -36,7 +36,7 @@ mod writers;
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
-use shoal_namespace::{Batch, Handover, Namespace, Record};
+use shoal_namespace::{Batch, Handover, Namespace, Record, View};
 use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
@@ -92,6 +92,8 @@ pub enum Output {
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
+    /// It is evicting this session without the managers.
+    Evicting(SessionId),
     /// The waits that have ended since it last told of any.
     Waited(Box<Delays>),
 }
@@ -141,7 +143,8 @@ impl Machine for Shard {
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
-        self.leader = Some(Leader::new(&self.config, &self.namespace, term, vacant_since));
+        self.leader =
+            Some(Leader::new(&self.config, &self.namespace, View(cx.store), term, vacant_since));
         let (fences, handover) = (self.fences.clone(), self.handover.take());
         let mut turn = self.turn(cx).expect("just now");
         turn.take_over(fences);
@@ -164,7 +167,10 @@ impl Machine for Shard {
             (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
             (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
-            (Input::UnheardSessions, Some(turn)) => turn.leader.collector.hold(turn.cx.now),
+            (Input::UnheardSessions, Some(mut turn)) => {
+                turn.leader.collector.hold(turn.cx.now);
+                turn.evict_overdue_writers();
+            }
             (Input::Peer(from, message), Some(mut turn)) => turn.on_peer(from, message),
             (Input::Fences(fences), turn) => {
                 if let Some(mut turn) = turn {

@@ -5,10 +5,12 @@ use std::ops::Range;
 use shoal_locks::{Demand, DemandId, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
 use shoal_proto::lock::{Ahead, Generation, LockKey, WHOLE_FILE};
+use shoal_proto::map::Fences;
 use shoal_proto::meta::{Answer, PAGE_ITEMS};
 use shoal_proto::{Errno, FileId, SessionId};
 use smallvec::smallvec;
 
+use crate::Output;
 use crate::holdings::Holdings;
 use crate::leader::{Blocked, Turn};
 use crate::query::{Answering, Reader};
@@ -137,6 +139,20 @@ impl Turn<'_, '_> {
             writers.map(|(file, session, generation)| Registration { file, session, generation });
         for some in Vec::from_iter(writers).chunks(PAGE_ITEMS) {
             self.leader.log.note(Record::Deregister(some.to_vec()));
+        }
+    }
+
+    /// For when the managers cannot say that every session lives. Write locks guard only this
+    /// shard's files, so its own log is enough to take them, and nobody need wait for the managers.
+    /// The client learns of it from its next request here. Its file locks last until they evict it too.
+    pub fn evict_overdue_writers(&mut self) {
+        let mut fences = Fences::default();
+        for session in self.leader.write_locks.overdue() {
+            fences.ended.insert(session.0..session.0 + 1);
+            self.cx.outputs.push(Output::Evicting(session));
+        }
+        if !fences.ended.is_empty() {
+            self.leader.log.note(Record::Fence(fences.into()));
         }
     }
 

@@ -2,18 +2,26 @@
 //!
 //! Silence is counted in repeats, not in time. A leader that was itself paused sends one repeat when
 //! it wakes, and so blames nobody for the pause.
+//!
+//! Each deadline that a holder lets pass is a *strike*. Strikes are logged, so that they add up over
+//! any number of leaders, until the holder says anything at all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shoal_proto::meta::PAGE_ITEMS;
-use shoal_proto::timeouts::{RESEND_PERIOD, WRITER_DEADLINE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, RESEND_PERIOD, WRITER_DEADLINE};
 use shoal_proto::{FileId, SessionId, Time};
 
 /// A holder is silent once it has said nothing in so many periods.
 const SILENT_AFTER: u32 = (WRITER_DEADLINE.as_millis() / RESEND_PERIOD.as_millis()) as u32;
+/// With so many strikes it has been silent for long enough to be evicted.
+const MOST_STRIKES: u32 = EVICTION_TIMEOUT.as_millis().div_ceil(WRITER_DEADLINE.as_millis()) as u32;
 
 #[derive(Default)]
 pub struct Recalls {
+    strikes: BTreeMap<SessionId, u32>,
+    /// The counts of strikes that have changed, in order.
+    pub unlogged: Vec<(SessionId, u32)>,
     debtors: BTreeMap<SessionId, Debtor>,
     /// In order of time. An entry is out of date unless its debtor is due just then.
     schedule: VecDeque<(Time, SessionId)>,
@@ -27,6 +35,10 @@ struct Debtor {
 }
 
 impl Recalls {
+    pub fn inheriting(strikes: Vec<(SessionId, u32)>) -> Self {
+        Self { strikes: strikes.into_iter().collect(), ..Self::default() }
+    }
+
     /// Silence counts from a recall of any lock, with or without a `file`. Or a call that has waited
     /// out a holder's lease would go on to wait a whole deadline.
     pub fn add(&mut self, now: Time, session: SessionId, file: Option<FileId>) {
@@ -52,6 +64,18 @@ impl Recalls {
         if let Some(debtor) = self.debtors.get_mut(&session) {
             debtor.quiet = None;
         }
+        self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
+    }
+
+    pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) {
+        let ended = self.strikes.extract_if(.., |session, _| has_ended(*session));
+        self.unlogged.extend(ended.map(|(session, _)| (session, 0)));
+    }
+
+    /// Those with all their strikes, of which this leader has seen at least the last.
+    pub fn overdue(&self) -> impl Iterator<Item = SessionId> {
+        let struck_out = self.strikes.iter().filter(|(_, strikes)| **strikes >= MOST_STRIKES);
+        struck_out.map(|(session, _)| *session).filter(|session| self.is_silent(*session))
     }
 
     pub fn is_silent(&self, session: SessionId) -> bool {
@@ -70,6 +94,11 @@ impl Recalls {
             if debtor.files.is_empty() && !(1..SILENT_AFTER).contains(&quiet) {
                 self.debtors.remove(&session);
                 continue;
+            }
+            if quiet > 0 && quiet.is_multiple_of(SILENT_AFTER) {
+                let strikes = self.strikes.entry(session).or_default();
+                *strikes += 1;
+                self.unlogged.push((session, *strikes));
             }
             debtor.due = now + RESEND_PERIOD;
             self.schedule.push_back((debtor.due, session));

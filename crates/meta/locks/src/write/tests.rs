@@ -37,7 +37,7 @@ impl WriteLocks {
 
 /// `ONE` has created the file, and `TWO` is registered.
 fn table_with_room(room: usize) -> WriteLocks {
-    let mut table = WriteLocks::new(Term(3), room);
+    let mut table = WriteLocks::new(Term(3), room, Vec::new());
     table.load(FILE, &[ONE]);
     table.add_writer(FILE, TWO);
     table

@@ -277,8 +277,11 @@ impl World {
                     }
                 },
                 Output::Leading(_)
+                Output::Leading(_)
                 | Output::Renewed(..)
                 | Output::Fenced(_)
+                | Output::Evicting(_)
+                | Output::Waited(_) => {}
                 | Output::Waited(_) => {}
             }
         }
