@@ -77,5 +77,47 @@ passed on. No server there can know, so the client must: a session with file loc
 for within 20 s (`session::lease`). Sessions without locks are not held back, or a cluster that had lost its managers and half its
 relays would stop for all.
 
-**Left.** A change that was begun under the lease is repeated until it is answered. It could still be applied after the eviction, by a
-shard that was down until then, and whose servers have since heard from no manager. The new holder would have to be using that shard too.
+### The barrier after all
+
+A change that was begun under the lease is repeated until it is answered. We brought that about in the simulator: a holder renames on a shard that is down,
+and is evicted; the shard comes back when no manager is left; the next holder sees that the name is free; and then the rename lands.
+
+| way | verdict |
+|---|---|
+| Stop repeating when the lease ends | Only shortens the window: a relay holds a request for 20 s, and a paused server for ever. |
+| Give the *shard* the lease: it takes no guarded change unless it has lately heard the managers | Exact for everybody, and the client's lease could go. But the managers could then pass over a shard only after 22 s, and with them away no lock holder could work. |
+| Servers pass the fences round, as they do the map | A race, which a client that reaches both sides of a partition wins. |
+| **The new holder carries a barrier** | Chosen. |
+
+We had priced the barrier too high. With the *current* version of the fences it would rise whenever any client unmounts, void every lock holder's cache, and stall them all if the
+managers died before the last version had spread. So a shard hands out the version at which it last took locks from an ended session. That is rare, and every shard
+with a leader has logged it already. It costs a byte in each request.
+
+The story then still failed for a rename *between* shards: the coordinator had not heard of the eviction, and the shard that had did not know whose change it prepared. It is told now.
+
+**Left.** The barrier protects the next holder's node. Another node, which takes no lock and is only told by that one, has the lease alone.
+
+## Silence that outlasts a leader
+
+**The problem.** In `faults --wide`, seeds 74 and 75, appends waited 107 and 76 s for a writer that had been killed. Each new leader of the managers began its 30 s again.
+
+Our first design was to log the silence, and we did the sum before we built it. In seed 74 the managers die 18 s after the writer and stay away for 41 s. So a leader that went on
+from 18 s would evict at 72 s, and one that knew everything at 61. No memory of the managers' can keep the 60 s. **The fault was that a write lock waited for the managers at all.**
+
+| way | verdict |
+|---|---|
+| The relays tell a new leader how long ago they heard each session | No log, and it counts the time without a leader too. But a relay that has restarted cannot say, and in these runs one restarts in most episodes. Not built. |
+| **The managers log the silences that they have listened to** | Built, for file locks and orphans. Once a second, and only while some session has missed a heartbeat. |
+| The shard ends just that writer's registration | The writer's session would live on, and read its own dropped bytes over the next writer's. Not built. |
+| **The shard fences the session in its own log**, as each Lustre target evicts by itself | Built. A write lock guards one file, so no other shard need agree. The client already ends its session at the first refusal. |
+
+A shard has elections too, more often than the managers, so it also logs its count: one *strike* for each 1.5 s in which a recall went unanswered, all struck off by any message.
+It evicts only while the managers are away or themselves miss somebody. Otherwise a shard that one relay cannot hear could evict a client that is known to live.
+
+**What the lease's proof needed.** A session may wake while no manager leads, and get a lease from a relay that the next leader never hears. That matters only to a shard that will not log the
+fence. So inherited silence counts only while every shard has a leader, and otherwise the leader waits its own 30 s, as before.
+
+A leader used to take its relays for heard until 3 s after their last heartbeat. That did no harm while each break wiped the count. It now counts only up to when half of them last reported.
+
+With the same seeds and faults, in a debug build at a load of about 50, the longest stalls were 31.9 and STALL75 s. In seed 74 it was the shard that evicted, 32 s after the kill and 28 s before the managers were back.
+The price: a client that reaches only the managers, and holds a write lock that somebody asks for, is now evicted after 30 s and not 60.

@@ -13,7 +13,7 @@ map, 36 KB with 32 + 300 servers. Deltas would be smaller, and would need an `ap
 
 **Silence counts only while the leader could have heard.** Every timer starts again with a new
 leader, after a gap of a second in the leader's own running, and for as long as it hears fewer than
-half the servers of the role. One case is left that the manager cannot see: a relay that is cut off
+half the servers of the role. (A session's has since been made to [add up](eviction.md#silence-that-outlasts-a-leader).) One case is left that the manager cannot see: a relay that is cut off
 from the managers, but not from its clients. Waiting for *every* relay before an eviction would
 settle it, but then one dead server would stop all evictions, just when writers have died with it.
 So the relay tells its clients that it is out of touch, and they [go elsewhere](deputies.md).

@@ -119,7 +119,7 @@ impl<'a> World<'a> {
         };
         self.last_seq += 1;
         let (caller, released) = self.inventor.invent()?;
-        Some(Request { seq: RequestSeq(self.last_seq), caller, released, body })
+        Some(Request { seq: RequestSeq(self.last_seq), caller, released, barrier: 0, body })
     }
 
     fn fence(&mut self, session: SessionId) {

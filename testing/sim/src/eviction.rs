@@ -6,6 +6,7 @@ use std::rc::Rc;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
+use shoal_proto::meta::RenameMode;
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
 
 use crate::cluster::Cluster;
@@ -70,13 +71,7 @@ fn a_holder_changes_nothing_after_its_eviction_on_a_shard_that_has_not_heard_of_
         let _held = victim.run(cluster, take_flock).unwrap();
         let (shard, mut island) = majority_of_another_shard(cluster, other);
         let guarded = victim.run(cluster, async move |client| {
-            for number in 0.. {
-                let dir = client.paths(&Caller::root()).mkdir(format!("/{number}"), 0o755).await;
-                if dir.unwrap().file.shard() == shard {
-                    return open(client, &format!("/{number}/guarded")).await;
-                }
-            }
-            unreachable!()
+            open(client, &format!("{}/guarded", directory_on(client, shard).await)).await
         });
         island.push(victim.host);
         let mut mainland = cluster.hosts_of(None);
@@ -285,4 +280,57 @@ fn a_shard_holds_no_silence_against_a_writer_that_has_spoken_since() {
             restart_until(cluster, &cluster.hosts_of(Some(Role::Meta)), (9000, 9000), || false);
         }
     });
+}
+
+/// Some directory in the root whose home is `shard`.
+async fn directory_on(client: &Client, shard: ShardId) -> String {
+    for path in (0..).map(|number| format!("/{number}")) {
+        if client.paths(&Caller::root()).mkdir(&path, 0o755).await.unwrap().file.shard() == shard {
+            return path;
+        }
+    }
+    unreachable!()
+}
+
+/// The victim's rename is begun under its lease, while the shard that must take it is down. That shard
+/// comes back when no manager is left to tell it of the eviction, and the victim still reaches it.
+#[test]
+fn a_change_that_a_holder_had_begun_does_not_land_after_its_successor_has_looked() {
+    for leaves_shard in [false, true] {
+        tell(|cluster, victim, other| {
+            let _held = victim.run(cluster, take_flock).unwrap();
+            let (shard, down) = majority_of_another_shard(cluster, other);
+            let (from, to) = victim.run(cluster, async move |client| {
+                let dir = directory_on(client, shard).await;
+                let from = format!("{dir}/from");
+                open(client, &from).await.sync().await.unwrap();
+                (from, if leaves_shard { "/to".into() } else { format!("{dir}/to") })
+            });
+            down.iter().for_each(|host| cluster.kill(*host));
+            let (watched, name) = (to.clone(), to.clone());
+            let _renamed = victim.begin(async move |client| {
+                client.paths(&Caller::root()).rename(from, to, RenameMode::Replace).await
+            });
+            cluster.world.run_for(3000);
+            let servers = cluster.hosts_of(None);
+            cluster.part(&[victim.host], &servers);
+            let mut successor = other.begin(take_flock);
+            cluster.world.run_for(45_000);
+            let _held = successor.try_recv().unwrap().unwrap();
+
+            servers.iter().for_each(|host| cluster.kill(*host));
+            cluster.hosts_of(Some(Role::Meta)).into_iter().for_each(|host| cluster.start(host));
+            let exists = async |client: &Client, path| {
+                client.paths(&Caller::root()).stat(path).await.is_ok()
+            };
+            let mut first = other.begin(async move |client| exists(client, watched).await);
+            cluster.world.run_for(10_000);
+            cluster.reunite(&[victim.host], &down);
+            cluster.world.run_for(40_000);
+            servers.iter().for_each(|host| cluster.start(*host));
+            cluster.world.run_for(15_000);
+            let last = other.run(cluster, async move |client| exists(client, name).await);
+            assert_eq!(first.try_recv(), Ok(last), "leaves its shard: {leaves_shard}");
+        });
+    }
 }

@@ -257,3 +257,45 @@ fn nothing_is_rebuilt_for_a_server_in_maintenance_until_that_is_ended() {
         assert_survives(cluster, &servers[1..3]);
     });
 }
+
+/// An audit sees only what is committed. Here the shard is away from the put until the rack has been
+/// written off, and then answers the audit first. So the rack is no longer anybody's former owner.
+#[test]
+fn a_rack_brings_back_an_object_whose_commit_was_overtaken_by_the_audit() {
+    tell(|cluster, servers| {
+        let (host, metas) = (cluster.clients[1], cluster.hosts_of(Some(Role::Meta)));
+        let writer = User::start(cluster, host);
+        let file = writer.run(cluster, async |client| {
+            let root = Caller::root();
+            for number in 0..FILES {
+                client.paths(&root).unlink(format!("/{number}")).await.unwrap();
+            }
+            client.paths(&root).open("/late", OpenFlags::WRITE.create_new(0o644)).await.unwrap()
+        });
+        let stored = |cluster: &Cluster, host: &Host| cluster.servers[host].drive.fragment_bytes();
+        cluster.world.run_for(WRITTEN_OFF);
+        assert!(servers.iter().all(|host| stored(cluster, host) < 20_000));
+
+        // They are heard, and so keep the writer's session, but commit nothing.
+        metas.iter().for_each(|one| {
+            cluster.part(&[*one], &Vec::from_iter(metas.iter().copied().filter(|it| it != one)))
+        });
+        let mut saved =
+            writer.begin(async move |_| file.write(0, &contents(0)).await.and(file.close().await));
+        cluster.world.run_for(2000);
+        let rack =
+            Vec::from_iter(servers.iter().copied().filter(|it| stored(cluster, it) > 20_000));
+        write_off(cluster, &rack);
+        cluster.reunite(&metas, &metas);
+        assert!(cluster.world.run_until(15_000, || saved.try_recv() == Ok(Ok(()))));
+        cluster.world.run_for(WRITTEN_OFF);
+
+        rack.iter().for_each(|&host| cluster.start(host));
+        cluster.world.run_for(1000);
+        let read = as_new_client(cluster, async |client| {
+            let file = client.paths(&Caller::root()).open("/late", OpenFlags::READ).await.unwrap();
+            file.read(0, 1 << 20).await
+        });
+        assert!(read.unwrap() == contents(0));
+    });
+}

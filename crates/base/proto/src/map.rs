@@ -119,6 +119,8 @@ pub struct Fences {
     /// freed, since a lock may guard files on any shard. A shard that had no leader logs the fences
     /// before anything else when it gets one.
     pub settled: RangeSet<u64>,
+    /// The version whose `ended` is now `settled`.
+    pub settled_version: u64,
 }
 
 impl Fences {

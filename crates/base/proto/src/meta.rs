@@ -44,6 +44,9 @@ pub struct Request {
     /// Locks that the client has dropped. Dropping those that its own change conflicts with
     /// saves it being called back.
     pub released: Vec<Release>,
+    /// The highest [`Answer::Barrier`] that the session has had. A shard that has yet to log that
+    /// version of the fences turns the request away for now.
+    pub barrier: u64,
     pub body: Body,
 }
 
@@ -184,7 +187,7 @@ pub enum Change {
     /// is not registered under `token`. With `is_last` its success also deregisters the session,
     /// so that no reader has to ask.
     Commit { capability: Capability, commit: Commit, token: FencingToken, is_last: bool },
-    /// Answer: `Done`, or `EAGAIN`.
+    /// Answer: `Barrier`, or `EAGAIN`.
     Lock { file: FileId, lock: FileLock },
     /// Splits a directory by hand; zero stripes means one on every shard. Answer: `Done`.
     Split { dir: FileId, stripes: u16 },
@@ -311,6 +314,9 @@ pub enum Answer {
         ahead: Ahead,
     },
     IsSilent(bool),
+    /// A file lock is set. Any holder that lost it to an eviction has ended by this version of the
+    /// [`Fences`](crate::map::Fences).
+    Barrier(u64),
     /// The segments that have extents, from the first index asked for up to `next`.
     Segments {
         attr: Attr,

@@ -114,7 +114,13 @@ impl SessionState {
     ) -> Result<Answer, Refusal> {
         let Outcome { result, grant, sent } = outcome.await;
         let grant = grant.map(|grant| (grant, sent));
-        self.with_cache(|cache, now| cache.handle_reply(now, shard, &topic, &result, grant));
+        self.with_cache(|cache, now| {
+            // A lock may guard files on a shard that has not heard of its last holder's eviction.
+            if matches!(result, Ok(Answer::Barrier(it)) if self.session.raise_barrier(it)) {
+                cache.distrust(now);
+            }
+            cache.handle_reply(now, shard, &topic, &result, grant)
+        });
         result
     }
 

@@ -64,6 +64,8 @@ impl Call {
 /// would overwrite the stored result that the first is still being repeated for.
 #[derive(Default)]
 pub struct Calls {
+    /// For every request from now on.
+    pub barrier: u64,
     last_seq: RequestSeq,
     open: BTreeMap<RequestSeq, Call>,
     /// How many of those are of each class.
@@ -126,11 +128,11 @@ impl Calls {
         };
         self.last_seq.0 += 1;
         let NewCall { shard, caller, released, .. } = new_call;
-        let seq = self.last_seq;
+        let (seq, barrier) = (self.last_seq, self.barrier);
         let flow = Flow { class, job: JobId::of(&caller) };
         let call = Call {
             shard,
-            request: codec::encode(&Request { seq, caller, released, body }).into(),
+            request: codec::encode(&Request { seq, caller, released, barrier, body }).into(),
             flow,
             is_create,
             first_sent: now,

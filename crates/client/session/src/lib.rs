@@ -234,6 +234,12 @@ impl Session {
         self.0.shared.with_account(Account::exempt);
     }
 
+    /// From now on only shards that have logged this version of the fences serve the session.
+    /// Returns whether that is new.
+    pub fn raise_barrier(&self, barrier: u64) -> bool {
+        self.0.shared.with(|retrier, _| retrier.raise_barrier(barrier)) == Some(true)
+    }
+
     /// Gives locks back. If this is lost, the shard calls for them again.
     pub fn release(&self, shard: ShardId, releases: Releases) {
         self.0.shared.with(|retrier, _| retrier.release(shard, &releases));

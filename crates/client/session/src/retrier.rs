@@ -97,6 +97,13 @@ impl<W: Wires> Retrier<W> {
         }
     }
 
+    /// Returns whether it has risen.
+    pub fn raise_barrier(&mut self, barrier: u64) -> bool {
+        let before = self.calls.barrier;
+        self.calls.barrier = before.max(barrier);
+        barrier > before
+    }
+
     pub fn release(&mut self, shard: ShardId, releases: &Releases) {
         let payload = codec::encode(releases).into();
         let (server, relay) = (self.route(shard), self.links.relay);

@@ -274,7 +274,7 @@ impl<Ticket> Lead<Ticket> {
         review::stand_down(cluster, &self.watch);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
-        let born = review::count_born(cluster, &survey, state.ledger.settled_version);
+        let born = review::count_born(cluster, &survey, state.ledger.fences.settled_version);
         let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);
         if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {
             cluster.add_shards(config.shards_per_server);

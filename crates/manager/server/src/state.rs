@@ -55,9 +55,6 @@ pub struct OpenSession {
 pub struct Ledger {
     pub last_opened: SessionId,
     pub fences: Arc<Fences>,
-    /// The version of the fences whose `ended` is now `settled`. A shard must have logged it
-    /// before it is born, or they would cease to be in force everywhere.
-    pub settled_version: u64,
 }
 
 impl State {
@@ -104,8 +101,7 @@ impl State {
                 }
             }
             if let Some(logged) = logged {
-                fences.settled = logged.ended.clone();
-                ledger.settled_version = logged.version;
+                (fences.settled, fences.settled_version) = (logged.ended.clone(), logged.version);
             }
         }
         store.put(LEDGER_KEY, &codec::encode(ledger));

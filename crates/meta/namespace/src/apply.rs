@@ -70,6 +70,11 @@ impl Namespace {
         self.header.unwrap_or_default().inodes
     }
 
+    /// What the holder of a file lock of this shard must see in force on the others.
+    pub fn barrier(&self) -> u64 {
+        self.header.unwrap_or_default().barrier
+    }
+
     /// A file lock of another owner that stands in the way of `wanted`.
     pub fn lock_conflict(&self, file: FileId, wanted: HeldLock) -> Option<HeldLock> {
         self.locks.conflict(file, wanted)
@@ -127,7 +132,10 @@ impl Writer<'_> {
     fn apply(&mut self, record: Record) -> Applied {
         match record {
             Record::Change(change) => return self.change(change),
-            Record::Prepare { txn, steps } => return self.prepare(txn, steps),
+            Record::Prepare { session: Some(it), .. } if self.shard.fences.has_ended(it) => {
+                return Applied::Fenced;
+            }
+            Record::Prepare { txn, steps, .. } => return self.prepare(txn, steps),
             Record::Resolve { txn, committed } => self.resolve(txn, committed),
             Record::Forget(txns) => txns.iter().for_each(|txn| DECISIONS.delete(self.store, txn)),
             Record::Format => self.format(),
@@ -257,6 +265,9 @@ impl Writer<'_> {
                 self.shard.replies.forget(sessions.clone());
                 self.shard.locks.depart(sessions);
             }
+        }
+        if self.shard.locks.has_departed() {
+            self.header.barrier = self.header.barrier.max(fences.settled_version);
         }
         merged.version = merged.version.max(fences.version);
         merged.ended.extend(fences.ended.iter().cloned());

@@ -26,9 +26,11 @@ pub enum Record {
     /// A shard's first record. On the root's shard it makes the root.
     Format,
     Change(Change),
-    /// A promise to take these steps if the coordinator commits.
+    /// A promise to take these steps if the coordinator commits. None is made for a session that
+    /// has ended, of which the coordinator may not have heard.
     Prepare {
         txn: TxnId,
+        session: Option<SessionId>,
         steps: Vec<Step>,
     },
     /// Takes the prepared steps if `committed` is their ticket, and drops them otherwise.

@@ -61,6 +61,8 @@ pub struct Header {
     pub last_serial: u64,
     pub last_ticket: u64,
     pub inodes: u64,
+    /// Every session whose file locks were taken from it here has ended by this version of the fences.
+    pub barrier: u64,
 }
 
 /// What is left to reclaim of a file.

@@ -171,7 +171,7 @@ impl Turn<'_, '_> {
         };
         self.leader.tally.count(&request);
         self.on_releases(session, Releases::CacheLocks(std::mem::take(&mut request.released)));
-        let Request { seq, mut caller, body, .. } = request;
+        let Request { seq, mut caller, barrier, body, .. } = request;
         let asker = Asker { session, seq };
         if !self.leader.unanswered.insert(asker) {
             mark!("a request was repeated while under way");
@@ -187,6 +187,10 @@ impl Turn<'_, '_> {
         let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit));
         if self.leader.ops.len() >= room && !is_inspection {
             mark!("an overloaded leader turned a request away");
+            return self.reply(asker, Err(Refusal::Overloaded), []);
+        }
+        // Until then a change of the asker's evicted predecessor could still land after this.
+        if barrier > self.namespace.fences().version {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
         if self.config.squash_root && caller.is_root() && !is_inspection {
@@ -236,7 +240,7 @@ impl Turn<'_, '_> {
         match message {
             Message::Probe(op, probes) => self.on_probe(from, op, probes),
             Message::Facts(op, facts) => self.on_facts(from, op, facts),
-            Message::Prepare(age, steps) => self.on_prepare(age, steps),
+            Message::Prepare(age, session, steps) => self.on_prepare(age, session, steps),
             Message::Vote(txn, ticket) => self.on_vote(from, txn, ticket),
             Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
             Message::Resolved(txn) => self.leader.deliveries.acknowledge(txn, from),

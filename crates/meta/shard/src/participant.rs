@@ -8,7 +8,7 @@ use shoal_locks::Scope;
 use shoal_namespace::{Applied, Prepared, Probe, Record, Step, Ticket, TxnId};
 use shoal_proto::lock::LockKey;
 use shoal_proto::timeouts::OUTCOME_TIMEOUT;
-use shoal_proto::{ShardId, Time, Timestamp, mark};
+use shoal_proto::{SessionId, ShardId, Time, Timestamp, mark};
 
 use crate::claims::Age;
 use crate::footprint::Footprint;
@@ -20,6 +20,8 @@ use crate::waits::{Event, OpId};
 
 pub struct Part {
     age: Age,
+    /// Whose change it is. That matters only until it is prepared.
+    session: Option<SessionId>,
     steps: Vec<Step>,
     footprint: Footprint,
     holdings: Holdings,
@@ -85,7 +87,7 @@ impl Turn<'_, '_> {
         Ok(())
     }
 
-    pub fn on_prepare(&mut self, age: Age, steps: Vec<Step>) {
+    pub fn on_prepare(&mut self, age: Age, session: Option<SessionId>, steps: Vec<Step>) {
         let txn = age.txn;
         match self.leader.txns.get(&txn).map(|id| &*self.leader.ops[id]) {
             Some(Op::Part(Part { stage: Stage::InDoubt { .. }, ticket, .. })) => {
@@ -93,7 +95,7 @@ impl Turn<'_, '_> {
             }
             Some(_) => {}
             None => {
-                let (id, part) = self.new_part(age, steps);
+                let (id, part) = self.new_part(age, session, steps);
                 self.run(id, Box::new(Op::Part(part)));
             }
         }
@@ -105,7 +107,7 @@ impl Turn<'_, '_> {
         // and so can be in no cycle of waits.
         let since = Timestamp { seconds: i64::MIN, nanos: 0 };
         mark!("a new leader took over a prepared transaction");
-        let (id, mut part) = self.new_part(Age { since, txn }, steps);
+        let (id, mut part) = self.new_part(Age { since, txn }, None, steps);
         let is_clear = self.revoke(id, &mut part.holdings, &part.footprint.spoils, None).is_ok();
         assert!(is_clear, "a new leader has granted no locks");
         let rival = self.leader.claims.contested(&part.footprint.claims);
@@ -116,11 +118,11 @@ impl Turn<'_, '_> {
         self.leader.ops.insert(id, Box::new(Op::Part(part)));
     }
 
-    fn new_part(&mut self, age: Age, steps: Vec<Step>) -> (OpId, Part) {
+    fn new_part(&mut self, age: Age, session: Option<SessionId>, steps: Vec<Step>) -> (OpId, Part) {
         let (id, footprint) = (self.new_op(), Footprint::of(&steps, self.config.name_key));
         self.leader.txns.insert(age.txn, id);
         let (holdings, stage) = (Holdings::default(), Stage::Clearing);
-        (id, Part { age, steps, footprint, holdings, stage, ticket: None })
+        (id, Part { age, session, steps, footprint, holdings, stage, ticket: None })
     }
 
     pub fn advance_part(&mut self, id: OpId, part: &mut Part) -> Result<(), Blocked> {
@@ -156,7 +158,7 @@ impl Turn<'_, '_> {
         }
         part.stage = Stage::Preparing;
         self.leader.log.push(
-            Record::Prepare { txn: age.txn, steps: part.steps.clone() },
+            Record::Prepare { txn: age.txn, session: part.session, steps: part.steps.clone() },
             id,
             Handling::default(),
         );

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
+use shoal_proto::SessionId;
 
 use crate::claims::Age;
 use crate::waits::OpId;
@@ -14,7 +15,8 @@ pub struct PeerMessage(pub(crate) Message);
 pub enum Message {
     Probe(OpId, Vec<Probe>),
     Facts(OpId, Vec<(Probe, Fact)>),
-    Prepare(Age, Vec<Step>),
+    /// With the session whose change it is.
+    Prepare(Age, Option<SessionId>, Vec<Step>),
     /// `None` is a vote against.
     Vote(TxnId, Option<Ticket>),
     /// The vote that the commit counted, or `None` for an abort.

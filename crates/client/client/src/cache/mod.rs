@@ -33,6 +33,8 @@ pub struct Cache {
     weight: usize,
     capacity: usize,
     next_renewal: Time,
+    /// The answers to requests that were sent up to this time are not kept.
+    distrusted: Option<Time>,
 }
 
 impl Cache {
@@ -46,6 +48,15 @@ impl Cache {
             weight: 0,
             capacity,
             next_renewal: Time::default(),
+            distrusted: None,
+        }
+    }
+
+    /// Forgets all that it knows, and all that it has yet asked.
+    pub fn distrust(&mut self, now: Time) {
+        self.distrusted = Some(now);
+        for shard in Vec::from_iter(self.leases.keys().copied()) {
+            (0..self.leases[&shard].locks.len()).for_each(|_| self.give_up_oldest(shard));
         }
     }
 
@@ -137,6 +148,9 @@ impl Cache {
         self.hints.handle_reply(now, topic, result);
         let Some((mut grant, first_sent)) = grant else { return };
         self.renew(shard, &grant, first_sent);
+        if Some(first_sent) <= self.distrusted {
+            return;
+        }
         // Only now: a reply that was overtaken may just have released its own lock, at a later stamp.
         if grant.locks.is_empty() || !self.leases[&shard].accepts(&grant) {
             return;

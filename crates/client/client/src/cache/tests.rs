@@ -261,3 +261,14 @@ fn an_overtaken_reply_does_not_bring_back_the_lock_that_it_has_had_released() {
     assert_eq!(cache.released(), [inode]);
     assert!(cache.inode(at(1), HOME, FILE).is_none());
 }
+
+#[test]
+fn after_a_barrier_only_what_was_asked_later_is_kept() {
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    cache.distrust(at(100));
+    cache.hear("b", 100, 1, 2);
+    cache.hear("c", 101, 1, 3);
+    let is_known = |it| cache.lookup(at(200), DIR, &name(it)).is_some();
+    assert_eq!(["a", "b", "c"].map(is_known), [false, false, true]);
+}

@@ -107,8 +107,9 @@ impl Turn<'_, '_> {
         if ballot.resend_at <= now {
             ballot.resend_at = now + RESEND_PERIOD;
             self.leader.waits.wake_at(id, ballot.resend_at);
+            let session = op.task.request_id().map(|request| request.session);
             for (shard, steps) in &ballot.awaited {
-                self.send(*shard, Message::Prepare(ballot.age, steps.clone()));
+                self.send(*shard, Message::Prepare(ballot.age, session, steps.clone()));
             }
         }
         Err(Blocked)

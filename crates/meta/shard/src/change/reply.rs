@@ -88,6 +88,9 @@ impl Turn<'_, '_> {
                 let locks = unshared.iter().map(|inode| LockKey::Inode(inode.attr.file)).collect();
                 (Ok(Answer::Committed(committed)), locks)
             }
+            (Outcome::Done, Task::Request { change: Change::Lock { .. }, .. }) => {
+                (Ok(Answer::Barrier(self.namespace.barrier())), smallvec![])
+            }
             (Outcome::Done | Outcome::Created { .. } | Outcome::Committed(_), _) => {
                 (Ok(Answer::Done), smallvec![])
             }

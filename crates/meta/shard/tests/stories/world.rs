@@ -310,7 +310,7 @@ impl World {
     pub fn send(&mut self, shard: ShardId, body: Body) -> Call {
         self.last_seq += 1;
         let (seq, caller) = (RequestSeq(self.last_seq), self.caller.clone());
-        let request = Request { seq, caller, released: Vec::new(), body };
+        let request = Request { seq, caller, released: Vec::new(), barrier: 0, body };
         let call = Call { shard, session: self.session, request };
         self.resend(&call);
         call
