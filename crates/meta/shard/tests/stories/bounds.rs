@@ -147,7 +147,7 @@ fn a_vast_file_of_many_writers_is_reaped_in_steps_and_leaves_only_garbage() {
     assert_bounded(&mut world, |world| {
         world.pass(A_WHILE);
         let all = || std::iter::once(1..MANY).collect();
-        let fences = Fences { version: 1, ended: all(), settled: all() };
+        let fences = Fences { version: 1, ended: all(), settled: all(), settled_version: 0 };
         world.input(SHARD, Input::Fences(Arc::new(fences)));
         world.session = SessionId(MANY);
         for nth in 0..10 {

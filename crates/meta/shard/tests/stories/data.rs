@@ -76,7 +76,12 @@ fn an_object_that_is_judged_dead_can_never_be_committed() {
     let evicted = || std::iter::once(1..2).collect();
     world.input(
         SHARD,
-        Input::Fences(Arc::new(Fences { version: 1, ended: evicted(), settled: evicted() })),
+        Input::Fences(Arc::new(Fences {
+            version: 1,
+            ended: evicted(),
+            settled: evicted(),
+            settled_version: 0,
+        })),
     );
     assert_eq!(world.change(write(file, late, 0, 1000)), Err(Refusal::Evicted));
     world.session = SessionId(2);
@@ -88,7 +93,7 @@ fn a_session_that_ended_while_the_shard_had_no_leader_commits_nothing_under_the_
     let (mut world, file) = world_with_file();
     world.depose(SHARD);
     let evicted = || std::iter::once(1..2).collect();
-    let fences = Fences { version: 1, ended: evicted(), settled: evicted() };
+    let fences = Fences { version: 1, ended: evicted(), settled: evicted(), settled_version: 0 };
     world.input(SHARD, Input::Fences(Arc::new(fences)));
     world.fail_over(SHARD);
     assert_eq!(world.change(write(file, object(file, 0), 0, 1000)), Err(Refusal::Evicted));

@@ -277,11 +277,9 @@ impl World {
                     }
                 },
                 Output::Leading(_)
-                Output::Leading(_)
                 | Output::Renewed(..)
                 | Output::Fenced(_)
                 | Output::Evicting(_)
-                | Output::Waited(_) => {}
                 | Output::Waited(_) => {}
             }
         }
