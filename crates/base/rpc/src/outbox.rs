@@ -18,6 +18,8 @@ use crate::frame::{HEADER_BYTES, Header, MAX_FRAME_BYTES};
 
 /// A payload up to this long is cheaper to copy than to pass to the kernel apart.
 const COPIED_BYTES: usize = 2048;
+/// A payload up to this long is cheaper to sum after its head than to sum apart and combine.
+const SUMMED_IN_PLACE_BYTES: usize = 8 << 10;
 /// More than this is a batch, whose sender is busy and has better things to do than write it.
 const AT_ONCE_BYTES: usize = 6 << 10;
 
@@ -57,17 +59,31 @@ struct Queue {
     wire: Weak<Mutex<Wire>>,
 }
 
-/// A payload and its checksum, which is too much work to do under the queue's lock.
+/// A payload, and its checksum if that is too much work to do under the queue's lock.
 struct Payload<'a> {
     parts: &'a [Bytes],
-    checksum: Hasher,
+    checksum: Option<Hasher>,
 }
 
 impl<'a> Payload<'a> {
     fn new(parts: &'a [Bytes]) -> Self {
-        let mut checksum = Hasher::new();
-        parts.iter().for_each(|part| checksum.update(part));
-        Self { parts, checksum }
+        let mut payload = Self { parts, checksum: None };
+        if payload.len() > SUMMED_IN_PLACE_BYTES {
+            payload.checksum = Some(payload.add_to(Hasher::new()));
+        }
+        payload
+    }
+
+    fn len(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+
+    fn add_to(&self, mut checksum: Hasher) -> Hasher {
+        match &self.checksum {
+            Some(own) => checksum.combine(own),
+            None => self.parts.iter().for_each(|part| checksum.update(part)),
+        }
+        checksum
     }
 }
 
@@ -89,8 +105,7 @@ impl Queue {
         self.tail.reserve(128);
         self.tail.extend([0; HEADER_BYTES]);
         codec::encode_into(head, &mut self.tail);
-        let payload_bytes: usize = payload.parts.iter().map(Bytes::len).sum();
-        let length = self.tail.len() - start - HEADER_BYTES + payload_bytes;
+        let length = self.tail.len() - start - HEADER_BYTES + payload.len();
         assert!(length > 0, "an empty frame would be taken for a sign of life");
         if length > MAX_FRAME_BYTES {
             self.tail.truncate(start);
@@ -99,8 +114,8 @@ impl Queue {
         let (room, head) = self.tail[start..].split_at_mut(HEADER_BYTES);
         let mut checksum = Hasher::new();
         checksum.update(head);
-        checksum.combine(&payload.checksum);
-        let header = Header { length: length as u32, checksum: checksum.finalize() };
+        let header =
+            Header { length: length as u32, checksum: payload.add_to(checksum).finalize() };
         room.copy_from_slice(&header.encode());
         self.bytes += HEADER_BYTES + length;
         for part in payload.parts {
