@@ -71,3 +71,25 @@ never seen**, and no real disk or network was tried. Whether two threads can rec
 The tests of mending took the growth of a server's files for the sign that rot had been mended, which held
 while all fragments shared one segment. Now a segment whose fragments have all been mended is removed, and
 `scrub_mends_rot_that_nobody_has_read` waited in vain. Both now look for the very bytes that they flipped.
+
+## From 12 servers to 48
+
+Each server had a virtual machine of one core, whose disk was capped at 16 MiB/s. There were three relays, and two clients for every
+three servers, each with three ranks of 128 MiB (`shoal bench bandwidth`). Every byte was read back. Under 8+2 the disks allow 154 MiB/s on 12, and 614 on 48.
+
+| MiB/s written | 12 servers | 48 | of linear |
+|---|---|---|---|
+| 9bf99ff | 138 | 390, 376, 374 | 69% |
+| a larger window of credit | | 301, 302 | |
+| slow is thrice the upper decile | | 433 | |
+| **both** | 146 | **528, 564** | **91%, 97%** |
+
+The disks held equal shares, and filled at 72% of their cap. Every relay's window stood at its floor of 16 MiB, with a line behind it. That was
+the whole story, we thought, and made the floor grow with the disks. It got *slower*.
+
+The kernel's counters showed why, where the sizes of the files had hidden it: each disk wrote 575 MiB to keep 320. A server counted as slow at three times
+the median answer. Among many busy servers that are all well, queues differ by chance, and if their waits are exponential one in eight is that long.
+An object has ten, so most were written twice, out of the 64 rewrites that a client starts with. The narrow window had only kept the queues short
+enough to hide some of that. With twelve servers every object is on nearly all, so their queues move together, and our test of saturation had twelve.
+
+Now the yardstick is the upper decile of the *other* servers' answers. A server that has stopped is gone around as soon as before on an idle cluster, and later on a busy one.

@@ -15,7 +15,8 @@ use tokio::time::Instant;
 
 /// No server is slow for taking less than this. It leaves time to go around it within a second.
 pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(600);
-/// A server is slow if it takes this many times the median of recent answers.
+/// A server is slow if it takes this many times what the others took for nine in ten of their recent
+/// answers. Not their median: among busy servers that are all well, one wait in eight is thrice that.
 const SLOW_FACTOR: u32 = 3;
 const RECENT_ANSWERS: usize = 32;
 /// How long a server that failed is not asked for anything.
@@ -46,7 +47,7 @@ pub enum Condition {
 #[derive(Default)]
 pub struct Health {
     servers: HashMap<NodeId, Record>,
-    recent: VecDeque<Duration>,
+    recent: VecDeque<(NodeId, Duration)>,
     spent: u32,
 }
 
@@ -116,9 +117,9 @@ impl Health {
         self.servers.entry(server).or_default().load -= bytes;
     }
 
-    pub fn served_in(&mut self, took: Duration) {
+    pub fn served_in(&mut self, server: NodeId, took: Duration) {
         self.recent.truncate(RECENT_ANSWERS - 1);
-        self.recent.push_front(took);
+        self.recent.push_front((server, took));
     }
 
     pub fn failed(&mut self, server: NodeId, now: Instant) {
@@ -137,9 +138,10 @@ impl Health {
         asked: Instant,
         now: Instant,
     ) -> bool {
-        let mut recent = Vec::from(self.recent.clone());
+        let others = self.recent.iter().filter(|(answerer, _)| *answerer != server);
+        let mut recent = Vec::from_iter(others.map(|&(_, took)| took));
         recent.sort_unstable();
-        let usual = recent.get(recent.len() / 2).copied().unwrap_or_default();
+        let usual = recent.get(recent.len() * 9 / 10).copied().unwrap_or_default();
         if now - asked < SHORTEST_TIMEOUT.max(SLOW_FACTOR * usual) {
             return false;
         }
@@ -163,5 +165,27 @@ impl Health {
         let affordable = self.spent + REWRITE_PRICE <= FULL_BUDGET;
         self.spent += if affordable { REWRITE_PRICE } else { 0 };
         affordable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::NameKey;
+
+    use super::*;
+
+    #[test]
+    fn a_long_queue_among_busy_servers_is_seldom_taken_for_a_slow_one() {
+        let (map, asked) = (ClusterMap::blank(1, NameKey(0)), Instant::now());
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut wait = || Duration::from_secs_f64(-(1.0 - random.f64()).ln());
+        let mut is_slow = |took: Option<Duration>| {
+            let mut health = Health::default();
+            (1..=RECENT_ANSWERS as u32).for_each(|other| health.served_in(NodeId(other), wait()));
+            health.finds_slow(&map, NodeId(0), asked, asked + took.unwrap_or_else(&mut wait))
+        };
+        // An object has ten fragments, so this many would have one object in fourteen written again.
+        assert!((0..10_000).filter(|_| is_slow(None)).count() < 70);
+        assert!(is_slow(Some(Duration::from_secs(15))));
     }
 }

@@ -4,7 +4,7 @@
 //! So when many sessions have data at once it waits in them, and the relay grants it *credit*:
 //!
 //! 1. Credit comes from one **window** of bytes. That grows while it is full and credit comes back
-//!    within [`TARGET_DELAY`], and otherwise shrinks.
+//!    within [`TARGET_DELAY`], and otherwise shrinks, but never so far that disks would go idle.
 //! 2. **Jobs take turns**, and each job's sessions stand in line.
 //! 3. A job's creates have a **head start** on that job's data, of [`HEAD_START`] for each further
 //!    session that makes files. It ends as soon as the creates pause.
@@ -20,6 +20,9 @@ use shoal_proto::{HashMap, HashSet, SessionId, Time, mark};
 
 /// Credit that is out for longer than this has mostly stood in queues.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
+/// A relay with more object servers than this to its share has a least window for each so many. An
+/// object waits for the slowest of ten disks, so each needs a queue if all are to be busy.
+const DISKS_PER_WINDOW: usize = 4;
 /// The credit of a session that has stopped is written off after this.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A relay's share of the largest job, 600 sessions, gets about the two seconds that its creates
@@ -41,6 +44,8 @@ pub struct Grant {
 
 pub struct Credit {
     least_window: u64,
+    /// How many times `least_window` it takes to keep this relay's share of the disks busy.
+    scale: u64,
     window: u64,
     /// The sum of `debts`.
     granted: u64,
@@ -80,6 +85,7 @@ impl Credit {
         let (debts, waiters, lines, creating, waited) = Default::default();
         Self {
             least_window,
+            scale: 1,
             window: least_window,
             granted: 0,
             debts,
@@ -88,6 +94,11 @@ impl Credit {
             creating,
             waited,
         }
+    }
+
+    pub fn set_cluster_size(&mut self, disks: usize, relays: usize) {
+        self.scale = (disks / relays.max(1) / DISKS_PER_WINDOW).max(1) as u64;
+        self.window = self.window.max(self.scale * self.least_window);
     }
 
     /// A create has come, or been answered.
@@ -141,7 +152,7 @@ impl Credit {
         let is_too_small = self.granted >= self.window && now - debt.last_grant < TARGET_DELAY;
         self.window = match is_too_small {
             true => self.window + bytes,
-            false => self.window.saturating_sub(bytes).max(self.least_window),
+            false => self.window.saturating_sub(bytes).max(self.scale * self.least_window),
         };
         self.granted -= bytes;
         debt.bytes -= bytes;
@@ -200,5 +211,26 @@ impl Credit {
             self.lines.remove(&waiter.job);
         }
         Some(waiter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_keeps_more_disks_busy_however_slow_they_are() {
+        let granted_at_once = |disks| {
+            let (mut credit, mut now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+            credit.set_cluster_size(disks, 3);
+            let demand = Demand { job: JobId::default(), in_use: 0, wanted: CREDIT_QUANTUM };
+            let mut round = || {
+                now = now + 4 * TARGET_DELAY;
+                (0..100).for_each(|session| credit.demand(now, SessionId(session), demand));
+                credit.grant(now).len()
+            };
+            round().min(round())
+        };
+        assert_eq!([3, 12, 48].map(granted_at_once), [8, 8, 32]);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_proto::flow::{Class, Flow};
 use shoal_proto::lock::{Renewal, Renewed};
-use shoal_proto::map::{ClusterMap, Fences, Updates};
+use shoal_proto::map::{ClusterMap, Fences, Role, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply};
 use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
 use shoal_proto::timeouts::ANNOUNCEMENT_PERIOD;
@@ -380,6 +380,8 @@ impl<W: Wires> Router<W> {
             self.map = Some(Updates::new(map.clone()));
             self.stood_down.clone_from(&map.stood_down);
             self.manager_contact.set_map(map);
+            let relays = map.nodes.values().filter(|it| it.role == Role::Meta && !it.gone).count();
+            self.credit.set_cluster_size(map.groups.servers.len(), relays);
         }
         is_news
     }
