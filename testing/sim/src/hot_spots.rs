@@ -139,6 +139,29 @@ fn ranks_that_all_open_one_new_file_send_two_creates_a_node_at_most() {
     });
 }
 
+#[test]
+fn ranks_that_write_a_slab_each_of_one_file_ask_for_one_lock_a_node() {
+    const SLAB_BYTES: u64 = 4700;
+    fn slab(rank: u64) -> [u8; SLAB_BYTES as usize] {
+        [rank as u8; _]
+    }
+    tell(NODES, |job| {
+        job.prepare(async |paths| _ = paths.open("/shared", NEW_FILE).await.unwrap());
+        job.run(async |paths, rank| {
+            let file = paths.open("/shared", OpenFlags::WRITE).await.unwrap();
+            file.write(rank * SLAB_BYTES, &slab(rank)).await.unwrap();
+            file.close().await.unwrap();
+        });
+        let requests = [job.total(&["write"]), job.total(&["commit"])];
+        assert!(requests.iter().all(|count| *count <= 2 * NODES), "{requests:?}");
+        job.prepare(async |paths| {
+            let file = paths.open("/shared", OpenFlags::READ).await.unwrap();
+            let all = Vec::from_iter((0..NODES * RANKS_A_NODE).flat_map(slab));
+            assert!(file.read(0, all.len() + 1).await.unwrap() == all);
+        });
+    });
+}
+
 async fn stat_and_create(paths: Paths<'_>, rank: u64) {
     let path = format!("/run/restart.{rank}");
     assert_eq!(paths.stat(&path).await, Err(Errno::NotFound));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use shoal_file_data::{Data, FileData};
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
@@ -48,10 +49,22 @@ struct Writing {
     dirty_since: Option<Time>,
     /// From how many requests for the write lock have ended, to how many have begun.
     requests: Range<u64>,
+    /// The bytes whose writes are about to ask for the lock.
+    wanted: RangeSet<u64>,
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
     is_recalled: bool,
     has_closed: bool,
+}
+
+impl Writing {
+    /// The run of wanted bytes around `bytes`, unless a neighbour has asked for it already.
+    fn begin_request(&mut self, bytes: &Range<u64>) -> Option<(Range<u64>, Generation)> {
+        let run = self.wanted.get(&bytes.start).filter(|run| bytes.end <= run.end)?.clone();
+        self.wanted.remove(run.clone());
+        self.held.expect_registration();
+        Some((run, self.held.generation()))
+    }
 }
 
 /// Which bytes a write needs the lock on.
@@ -91,6 +104,7 @@ impl OpenInode {
             written_at: Timestamp::default(),
             dirty_since: None,
             requests: 0..0,
+            wanted: RangeSet::new(),
             commits: 0,
             is_recalled: false,
             has_closed: false,
@@ -153,6 +167,8 @@ impl OpenInode {
     }
 
     /// Passes the gate before it counts the grant, so that no recall comes before its use.
+    ///
+    /// Neighbouring writes that are ready together, as those of a node's ranks are, share one request.
     async fn request_lock(
         &self,
         by: &Permit,
@@ -160,13 +176,19 @@ impl OpenInode {
         ahead: Ahead,
         shares: u32,
     ) -> Result<SemaphorePermit<'_>, Errno> {
-        let generation = {
+        let ended = {
             let mut writing = self.writing.lock();
             writing.requests.end += 1;
-            writing.held.expect_registration();
-            writing.held.generation()
+            writing.wanted.insert(bytes.clone());
+            writing.requests.start
         };
         let _requesting = Requesting(self);
+        tokio::task::yield_now().await;
+        let Some((run, generation)) = self.writing.lock().begin_request(&bytes) else {
+            self.await_answers(|it| it.requests.start == ended).await;
+            return Ok(self.enter(shares).await);
+        };
+        let (ahead, bytes) = (if run == bytes { ahead } else { Ahead::default() }, run);
         let query = Query::Write { capability: by.capability, generation, bytes, ahead };
         let answer = by.query(query).await;
         let gate = self.enter(shares).await;
