@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use shoal_check::scenario::{self, Faults, Rush, Storm};
+use shoal_check::scenario::{self, Faults, Rush, Series, Storm};
 use shoal_check::{Clock, Error, History, Repertoire, Role, Verdict, Way, sandbox};
 use tracing_subscriber::EnvFilter;
 
@@ -91,14 +91,8 @@ enum Check {
     LiveWriters {
         #[command(flatten)]
         stage: Stage,
-        /// How many faults follow a time with none.
-        #[arg(long, default_value_t = 20)]
-        count: usize,
-        /// Have this library preloaded on one of the mounts.
-        #[arg(long, value_name = "LIBRARY")]
-        preload: Option<PathBuf>,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
+        #[command(flatten)]
+        series: Series,
     },
     /// All managers die with a map half given out, and servers die and restart in their absence.
     ManagersAway {
@@ -111,17 +105,12 @@ enum Check {
         seed: u64,
     },
     /// Six clients work on the same bytes of open files, while servers stop and clients are evicted.
+    #[command(mut_arg("count", |it| it.default_value("18")))]
     OverlappingWrites {
         #[command(flatten)]
         stage: Stage,
-        /// How many faults follow a time with none.
-        #[arg(long, default_value_t = 18)]
-        count: usize,
-        /// Have this library preloaded on two of the mounts.
-        #[arg(long, value_name = "LIBRARY")]
-        preload: Option<PathBuf>,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
+        #[command(flatten)]
+        series: Series,
     },
     /// Links are cut, lose large packets or lose 30% of all, and disks fail: each for 25 s.
     PartialFaults {
@@ -164,17 +153,12 @@ enum Check {
         seed: u64,
     },
     /// Threads of one mount, and several mounts, work on the same files while servers stop.
+    #[command(mut_arg("count", |it| it.default_value("18")))]
     SharedFiles {
         #[command(flatten)]
         stage: Stage,
-        /// How many faults follow a time with none.
-        #[arg(long, default_value_t = 18)]
-        count: usize,
-        /// Have this library preloaded on two of the mounts.
-        #[arg(long, value_name = "LIBRARY")]
-        preload: Option<PathBuf>,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
+        #[command(flatten)]
+        series: Series,
     },
     /// Leaders are parted from their peers but not from their readers, and cached directories go.
     StaleCaches {
@@ -198,14 +182,8 @@ enum Check {
     SystemCalls {
         #[command(flatten)]
         stage: Stage,
-        /// How many faults follow a time with none.
-        #[arg(long, default_value_t = 20)]
-        count: usize,
-        /// Add processes that have this library preloaded.
-        #[arg(long, value_name = "LIBRARY")]
-        preload: Option<PathBuf>,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
+        #[command(flatten)]
+        series: Series,
     },
     /// One metadata server is lost for good and another restarts, until an operator vouches.
     Vouch {
@@ -313,14 +291,14 @@ fn main() -> anyhow::Result<()> {
         Check::FlippedBits { stage, count, seed } => {
             stage.play(|dir| scenario::flipped_bits(dir, count, seed))
         }
-        Check::LiveWriters { stage, count, preload, seed } => {
-            stage.play(|dir| scenario::live_writers(dir, count, preload.as_deref(), seed))
+        Check::LiveWriters { stage, series } => {
+            stage.play(|dir| scenario::live_writers(dir, &series))
         }
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))
         }
-        Check::OverlappingWrites { stage, count, preload, seed } => {
-            stage.play(|dir| scenario::overlapping_writes(dir, count, preload.as_deref(), seed))
+        Check::OverlappingWrites { stage, series } => {
+            stage.play(|dir| scenario::overlapping_writes(dir, &series))
         }
         Check::RecoveryStorm { stage, clients, ranks, limits } => {
             stage.play(|dir| scenario::recovery_storm(dir, Storm { clients, ranks }, limits.slack))
@@ -332,8 +310,8 @@ fn main() -> anyhow::Result<()> {
             stage.play(|dir| scenario::rush(dir, Rush { clients, meta, object }))
         }
         Check::ScarceLocks { stage, seed } => stage.play(|dir| scenario::scarce_locks(dir, seed)),
-        Check::SharedFiles { stage, count, preload, seed } => {
-            stage.play(|dir| scenario::shared_files(dir, count, preload.as_deref(), seed))
+        Check::SharedFiles { stage, series } => {
+            stage.play(|dir| scenario::shared_files(dir, &series))
         }
         Check::StaleCaches { stage, rounds } => {
             stage.play(|dir| scenario::stale_caches(dir, rounds))
@@ -341,8 +319,8 @@ fn main() -> anyhow::Result<()> {
         Check::StuckHolder { stage, clients, limits } => {
             stage.play(|dir| scenario::stuck_holder(dir, clients, limits.slack))
         }
-        Check::SystemCalls { stage, count, preload, seed } => {
-            stage.play(|dir| scenario::system_calls(dir, count, preload.as_deref(), seed))
+        Check::SystemCalls { stage, series } => {
+            stage.play(|dir| scenario::system_calls(dir, &series))
         }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
         Check::Prepare(Run { config, history }) => {

@@ -18,6 +18,8 @@ mod stuck_holder;
 mod system_calls;
 mod vouch;
 
+use std::path::{Path, PathBuf};
+
 pub use self::attrition::attrition;
 pub use self::contention::contention;
 pub use self::faults::{Faults, faults};
@@ -34,3 +36,29 @@ pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;
 pub use self::system_calls::system_calls;
 pub use self::vouch::vouch;
+use crate::Repertoire;
+use crate::rig::company::{Cast, Preload};
+
+/// The options of a scenario that deals its faults one at a time.
+#[derive(clap::Args)]
+pub struct Series {
+    /// How many faults follow a time with none.
+    #[arg(long, default_value_t = 20)]
+    count: usize,
+    /// Have this library preloaded on every second mount.
+    #[arg(long, value_name = "LIBRARY")]
+    preload: Option<PathBuf>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Series {
+    fn cast<'a>(
+        &'a self,
+        repertoire: Repertoire,
+        libraries: u8,
+        how: impl FnOnce(&'a Path) -> Preload<'a>,
+    ) -> Cast<'a> {
+        Cast { libraries, preload: self.preload.as_deref().map(how), repertoire, seed: self.seed }
+    }
+}

@@ -92,17 +92,7 @@ impl Drive {
         let fragments = Arc::new(self.fragments.snapshot());
         fragments.lose_power(|| rng.bool());
         let map = Arc::new(Mutex::new(self.map.lock().clone()));
-        Self {
-            replicas: self.replicas.after_power_loss(rng),
-            map,
-            fragments,
-            sync_time: Arc::default(),
-            write_rate: Arc::default(),
-            is_starved: Arc::default(),
-            refuses_writes: Arc::default(),
-            has_shipped_limits: Arc::default(),
-            strain: None,
-        }
+        Self { replicas: self.replicas.after_power_loss(rng), map, fragments, ..Self::empty() }
     }
 
     pub fn under(&self, strain: Option<Strain>) -> Self {

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use shoal_local::{Node, Role, Shape};
 
+use super::Series;
 use crate::history::Excuse;
 use crate::rig::Rig;
-use crate::rig::company::{Cast, Company, Preload};
+use crate::rig::company::{Company, Preload};
 use crate::rig::network::{Cut, Direction};
 use crate::topic::live_writers::{LOOKS, WRITERS_LOOKS};
 use crate::{Error, Repertoire, Verdict};
@@ -33,17 +34,11 @@ pub(super) enum Blow {
     Pause,
 }
 
-/// Plays the scenario in `dir`, with `count` faults.
-pub fn live_writers(
-    dir: &Path,
-    count: usize,
-    preload: Option<&Path>,
-    seed: u64,
-) -> Result<Verdict, Error> {
+/// Plays the scenario in `dir`.
+pub fn live_writers(dir: &Path, series: &Series) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
-    let (preload, repertoire) = (preload.map(Preload::Instead), Repertoire::Unflushed);
-    let company = Company::start(&rig, Cast { libraries: 3, preload, repertoire, seed })?;
-    stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), count)?;
+    let company = Company::start(&rig, series.cast(Repertoire::Unflushed, 3, Preload::Instead))?;
+    stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), series.count)?;
     rig.judge(company)?;
     rig.require_some(LOOKS);
     rig.require_some(WRITERS_LOOKS);

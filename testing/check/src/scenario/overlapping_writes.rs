@@ -8,10 +8,11 @@ use std::time::Duration;
 use shoal_local::{Role, Shape};
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 
+use super::Series;
 use super::live_writers::{BETWEEN_BLOWS, Blow, UNDISTURBED};
 use crate::history::Excuse;
 use crate::rig::Rig;
-use crate::rig::company::{Cast, Company, Member, Preload};
+use crate::rig::company::{Company, Member, Preload};
 use crate::topic::overlapping_writes::READS_OF_UNSYNCED;
 use crate::{Error, Repertoire, Verdict};
 
@@ -38,19 +39,13 @@ enum Fault {
     ClientKill,
 }
 
-/// Plays the scenario in `dir`, with `count` faults.
-pub fn overlapping_writes(
-    dir: &Path,
-    count: usize,
-    preload: Option<&Path>,
-    seed: u64,
-) -> Result<Verdict, Error> {
+/// Plays the scenario in `dir`.
+pub fn overlapping_writes(dir: &Path, series: &Series) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
-    let (preload, repertoire) = (preload.map(Preload::Instead), Repertoire::Overlapping);
-    let company = Company::start(&rig, Cast { libraries: 2, preload, repertoire, seed })?;
-    let mut rng = fastrand::Rng::with_seed(seed);
+    let company = Company::start(&rig, series.cast(Repertoire::Overlapping, 2, Preload::Instead))?;
+    let mut rng = fastrand::Rng::with_seed(series.seed);
     sleep(UNDISTURBED);
-    for fault in FAULTS.into_iter().cycle().take(count) {
+    for fault in FAULTS.into_iter().cycle().take(series.count) {
         let member = rng.choice(&company.members).expect("there are actors");
         let (name, number) = (&format!("client{}", member.role.number), member.role.number);
         let pause =

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use shoal_local::{Role, Shape};
 
+use super::Series;
 use super::live_writers::stop_in_turn;
 use crate::rig::Rig;
-use crate::rig::company::{Cast, Company, Preload};
+use crate::rig::company::{Company, Preload};
 use crate::topic::disjoint_writes::CELLS_READ;
 use crate::topic::one_mount_threads::SEARCHED;
 use crate::{Error, Repertoire, Verdict};
@@ -15,20 +16,14 @@ use crate::{Error, Repertoire, Verdict};
 /// An odd number of servers, so that each gets each blow.
 const SHAPE: Shape = Shape { meta: 4, object: 5, mounts: 3 };
 
-/// Plays the scenario in `dir`, with `count` faults.
-pub fn shared_files(
-    dir: &Path,
-    count: usize,
-    preload: Option<&Path>,
-    seed: u64,
-) -> Result<Verdict, Error> {
+/// Plays the scenario in `dir`.
+pub fn shared_files(dir: &Path, series: &Series) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
-    let (preload, repertoire) = (preload.map(Preload::Instead), Repertoire::Shared);
-    let company = Company::start(&rig, Cast { libraries: 0, preload, repertoire, seed })?;
+    let company = Company::start(&rig, series.cast(Repertoire::Shared, 0, Preload::Instead))?;
     let mut servers = Vec::from_iter(rig.servers().filter(|node| node.role != Role::Manager));
     // By their numbers, so that the roles take turns.
     servers.sort_by_key(|node| node.name.chars().last());
-    stop_in_turn(&rig, &servers, count)?;
+    stop_in_turn(&rig, &servers, series.count)?;
     rig.judge(company)?;
     rig.require_some(SEARCHED);
     rig.require_some(CELLS_READ);

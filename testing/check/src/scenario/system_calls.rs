@@ -6,25 +6,20 @@ use std::path::Path;
 
 use shoal_local::{Role, Shape};
 
+use super::Series;
 use super::live_writers::stop_in_turn;
 use crate::rig::Rig;
-use crate::rig::company::{Cast, Company, Preload};
+use crate::rig::company::{Company, Preload};
 use crate::topic::{permissions, range_locks, replaced_names};
 use crate::{Error, Repertoire, Verdict};
 
 const SHAPE: Shape = Shape { meta: 5, object: 3, mounts: 3 };
 
-/// Plays the scenario in `dir`, with `count` faults.
-pub fn system_calls(
-    dir: &Path,
-    count: usize,
-    preload: Option<&Path>,
-    seed: u64,
-) -> Result<Verdict, Error> {
+/// Plays the scenario in `dir`.
+pub fn system_calls(dir: &Path, series: &Series) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
-    let (preload, repertoire) = (preload.map(Preload::Beside), Repertoire::System);
-    let company = Company::start(&rig, Cast { libraries: 0, preload, repertoire, seed })?;
-    stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), count)?;
+    let company = Company::start(&rig, series.cast(Repertoire::System, 0, Preload::Beside))?;
+    stop_in_turn(&rig, &Vec::from_iter(rig.cluster.of_role(Role::Meta)), series.count)?;
     rig.judge(company)?;
     [permissions::TRIES, replaced_names::SWAPS, range_locks::RAISES]
         .iter()
