@@ -186,15 +186,15 @@ impl<M: Machine> Replicas<M> {
         self.post(group, |mailbox| mailbox.is_vouched = true);
     }
 
-    /// Speaks for replicas whose threads are late. Returns how soon to call again, which should be
+    /// Repeats the heartbeats of replicas that are late. Returns how soon to call again, which should be
     /// from a thread that does little else.
     pub fn stand_in(&self) -> Duration {
-        let (now, mut lines) = (self.platform.env().now(), Vec::new());
+        let (now, mut repeats) = (self.platform.env().now(), Vec::new());
         for handle in self.running.read().values() {
             let mailbox = handle.mailbox.lock();
-            lines.extend(mailbox.heartbeat_repeater.repeat(now, !mailbox.messages.is_empty()));
+            repeats.extend(mailbox.heartbeat_repeater.repeat(now, !mailbox.messages.is_empty()));
         }
-        lines.into_iter().for_each(|(to, line)| self.owner.send(to, line));
+        repeats.into_iter().for_each(|(to, message)| self.owner.send(to, message));
         HeartbeatRepeater::PERIOD
     }
 
@@ -328,12 +328,13 @@ impl<M: Machine> Worker<M> {
             self.owner.dequeued(&delays);
         }
 
-        let mut lines = Vec::new();
+        let mut repeats = Vec::new();
         for (to, message) in replica.drain_messages() {
-            lines.extend(HeartbeatRepeater::is_line(&message).then(|| (to, message.clone())));
+            repeats
+                .extend(HeartbeatRepeater::is_repeatable(&message).then(|| (to, message.clone())));
             self.owner.send(to, message);
         }
-        self.mailbox.lock().heartbeat_repeater.listen(platform.env().now(), deadline, lines);
+        self.mailbox.lock().heartbeat_repeater.record(platform.env().now(), deadline, repeats);
         let has_leader_changed =
             std::mem::replace(&mut self.leader, replica.leader()) != self.leader;
         if has_leader_changed {

@@ -37,7 +37,7 @@ pub struct ManagerProxy {
     maps: Gossip,
 }
 
-enum NewCall {
+enum SessionChange {
     Open(Application),
     Close(SessionId),
 }
@@ -48,8 +48,8 @@ type Ticket = oneshot::Sender<Answer>;
 /// Two, as a new leader of the managers can enrol at once, but must hear every server to tell the space.
 #[derive(Clone)]
 struct Queues {
-    errands: mpsc::Sender<(NewCall, Ticket)>,
-    measurers: mpsc::Sender<Ticket>,
+    session_changes: mpsc::Sender<(SessionChange, Ticket)>,
+    space_queries: mpsc::Sender<Ticket>,
 }
 
 impl ManagerProxy {
@@ -63,16 +63,16 @@ impl ManagerProxy {
 
     /// Runs until the future is dropped.
     pub async fn serve(self, incoming: Incoming) {
-        let ((errands, to_enrol), (measurers, to_measure)) =
+        let ((session_changes, to_enrol), (space_queries, to_measure)) =
             (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
-        let (proxy, queues) = (Arc::new(self), Queues { errands, measurers });
-        let clerk = proxy.clone();
+        let (proxy, queues) = (Arc::new(self), Queues { session_changes, space_queries });
+        let batcher = proxy.clone();
         let calls = incoming.serve(move |asker, request, _| {
             let (proxy, queues) = (proxy.clone(), queues.clone());
             async move { (proxy.answer(&queues, asker, request).await, Bytes::new()) }
         });
-        let enrolling = in_batches(to_enrol, |batch| clerk.enrol(batch));
-        let measuring = in_batches(to_measure, |batch| clerk.measure(batch));
+        let enrolling = in_batches(to_enrol, |batch| batcher.enrol(batch));
+        let measuring = in_batches(to_measure, |batch| batcher.measure(batch));
         tokio::join!(biased; calls, enrolling, measuring);
     }
 
@@ -91,25 +91,26 @@ impl ManagerProxy {
             (Request::OpenSession(Application { nonce, mut host }), _) => {
                 self.maps.map().filter(|map| !map.shards.is_empty()).ok_or(Refusal::NotLeader)?;
                 host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
-                let _ =
-                    queues.errands.try_send((NewCall::Open(Application { nonce, host }), ticket));
+                let _ = queues
+                    .session_changes
+                    .try_send((SessionChange::Open(Application { nonce, host }), ticket));
             }
             (Request::EndSession(session), Identity::Session(own)) if session == own => {
-                let _ = queues.errands.try_send((NewCall::Close(session), ticket));
+                let _ = queues.session_changes.try_send((SessionChange::Close(session), ticket));
             }
-            (Request::Space, _) => _ = queues.measurers.try_send(ticket),
+            (Request::Space, _) => _ = queues.space_queries.try_send(ticket),
             _ => return Err(Refusal::Denied),
         }
         answer.await.or(Err(Refusal::NotLeader))
     }
 
     /// `None` if the managers did not answer.
-    async fn enrol(&self, batch: Vec<(NewCall, Ticket)>) -> Option<()> {
+    async fn enrol(&self, batch: Vec<(SessionChange, Ticket)>) -> Option<()> {
         let (mut openers, mut closers) = (Vec::new(), Vec::new());
-        for (new_call, ticket) in batch {
-            match new_call {
-                NewCall::Open(application) => openers.push((application, ticket)),
-                NewCall::Close(session) => closers.push((session, ticket)),
+        for (change, ticket) in batch {
+            match change {
+                SessionChange::Open(application) => openers.push((application, ticket)),
+                SessionChange::Close(session) => closers.push((session, ticket)),
             }
         }
         let (opening, openers): (_, Vec<_>) = openers.into_iter().unzip();
