@@ -32,6 +32,8 @@ pub struct Options {
     pub cleaners: u32,
     pub analysis: Option<analysis::Options>,
     pub meter: Meter,
+    /// The addresses of echo servers, if each round is to be held against them.
+    pub echo_servers: Vec<String>,
 }
 
 impl Options {
@@ -49,7 +51,8 @@ impl Options {
             let files = Files::flat(directory, crew.shape.ranks, self.bytes);
             let quiet = self.rest(crew).await?;
             let (round, lap) = self.write(crew, &files, last.as_ref()).await?;
-            rounds.push(verify(crew, &files, round).await?);
+            let round = verify(crew, &files, round).await?;
+            rounds.push(self.echo(crew, round).await?);
             laps.push((quiet, lap));
             last = Some(files);
         }
@@ -129,6 +132,17 @@ impl Options {
         };
         round.add_failures(written.merge(untimed));
         Ok((round, release.lap))
+    }
+
+    async fn echo(&self, crew: &mut Crew, mut round: Round) -> Result<Round, Error> {
+        if !self.echo_servers.is_empty() {
+            crew.prepare(Task::Echo(self.echo_servers.clone())).await?;
+            crew.release().await?;
+            let echoed = crew.finish("echo", crew.shape.ranks).await?;
+            round.echo_s = Some(echoed.span.as_secs_f64());
+            round.add_failures(echoed.labelled("echo"));
+        }
+        Ok(round)
     }
 }
 

@@ -10,6 +10,7 @@ mod batch;
 pub mod checkpoint;
 pub mod crew;
 pub mod door;
+pub mod echo;
 mod generator;
 pub mod op;
 pub mod ops;
@@ -42,6 +43,8 @@ pub enum Error {
     Workload { line: usize, why: String },
     #[error("could not meet the other parts at {address}")]
     Barrier { address: String, source: std::io::Error },
+    #[error("could not reach the echo server at {address}")]
+    Echo { address: String, source: std::io::Error },
     #[error("part {0} joined twice, or with another number of parts, clients or ranks")]
     Mismatch(u32),
     #[error("could not start a worker process")]

@@ -54,6 +54,8 @@ pub struct Round {
     pub servers: Work,
     /// To the last unlink of the round before's files.
     pub delete_s: Option<f64>,
+    /// What `create_s` is when plain mounts' creates go to servers that only echo them.
+    pub echo_s: Option<f64>,
     /// How long other clients took to read it all back, from a barrier of their own.
     pub read_s: f64,
     pub list_s: f64,
@@ -127,6 +129,9 @@ impl fmt::Display for Round {
         }
         if let Some(seconds) = self.delete_s {
             writeln!(f, "  old files  deleted in {seconds:.3} s")?;
+        }
+        if let Some(seconds) = self.echo_s {
+            writeln!(f, "  echo       {seconds:.3} s for a plain mount's creates")?;
         }
         if let (Some(before), Some(during)) = (&self.analysis_before, &self.analysis_during) {
             writeln!(f, "  analysis   before: {before}\n             during: {during}")?;

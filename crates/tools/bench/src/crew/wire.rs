@@ -52,6 +52,8 @@ pub enum Task {
     Batch(Batch),
     /// A phase of the workload, by its number.
     Phase(usize),
+    /// A message for each rank, to the echo servers at these addresses.
+    Echo(Vec<String>),
 }
 
 #[derive(Serialize, Deserialize)]

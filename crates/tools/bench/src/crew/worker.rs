@@ -15,12 +15,12 @@ use tokio::time::timeout;
 use super::barrier::{Gate, Reading};
 use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
 use super::{Like, Shape, muster};
-use crate::Error;
 use crate::analysis::Running;
 use crate::door::{Door, Library, LikeMount, Mount};
 use crate::generator::Usage;
 use crate::replay::{Paths, Script};
 use crate::tally::Tally;
+use crate::{Error, echo};
 
 /// How many of a worker's clients open or close their sessions at a time.
 pub const SESSIONS_AT_ONCE: usize = 32;
@@ -96,7 +96,7 @@ impl Worker {
         loop {
             let reply = match self.wire.receive().await? {
                 Order::Clock => Reply::Clock(Reading::now()),
-                Order::Prepare(task) => self.prepare(task)?,
+                Order::Prepare(task) => self.prepare(task).await?,
                 Order::Release(barrier) => {
                     self.sent_at_barrier = self.cast.sent().0;
                     self.used_at_barrier = Usage::now();
@@ -130,10 +130,11 @@ impl Worker {
         self.analysis.iter().for_each(|analysis| analysis.lap(begins));
     }
 
-    fn prepare(&mut self, task: Task) -> Result<Reply, Error> {
+    async fn prepare(&mut self, task: Task) -> Result<Reply, Error> {
         let tally = Rc::default();
         let tasks = match task {
             Task::Batch(batch) => batch.prepare(&self.cast, &self.gate, &tally),
+            Task::Echo(servers) => echo::prepare(&servers, &self.cast, &self.gate, &tally).await?,
             Task::Phase(phase) => {
                 let script = self.script.as_mut().ok_or_else(out_of_turn)?;
                 script.prepare(phase, &self.cast, &self.gate, &tally)

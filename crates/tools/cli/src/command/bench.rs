@@ -10,7 +10,7 @@ use shoal_bench::bandwidth::Phases;
 use shoal_bench::crew::{self, Like, Part, Plan, Shape};
 use shoal_bench::replay::{Paths, Workload};
 use shoal_bench::servers::Meter;
-use shoal_bench::{analysis, bandwidth, checkpoint, ops};
+use shoal_bench::{analysis, bandwidth, checkpoint, echo, ops};
 use shoal_proto::data::SMALL_COMMIT_BYTES;
 
 use crate::output::Output;
@@ -55,6 +55,9 @@ enum Load {
         /// How many of the clients delete the last round's files during a round.
         #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
         cleaners: u32,
+        /// After each round, time a plain mount's creates against these `bench echo` servers.
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+        echo: Vec<String>,
         /// Run analysis jobs all the while.
         #[arg(long)]
         analysis: bool,
@@ -106,6 +109,11 @@ enum Load {
         /// Where this part's operations are written.
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
+    },
+    /// A server that only echoes, as a yardstick for `checkpoint --echo`.
+    Echo {
+        #[arg(long, value_name = "ADDRESS:PORT")]
+        listen: String,
     },
     /// One process of a run. The other commands start these.
     #[command(hide = true)]
@@ -178,8 +186,11 @@ fn seconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut runtime = match args.load {
+        Load::Echo { .. } => tokio::runtime::Builder::new_multi_thread(),
+        _ => tokio::runtime::Builder::new_current_thread(),
+    };
     // Each rank of a mount blocks a thread.
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().max_blocking_threads(1 << 14).thread_keep_alive(Duration::from_secs(600));
     let runtime = runtime.build()?;
     let result = tokio::task::LocalSet::new().block_on(&runtime, args.load.run());
@@ -197,6 +208,7 @@ impl Load {
                 pause,
                 cached,
                 cleaners,
+                echo,
                 analysis,
                 analysts,
             } => {
@@ -209,6 +221,7 @@ impl Load {
                     cleaners,
                     analysis: analysis.then(|| analysts.options()),
                     meter: Meter(job.cpu_of.clone()),
+                    echo_servers: echo,
                 };
                 let plan = Plan { has_objects: bytes > SMALL_COMMIT_BYTES, ..job.plan()? };
                 let report = plan.run(async |crew| options.conduct(crew).await).await?;
@@ -248,6 +261,7 @@ impl Load {
                     Plan { has_objects: true, replay: Some(paths), ..site.plan(workload.shape)? };
                 site.output.print(&plan.run(async |crew| workload.conduct(crew).await).await?)
             }
+            Self::Echo { listen } => Ok(echo::serve(&listen).await?),
             Self::Worker => {
                 Ok(crew::work(serde_json::from_reader(std::io::stdin().lock())?).await?)
             }

@@ -1,10 +1,11 @@
 //! The main job, through `shoal bench`.
 
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
 use std::time::{Duration, SystemTime};
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
@@ -217,4 +218,18 @@ fn a_ranks_times_never_run_backwards() {
     let lines = history.lines().map(|line| line.parse::<Value>().unwrap());
     let times = lines.flat_map(|line| ["start_ns", "end_ns"].map(|it| line[it].as_u64().unwrap()));
     assert!(times.is_sorted());
+}
+
+#[test]
+fn an_echo_server_is_sent_a_message_for_each_rank() {
+    let cluster = cluster!(meta: 3);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let echo = thread::spawn(move || {
+        let (socket, _) = listener.accept().unwrap();
+        io::copy(&mut &socket, &mut &socket).unwrap()
+    });
+    let report = cluster.json(&format!("bench checkpoint --clients 1 --ranks 21 --echo {address}"));
+    assert!(report["rounds"][0]["echo_s"].as_f64().unwrap() > 0.0);
+    assert_eq!(echo.join().unwrap(), 21 * 160);
 }
