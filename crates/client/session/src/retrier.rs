@@ -205,7 +205,7 @@ impl<W: Wires> Retrier<W> {
             let next = routes::other_relay(&self.map, Some(server), self.chance.u64(..));
             self.adopt_relay(now, next.unwrap_or(server), pause);
         } else {
-            self.routes.shortcut_lost();
+            self.routes.shortcut_lost(server);
         }
         stranded.into_iter().for_each(|seq| self.send_again(now, seq));
     }

@@ -11,10 +11,11 @@ use shoal_proto::{HashMap, NodeId, SessionId, ShardId, Time};
 
 use crate::calls::Call;
 
-/// A session is *steady* once it has made so many round trips, one after another, within
-/// [`STEADY_WITHIN`]. A library's checkpoint, however many ranks it has, is only a few.
+/// A handshake costs about as much as relaying so many round trips. So a leader earns a
+/// connection once it has answered that many, one after another and none more than [`STEADY_GAP`]
+/// after the last. A checkpoint is spread over all leaders, and even a mount's earns none.
 const STEADY_ROUNDS: u32 = 16;
-const STEADY_WITHIN: Duration = Duration::from_secs(2);
+const STEADY_GAP: Duration = Duration::from_secs(1);
 /// Calls beyond so many, with neither an answer nor this gap between them, are a burst. They share
 /// one packet to the relay, where directly each would have its own.
 const LONE_CALLS: u32 = 4;
@@ -27,25 +28,23 @@ pub struct Routes {
     policy: RoutePolicy,
     /// Who last answered for each shard. The leader that the map intends may have died in silence.
     leaders: HashMap<ShardId, NodeId>,
-    streak: Streak,
+    streaks: HashMap<NodeId, Streak>,
     last_call: Time,
     calls_in_a_row: u32,
     has_backlog: bool,
 }
 
+/// The round trips to one leader.
 #[derive(Default)]
 struct Streak {
-    began: Time,
     last_round_ended: Time,
     rounds: u32,
-    /// Whether the streak before this one was long enough.
-    was_steady: bool,
 }
 
 impl Routes {
     pub fn new(policy: RoutePolicy) -> Self {
-        let (leaders, streak, last_call) = Default::default();
-        Self { policy, leaders, streak, last_call, calls_in_a_row: 0, has_backlog: false }
+        let (leaders, streaks, last_call) = Default::default();
+        Self { policy, leaders, streaks, last_call, calls_in_a_row: 0, has_backlog: false }
     }
 
     pub fn is_always_direct(&self) -> bool {
@@ -71,29 +70,28 @@ impl Routes {
         let Call { shard, first_sent, .. } = *call;
         self.calls_in_a_row = 0;
         self.has_backlog = open >= BACKLOG.0 && now - first_sent >= BACKLOG.1;
-        let is_steady = self.streak.extend(now, first_sent) && !self.has_backlog;
+        let streak = self.streaks.entry(leader).or_default();
+        let is_steady = streak.extend(now, first_sent) && !self.has_backlog;
         self.leaders.insert(shard, leader);
         self.is_always_direct() || self.policy == RoutePolicy::Auto && is_steady
     }
 
     /// The server may have closed it for lack of files, so the next must be earned afresh.
-    pub fn shortcut_lost(&mut self) {
-        self.streak = Streak::default();
+    pub fn shortcut_lost(&mut self, server: NodeId) {
+        self.streaks.remove(&server);
     }
 }
 
 impl Streak {
-    /// Returns whether the session is steady.
+    /// Returns whether it is long enough.
     fn extend(&mut self, now: Time, sent: Time) -> bool {
-        if now - self.began > STEADY_WITHIN {
-            let is_recent = now - self.last_round_ended < STEADY_WITHIN;
-            self.was_steady = is_recent && self.rounds >= STEADY_ROUNDS;
-            (self.began, self.rounds) = (now, 0);
+        if now - self.last_round_ended > STEADY_GAP {
+            self.rounds = 0;
         }
         if sent >= self.last_round_ended {
-            (self.last_round_ended, self.rounds) = (now, self.rounds + 1);
+            (self.last_round_ended, self.rounds) = (now, self.rounds.saturating_add(1));
         }
-        self.was_steady || self.rounds >= STEADY_ROUNDS
+        self.rounds >= STEADY_ROUNDS
     }
 }
 

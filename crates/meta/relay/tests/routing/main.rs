@@ -358,8 +358,8 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     let mut world = World::start().await;
     let (session, _) = world.open(RoutePolicy::Auto).await;
     let before = world.net.packets_from(ip(0));
-    for round in 0..60 {
-        let call = change(&session, ShardId(1 + round % 3));
+    for _ in 0..60 {
+        let call = change(&session, SHARD);
         world.answer_next().await;
         call.await;
         sleep(MOMENT).await;
@@ -371,6 +371,21 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     let _burst = Vec::from_iter((0..21).map(|_| change(&session, SHARD)));
     sleep(MOMENT).await;
     assert_eq!(world.deliveries.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mounts_checkpoints_earn_no_connections() {
+    let mut world = World::start().await;
+    let (session, _) = world.open(RoutePolicy::Auto).await;
+    for _checkpoint in 0..5 {
+        for rank in 0..21 {
+            let call = change(&session, ShardId(1 + rank % 3));
+            world.answer_next().await;
+            call.await;
+        }
+        sleep(Duration::from_secs(2)).await;
+    }
+    assert_eq!([1, 2, 3].map(|server| world.clients_of(server)), [0; 3]);
 }
 
 #[tokio::test(start_paused = true)]
