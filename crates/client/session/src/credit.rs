@@ -86,10 +86,12 @@ impl Account {
     }
 
     /// Whether the relay should be told our [`Self::demand`] now. With a quantum under way we ask
-    /// for no more, so that one session cannot take the whole window.
+    /// for no more, so that one session cannot take the whole window. A demand that grows is told
+    /// when it has doubled: a mount's ranks close one by one, and each would cost a message.
     pub fn has_news(&self) -> bool {
         let is_settled = self.is_in_debt && self.admitted.is_empty();
-        is_settled || self.wanted() != self.asked && self.in_use() < CREDIT_QUANTUM
+        let has_changed = !(self.asked..=2 * self.asked).contains(&self.wanted());
+        is_settled || has_changed && self.in_use() < CREDIT_QUANTUM
     }
 
     /// For sending to the relay.

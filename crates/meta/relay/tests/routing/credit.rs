@@ -105,6 +105,23 @@ async fn a_session_whose_other_transfer_is_stuck_gives_back_the_credit_of_its_co
 }
 
 #[tokio::test(start_paused = true)]
+async fn files_that_close_one_by_one_share_a_few_demands_and_all_get_credit() {
+    let (mut world, sessions, _unanswered) = checkpoint().await;
+    let (mount, sent) = (&sessions[0], sessions[0].sent());
+    let mut closes = Vec::new();
+    for _ in 0..21 {
+        let mount = mount.clone();
+        closes.push(tokio::spawn(async move { mount.await_credit(4096).await.is_some() }));
+        sleep(MOMENT / 10).await;
+    }
+    assert!(mount.sent() - sent <= 5, "{}", mount.sent() - sent);
+    arrivals(&mut world, 10 * MOMENT).await;
+    for close in closes {
+        assert!(close.is_finished() && close.await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mount_that_creates_one_file_after_another_has_the_whole_head_start_and_no_more() {
     let (mut world, sessions, creates) = checkpoint().await;
     write(&sessions[..1]);
