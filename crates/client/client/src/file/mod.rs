@@ -1,5 +1,6 @@
 //! Open files.
 
+mod closed;
 mod eviction;
 mod held;
 mod inode;

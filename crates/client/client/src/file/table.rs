@@ -9,6 +9,7 @@ use shoal_proto::lock::{Generation, Releases, WriteLock};
 use shoal_proto::meta::Opened;
 use shoal_proto::{Attr, Caller, FileId, HashMap, ShardId, Time};
 
+use super::closed::Closed;
 use super::held::HandleId;
 use super::inode::OpenInode;
 use super::keeper;
@@ -30,9 +31,7 @@ struct Table {
     has_keeper: bool,
     last_handle: HandleId,
     latest: Latest,
-    /// Files that were closed with nothing to commit, in this tick of the keeper and in the last. Their
-    /// shards still take us for a writer. A close sends nothing, as a checkpoint may be waiting behind it.
-    closed: [HashMap<FileId, Generation>; 2],
+    closed: Closed,
     /// For each shard, the newest file that we have opened or been asked for, other than by creating it.
     /// Up to that one, we may have given away a create's write lock before its reply came.
     met: HashMap<ShardId, FileId>,
@@ -120,7 +119,7 @@ impl OpenFiles {
                     shoal_proto::mark!(
                         "a write lock was recalled from a client that had closed the file"
                     );
-                    table.closed.iter_mut().for_each(|closed| _ = closed.remove(&file));
+                    table.closed.forget(file);
                     closed.push((file, self.new_generation()));
                 }
             }
@@ -133,9 +132,8 @@ impl OpenFiles {
     /// `None` dismisses the keeper, so that an idle client has no timer running.
     pub(super) fn duties(&self) -> Option<Duties> {
         let mut table = self.table.lock();
-        table.has_keeper = !table.rows.is_empty() || table.closed.iter().any(|it| !it.is_empty());
-        table.closed.swap(0, 1);
-        let closed = std::mem::take(&mut table.closed[0]);
+        table.has_keeper = !table.rows.is_empty() || !table.closed.is_empty();
+        let closed = table.closed.tick();
         let open = table.rows.values().map(|row| row.inode.clone()).collect();
         table.has_keeper.then_some(Duties { open, closed })
     }
@@ -207,7 +205,7 @@ impl Drop for Binding {
             && writers == 0
             && let Some(ended) = self.inode.dismiss_writers(session_state.files.new_generation())
         {
-            table.closed[0].insert(file, ended);
+            table.closed.insert(file, ended);
         }
         if handles == 0 {
             table.rows.remove(&file);
