@@ -212,8 +212,8 @@ impl Driver {
     async fn pace(self: Arc<Self>, linger: Linger) {
         loop {
             self.linger_begun[linger as usize].notified().await;
-            let load = self.router.lock().load();
-            sleep(linger.span(load)).await;
+            let span = self.router.lock().span_of(linger);
+            sleep(span).await;
             self.turn(|router, _| router.wires.end_linger(linger));
         }
     }

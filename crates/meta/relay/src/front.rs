@@ -91,6 +91,10 @@ impl Front {
         self.held.len()
     }
 
+    pub fn count(&self, class: Class) -> usize {
+        self.classes[class as usize].requests
+    }
+
     /// Takes all the requests of one read. Returns those that it now holds, and those for which
     /// there was no room.
     pub fn hold(

@@ -11,6 +11,8 @@ use shoal_proto::flow::Class;
 /// With fewer requests under way than this, nothing lingers.
 const BUSY: usize = 128;
 const LINGER_PER_REQUEST: Duration = Duration::from_micros(2);
+/// A request that comes alone takes so much longer to serve: it has a packet to itself, each way.
+const LINGER_PER_LONE_REQUEST: Duration = Duration::from_micros(16);
 const SHORTEST: Duration = Duration::from_millis(1);
 const LONGEST: Duration = Duration::from_millis(10);
 /// How much longer a reply waits for others to a client that has many requests under way.
@@ -47,11 +49,12 @@ impl Linger {
         (load >= BUSY).then_some(self)
     }
 
-    pub fn span(self, load: usize) -> Duration {
+    /// `lone` is how many of this relay's requests are interactive.
+    pub fn span(self, load: usize, lone: usize) -> Duration {
         let proportional = (LINGER_PER_REQUEST * load as u32).min(LONGEST);
         let batch = proportional.max(SHORTEST);
         match self {
-            Self::Brief => SHORTEST,
+            Self::Brief => (LINGER_PER_LONE_REQUEST * lone as u32).clamp(SHORTEST, LONGEST),
             Self::Batch => batch,
             Self::Company => proportional * COMPANY_FACTOR,
             Self::Gather => batch * GATHER_FACTOR,

@@ -164,6 +164,10 @@ impl<W: Wires> Router<W> {
         self.front.len().max(self.back.len())
     }
 
+    pub fn span_of(&self, linger: Linger) -> Duration {
+        linger.span(self.load(), self.front.count(Class::Interactive))
+    }
+
     /// Takes all that one read brought, so that a burst is known for one from its first request.
     pub fn handle_client(
         &mut self,

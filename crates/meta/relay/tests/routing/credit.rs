@@ -13,7 +13,7 @@ use crate::*;
 const DATA_SHARD: ShardId = ShardId(2);
 
 /// Sessions that all have server 0 for their relay.
-async fn neighbours(world: &World, count: usize) -> Vec<Session> {
+pub async fn neighbours(world: &World, count: usize) -> Vec<Session> {
     let mut sessions = Vec::new();
     for _ in 0..count {
         sessions.push(world.open(RoutePolicy::Relay).await.0);
