@@ -177,6 +177,7 @@ impl ModelMount {
     /// As `opendir`, which includes an `fstat`, and `readdir` to the end. Leaves out `.` and `..`.
     pub async fn list(&self, path: &str) -> Result<Vec<Name>, Errno> {
         self.call(async |call| {
+            call.show_path(path, Aim::Look);
             let dir = call.walk(path).await.and_then(directory)?;
             call.check(dir).await?;
             let (opener, file) = (call.walker().caller, self.volume.file(dir));
