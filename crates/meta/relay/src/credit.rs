@@ -7,7 +7,7 @@
 //!    within [`TARGET_DELAY`], and otherwise shrinks, but never so far that disks would go idle.
 //! 2. **Jobs take turns**, and each job's sessions stand in line.
 //! 3. A job's creates have a **head start** on that job's data, of [`HEAD_START`] for each further
-//!    session that makes files. It ends as soon as the creates pause.
+//!    session that makes files. It ends as soon as the creates pause, at all relays.
 //!
 //! A job with neither a line nor a head start needs no credit, and its sessions ask for none.
 
@@ -76,7 +76,10 @@ struct Waiter {
 #[derive(Default)]
 struct Creating {
     sessions: HashSet<SessionId>,
+    /// Of those sessions.
     last_create: Time,
+    /// Of any session, as far as this server has seen.
+    last_create_anywhere: Time,
     head_start_ends: Time,
 }
 
@@ -107,10 +110,16 @@ impl Credit {
         if now - job.last_create >= LONG_PAUSE {
             *job = Creating::default();
         }
-        job.last_create = now;
+        (job.last_create, job.last_create_anywhere) = (now, now);
         if job.sessions.insert(session) && job.sessions.len() > 1 {
             job.head_start_ends = job.head_start_ends.max(now) + HEAD_START;
         }
+    }
+
+    /// A create has come to a shard here, by any relay. Each relay's data goes to all servers, and
+    /// would hold up the creates of one that is behind. Those go to all servers too, so all know.
+    pub fn prolong_head_start(&mut self, now: Time, job: JobId) {
+        self.creating.entry(job).and_modify(|job| job.last_create_anywhere = now);
     }
 
     /// Whether this job's sessions must ask before they move data.
@@ -199,7 +208,7 @@ impl Credit {
     }
 
     fn has_head_start(&self, now: Time, job: JobId) -> bool {
-        let ends = |job: &Creating| job.head_start_ends.min(job.last_create + PAUSE);
+        let ends = |job: &Creating| job.head_start_ends.min(job.last_create_anywhere + PAUSE);
         self.creating.get(&job).is_some_and(|job| now < ends(job))
     }
 

@@ -1,8 +1,8 @@
 //! What one metadata server's relay says to another's.
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::flow::Flow;
 use shoal_proto::lock::{Renewal, Renewed};
+use shoal_proto::relay::Envelope;
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
 /// The head of a frame. The payload is as the client or the shard encoded it.
@@ -10,9 +10,7 @@ use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 pub enum Hop {
     Request {
         session: SessionId,
-        shard: ShardId,
-        seq: RequestSeq,
-        flow: Flow,
+        envelope: Envelope,
     },
     /// Goes back over the connection that the request came by, so that the relay knows when a
     /// reply may have been lost.

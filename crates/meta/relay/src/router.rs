@@ -262,7 +262,10 @@ impl<W: Wires> Router<W> {
         payload: Bytes,
     ) {
         match hop {
-            Hop::Request { session, shard, seq, flow } => {
+            Hop::Request { session, envelope: Envelope { shard, seq, flow, is_create } } => {
+                if is_create {
+                    self.credit.prolong_head_start(now, flow.job);
+                }
                 let origin = Origin { relay: server, lane, class: flow.class };
                 self.back.note(now, session, seq, shard, origin);
                 self.wires.deliver(shard, Sender::Requester(session, seq, flow), payload);
@@ -429,13 +432,13 @@ impl<W: Wires> Router<W> {
         }
     }
 
-    fn forward(&mut self, now: Time, key @ (session, seq): Key) {
+    fn forward(&mut self, now: Time, key @ (session, _): Key) {
         let load = self.load();
         let Some(held) = self.front.get_mut(key) else { return };
-        let (Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane());
+        let (envelope @ Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane());
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
-        let (hop, request) = (Hop::Request { session, shard, seq, flow }, held.request.clone());
+        let (hop, request) = (Hop::Request { session, envelope }, held.request.clone());
         let linger = Linger::of(flow.class, load);
         self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
     }

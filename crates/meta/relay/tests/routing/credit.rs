@@ -25,9 +25,17 @@ pub async fn neighbours(world: &World, count: usize) -> Vec<Session> {
 }
 
 fn create_as(caller: Caller, session: &Session) -> impl Future<Output = Outcome> + use<> {
+    create_at(SHARD, caller, session)
+}
+
+fn create_at(
+    shard: ShardId,
+    caller: Caller,
+    session: &Session,
+) -> impl Future<Output = Outcome> + use<> {
     let (name, node) = (Name::new(b"restart").unwrap(), NewNode::new(Kind::File, 0o644));
     let create = Change::Create { dir: FileId::ROOT, name, node, open: None };
-    session.change(SHARD, caller, Vec::new(), create)
+    session.change(shard, caller, Vec::new(), create)
 }
 
 fn create(session: &Session) -> impl Future<Output = Outcome> + use<> {
@@ -128,6 +136,21 @@ async fn a_mount_that_creates_one_file_after_another_has_the_whole_head_start_an
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
     let held = create_until_data_comes(&mut world, &sessions[199]).await;
     assert!((55 * MOMENT..60 * MOMENT).contains(&held), "{held:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_waits_for_the_creates_of_another_relay_that_is_behind() {
+    let (mut world, sessions, creates) = checkpoint().await;
+    world.open(RoutePolicy::Relay).await;
+    let (elsewhere, _) = world.open(RoutePolicy::Relay).await;
+    write(&sessions[..1]);
+    creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
+    for _ in 0..10 {
+        drop(create_at(ShardId(0), Caller::root(), &elsewhere));
+        let arrived = arrivals(&mut world, 3 * MOMENT).await;
+        assert_eq!(Vec::from_iter(arrived.iter().map(|it| it.shard)), [ShardId(0)]);
+    }
+    assert_eq!(arrivals(&mut world, 8 * MOMENT).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
