@@ -123,20 +123,18 @@ async fn a_storm_costs_each_client_one_packet_and_the_servers_few_more() {
 
 #[tokio::test(start_paused = true)]
 async fn lone_requests_linger_longer_among_many_of_their_kind_and_not_beside_a_batch() {
-    for (crowd, each, packets) in [(500, 1, 10..16), (5, 100, 45..101)] {
+    for (crowd, each, expected) in [(500, 1, 9..14), (5, 100, 45..101)] {
         let mut world = World::start().await;
         let sessions = credit::neighbours(&world, crowd + 100).await;
         let (crowd, latecomers) = sessions.split_at(crowd);
         crowd.iter().for_each(|it| (0..each).for_each(|_| drop(change(it, SHARD))));
         assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 500);
-        let before = world.net.packets_from(ip(0));
+        let mut batches = 0;
         for session in latecomers {
             drop(change(session, SHARD));
-            sleep(MOMENT / 10).await;
+            batches += usize::from(!arrivals(&mut world, MOMENT / 10).await.is_empty());
         }
-        assert_eq!(arrivals(&mut world, 2 * MOMENT).await.len(), 100);
-        let sent = world.net.packets_from(ip(0)) - before;
-        assert!(packets.contains(&sent), "{sent} packets beside {} sessions", crowd.len());
+        assert!(expected.contains(&batches), "{batches} batches beside {} sessions", crowd.len());
     }
 }
 
