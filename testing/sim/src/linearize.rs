@@ -3,13 +3,18 @@
 //! This walks the history once and keeps every explanation that still holds, placing a call only
 //! when it or another returns (Lowe's just-in-time linearization). So it can name the first answer
 //! that nothing explains. A call with no outcome may be placed at any later time, or never.
+//!
+//! Writes that overlap, and that nobody reads for long, multiply the explanations, though one is
+//! enough. So the search keeps only the most promising, and widens if those run out. Only a search
+//! that has left nothing out can fail a history.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::{FileId, HashMap, HashSet};
 
 use crate::Failure;
-use crate::history::{Event, History, Op, Seen};
+use crate::history::{Event, Fill, History, Op, Seen};
 use crate::model::{Model, Rule};
 
 /// A state, and which of the calls in progress have taken effect to reach it.
@@ -26,16 +31,26 @@ struct Search<'a> {
     running: BTreeSet<usize>,
     unknown: Vec<usize>,
     /// The inodes that were seen, and that no answered create made.
-    foundlings: BTreeSet<FileId>,
+    foundlings: &'a BTreeSet<FileId>,
+    /// The most explanations that it keeps.
+    width: usize,
+    has_left_out: bool,
 }
 
 pub fn check(history: &History) -> Result<(), Failure> {
-    let mut search = Search {
-        history,
-        running: BTreeSet::new(),
-        unknown: Vec::new(),
-        foundlings: foundlings(history)?,
-    };
+    let (foundlings, mut width) = (&foundlings(history)?, 256);
+    loop {
+        let (running, unknown, has_left_out) = Default::default();
+        let mut search = Search { history, running, unknown, foundlings, width, has_left_out };
+        match explain(&mut search) {
+            Err(_) if search.has_left_out => width *= 4,
+            verdict => return verdict,
+        }
+    }
+}
+
+fn explain(search: &mut Search<'_>) -> Result<(), Failure> {
+    let history = search.history;
     let start =
         Explanation { model: Model::default(), placed: BTreeSet::new(), spent: BTreeSet::new() };
     let mut explanations = vec![start];
@@ -57,6 +72,9 @@ pub fn check(history: &History) -> Result<(), Failure> {
                 }
                 search.running.remove(&id);
                 explanations = simplest(next);
+                if explanations.len() > search.width {
+                    search.narrow(&mut explanations, id);
+                }
             }
             _ => {}
         }
@@ -94,6 +112,19 @@ impl Search<'_> {
             }
         }
         done
+    }
+
+    /// Keeps those that still have the most of the blocks which calls after `id` will read.
+    fn narrow(&mut self, explanations: &mut Vec<Explanation>, id: usize) {
+        let later = self.history.calls[id..].iter().filter_map(|call| match &call.outcome {
+            Some(Ok(Seen::Blocks(blocks))) => Some(blocks.iter().copied().enumerate()),
+            _ => None,
+        });
+        let read: HashSet<(usize, Fill)> = later.flatten().collect();
+        let promise = |it: &Explanation| it.model.blocks().filter(|it| read.contains(it)).count();
+        explanations.sort_by_cached_key(|it| Reverse(promise(it)));
+        explanations.truncate(self.width);
+        self.has_left_out = true;
     }
 
     fn suppose_unknown(&self, explanation: &Explanation, frontier: &mut Vec<Explanation>) {
@@ -149,4 +180,48 @@ fn foundlings(history: &History) -> Result<BTreeSet<FileId>, Failure> {
     }
     seen.retain(|file| *file != FileId::ROOT && !created.contains_key(file));
     Ok(seen)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::Making;
+    use crate::world::Host;
+
+    const FILE: FileId = FileId(u64::MAX / 2);
+
+    /// Two writes race for each block, with twice its number plus 1 and 2. Then the file is read.
+    fn races(reads: &[Vec<Fill>]) -> History {
+        let mut history = History::default();
+        let mut together = |calls: Vec<(Op, Seen)>| {
+            let begin = |(op, seen)| (history.begin(0, Host(0), op), seen);
+            let begun = Vec::from_iter(calls.into_iter().map(begin));
+            begun.into_iter().for_each(|(id, seen)| history.end(0, id, Some(Ok(seen))));
+        };
+        let create = Op::Create { at: (FileId::ROOT, 'a'), what: Making::File };
+        together(vec![(create, Seen::File(FILE))]);
+        for block in 0..reads[0].len() {
+            let write = |fill| Op::Write { file: FILE, at: Some(block), blocks: 1, fill, hold: 0 };
+            together([1, 2].map(|it| (write(2 * block as Fill + it), Seen::Done)).into());
+        }
+        reads.iter().for_each(|it| together(vec![(Op::Read(FILE), Seen::Blocks(it.clone()))]));
+        history
+    }
+
+    fn winners(blocks: Fill) -> Vec<Fill> {
+        (0..blocks).map(|block| 2 * block + 1 + block % 2).collect()
+    }
+
+    #[test]
+    fn one_order_is_found_among_a_trillion() {
+        assert!(check(&races(&[winners(40)])).is_ok());
+    }
+
+    #[test]
+    fn a_history_that_no_order_explains_fails_though_the_search_was_narrowed() {
+        let mut changed = winners(10);
+        changed[0] += 1;
+        assert!(check(&races(&[changed.clone()])).is_ok());
+        assert!(check(&races(&[winners(10), changed])).is_err());
+    }
 }

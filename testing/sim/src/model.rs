@@ -205,6 +205,11 @@ impl Model {
         self.inodes.contains_key(&file)
     }
 
+    /// Those of all files, each with its place in its file.
+    pub fn blocks(&self) -> impl Iterator<Item = (usize, Fill)> {
+        self.inodes.values().flat_map(|inode| inode.blocks.iter().copied().enumerate())
+    }
+
     fn inode(&mut self, file: FileId) -> &mut Inode {
         self.inodes.get_mut(&file).expect("the rule has checked")
     }
