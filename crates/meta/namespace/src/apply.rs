@@ -25,9 +25,6 @@ use crate::{
     Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
 
-/// A step that replaces no more file locks than this is charged to no budget.
-const FEW_LOCKS: usize = 8;
-
 /// One replica of a shard: the little that it keeps in memory beside its store.
 ///
 /// It does not know which steps are prepared. It is the leader that keeps conflicting records out
@@ -80,9 +77,14 @@ impl Namespace {
         self.locks.conflict(file, wanted)
     }
 
+    /// False while one that is set on the file awaits a [`Record::FreeLocks`].
+    pub fn are_locks_settled(&self, file: FileId) -> bool {
+        self.locks.is_settled(file)
+    }
+
     /// Whether there is work for a [`Record::FreeLocks`].
     pub fn has_locks_to_free(&self) -> bool {
-        self.locks.has_departed()
+        self.locks.has_backlog()
     }
 
     /// What became of this request, unless it is new to the shard.
@@ -120,7 +122,7 @@ struct Writer<'a> {
     header: Header,
     discards: Discards,
     budget: Budget,
-    /// For deleting file locks. It is overdrawn by at most one owner's.
+    /// For deleting file locks.
     lock_budget: Budget,
 }
 
@@ -144,7 +146,7 @@ impl Writer<'_> {
                 (session, 0) => STRIKES.delete(self.store, session),
                 (session, _) => STRIKES.put(self.store, session, row),
             }),
-            Record::FreeLocks => self.shard.locks.free_departed(self.store),
+            Record::FreeLocks => self.shard.locks.work_off(self.store, &mut self.lock_budget),
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
@@ -166,9 +168,6 @@ impl Writer<'_> {
     fn change(&mut self, Change { request, steps, mut outcome, decision }: Change) -> Applied {
         if let Some(past) = request.and_then(|id| self.shard.past_outcome(self.store, id)) {
             return past;
-        }
-        if !steps.iter().all(|step| self.affords(step)) {
-            return Applied::Outdated;
         }
         match self.check(&steps) {
             Ok(()) => {
@@ -192,13 +191,6 @@ impl Writer<'_> {
             self.shard.replies.remember(self.store, request, &outcome);
         }
         Applied::Fresh(outcome)
-    }
-
-    /// An unlock is atomic, so one that this entry has no budget for is left whole to a later entry.
-    fn affords(&mut self, step: &Step) -> bool {
-        let Step::Lock(file, wanted) = step else { return true };
-        let rows = self.shard.locks.replaced_by(*file, *wanted);
-        rows <= FEW_LOCKS || self.lock_budget.spend(rows as u64)
     }
 
     fn prepare(&mut self, txn: TxnId, steps: Vec<Step>) -> Applied {
@@ -312,7 +304,9 @@ impl Writer<'_> {
                     (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
                 });
             }
-            Step::Lock(file, wanted) => self.shard.locks.set(self.store, file, wanted),
+            Step::Lock(file, wanted) => {
+                self.shard.locks.set(self.store, file, wanted, &mut self.lock_budget)
+            }
             Step::Split { dir, stripes, .. } => self.split(dir, stripes),
             Step::AddStripe { mut attr, names } => {
                 (attr.size, attr.links) = (0, 2);

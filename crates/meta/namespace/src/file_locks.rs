@@ -3,6 +3,9 @@
 //! Every rank of a job may hold a lock on one file, so no call may look at all of a file's locks.
 //! Each is a row of its own. The rows are read only when a replica starts: it finds an owner's
 //! locks, and those that overlap a range, by two indexes in memory.
+//!
+//! One lock or unlock may replace more rows than a log entry can delete. It is then finished by
+//! later entries, and stays atomic because nobody may look at that file's locks meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
@@ -14,10 +17,13 @@ use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Errno, FileId, HashMap, SessionId};
 use shoal_state_machine::{Read, Store};
 
-use crate::tables::FILE_LOCKS;
+use crate::content::Budget;
+use crate::tables::{FILE_LOCKS, REPLACING};
 
 /// The most locks of one owner on one file. One unlock may end them all.
 const OWNER_LOCKS: usize = 1 << 16;
+/// A lock that replaces no more than this many is charged to no budget.
+const FEW_LOCKS: usize = 8;
 /// The most locks on a shard, for the sake of its memory.
 const SHARD_LOCKS: usize = 1 << 22;
 
@@ -39,6 +45,8 @@ pub struct FileLocks {
     counts: HashMap<Owner, usize>,
     /// The sessions that have settled and still have locks.
     departed: BTreeSet<SessionId>,
+    /// As in [`REPLACING`].
+    replacing: BTreeMap<FileId, HeldLock>,
 }
 
 impl Owner {
@@ -54,7 +62,8 @@ impl Owner {
 
 impl FileLocks {
     pub fn load(store: &dyn Read, fences: &Fences) -> Self {
-        let mut locks = Self::default();
+        let replacing = REPLACING.all(store, &()).into_iter().collect();
+        let mut locks = Self { replacing, ..Self::default() };
         FILE_LOCKS.scan(store, &(), &(), |_, (file, held)| {
             locks.index(Owner::of(file, held), held.lock);
             locks.departed.extend(fences.has_settled(held.session).then_some(held.session));
@@ -86,23 +95,41 @@ impl FileLocks {
             return Err(Errno::WouldBlock);
         }
         let owner = Owner::of(file, wanted);
-        let before = self.touching(owner, wanted.lock);
-        // Unlocking the middle of a range adds a lock too.
+        // Unlocking the middle of a range adds a lock too. One that touches more than a few adds none.
+        let before = Vec::from_iter(self.touching(owner, wanted.lock).take(FEW_LOCKS));
         let added = overlay(&before, wanted.lock).len().saturating_sub(before.len());
         let is_full = self.counts.get(&owner).is_some_and(|count| count + added > OWNER_LOCKS)
             || self.by_owner.len() + added > SHARD_LOCKS;
         if is_full { Err(Errno::NoLocks) } else { Ok(()) }
     }
 
-    /// How many rows [`Self::set`] would delete.
-    pub fn replaced_by(&self, file: FileId, wanted: HeldLock) -> usize {
-        self.touching(Owner::of(file, wanted), wanted.lock).len()
+    /// Whether this file's locks may be looked at.
+    pub fn is_settled(&self, file: FileId) -> bool {
+        !self.replacing.contains_key(&file)
     }
 
     /// Gives the owner of `wanted` that mode over that range, whatever it had there.
-    pub fn set(&mut self, store: &mut dyn Store, file: FileId, wanted: HeldLock) {
+    pub fn set(
+        &mut self,
+        store: &mut dyn Store,
+        file: FileId,
+        wanted: HeldLock,
+        budget: &mut Budget,
+    ) {
         let owner = Owner::of(file, wanted);
-        let before = self.touching(owner, wanted.lock);
+        // Any but the first and the last lies wholly within the range.
+        while self.touching(owner, wanted.lock).nth(FEW_LOCKS).is_some() {
+            if !budget.spend(0) {
+                self.replacing.insert(file, wanted);
+                return REPLACING.put(store, &file, &(file, wanted));
+            }
+            let inner = self.touching(owner, wanted.lock).nth(1).expect("there are many");
+            self.remove(store, owner, inner);
+        }
+        if self.replacing.remove(&file).is_some() {
+            REPLACING.delete(store, &file);
+        }
+        let before = Vec::from_iter(self.touching(owner, wanted.lock));
         before.iter().for_each(|lock| self.remove(store, owner, *lock));
         for lock in overlay(&before, wanted.lock) {
             FILE_LOCKS.put(store, &(owner, lock.first), &(file, HeldLock { lock, ..wanted }));
@@ -122,13 +149,29 @@ impl FileLocks {
         !self.departed.is_empty()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.has_departed() || !self.replacing.is_empty()
+    }
+
+    /// Goes on with unfinished locks and unlocks, and only then frees those of departed sessions.
+    pub fn work_off(&mut self, store: &mut dyn Store, budget: &mut Budget) {
+        while let Some((&file, &wanted)) = self.replacing.first_key_value() {
+            self.set(store, file, wanted, budget);
+            if !self.is_settled(file) || !budget.spend(FEW_LOCKS as u64) {
+                return;
+            }
+        }
+        self.free_departed(store);
+    }
+
     /// Ends a page of the locks of sessions that have settled.
-    pub fn free_departed(&mut self, store: &mut dyn Store) {
+    fn free_departed(&mut self, store: &mut dyn Store) {
         for _ in 0..PAGE_ITEMS {
             let Some(&session) = self.departed.first() else { return };
             let first = self.by_owner.range(Owner::first_key(session)..).next();
-            let (&(owner, _), &lock) = first.expect("a departed session has a lock");
-            self.remove(store, owner, lock);
+            if let Some((&(owner, _), &lock)) = first.filter(|((it, _), _)| it.session == session) {
+                self.remove(store, owner, lock);
+            }
             if self.next_holder(session) != Some(session) {
                 self.departed.remove(&session);
             }
@@ -140,11 +183,11 @@ impl FileLocks {
         self.by_owner.range(Owner::first_key(from)..).next().map(|((owner, _), _)| owner.session)
     }
 
-    /// The owner's locks that overlap `lock`, or adjoin it.
-    fn touching(&self, owner: Owner, lock: FileLock) -> Vec<FileLock> {
+    /// The owner's locks that overlap `lock`, or adjoin it, from the last to the first.
+    fn touching(&self, owner: Owner, lock: FileLock) -> impl Iterator<Item = FileLock> {
         let earlier = self.by_owner.range((owner, 0)..=(owner, lock.last.saturating_add(1)));
         let backwards = earlier.rev().map(|(_, held)| *held);
-        backwards.take_while(|held| held.last.saturating_add(1) >= lock.first).collect()
+        backwards.take_while(move |held| held.last.saturating_add(1) >= lock.first)
     }
 
     fn index(&mut self, owner: Owner, lock: FileLock) {
@@ -216,7 +259,9 @@ mod tests {
 
     impl Shard {
         fn set(&mut self, wanted: HeldLock) -> Result<(), Errno> {
-            self.locks.check(FILE, wanted).map(|()| self.locks.set(&mut self.store, FILE, wanted))
+            self.locks.check(FILE, wanted)?;
+            self.locks.set(&mut self.store, FILE, wanted, &mut { Budget::FULL });
+            Ok(())
         }
 
         fn rows(&self) -> Vec<HeldLock> {
@@ -260,27 +305,42 @@ mod tests {
     }
 
     #[test]
-    fn owners_that_each_end_many_locks_at_once_are_spread_over_several_entries() {
-        const LOCKS: u64 = 5000;
-        let mut store = MemoryStore::default();
-        let mut shard = Namespace::load(FILE.shard(), NameKey(0), &store);
-        let mut apply = |records| shard.apply(&mut store, Timestamp::default(), records).0;
+    fn many_locks_are_replaced_over_several_entries_and_nobody_sees_that_half_done() {
+        const LOCKS: u64 = 20_000;
         let change = |wanted| {
             let steps = [Step::Lock(FILE, wanted)].into_iter().collect();
             Record::Change(Change { request: None, steps, outcome: Outcome::Done, decision: None })
         };
-        let mut is_done = |records| {
-            Vec::from_iter(
-                apply(records).iter().map(|it| matches!(it, Applied::Fresh(Outcome::Done))),
-            )
-        };
-        is_done(vec![Record::Format]);
-        let locks = (0..3 * LOCKS).map(|nth| change(lock(nth % 3, Shared, nth, nth)));
-        assert!(!is_done(locks.collect()).contains(&false));
+        for mode in [Unlocked, Exclusive] {
+            let mut store = MemoryStore::default();
+            // Each entry is applied by a replica that has just started.
+            let mut apply = |records| {
+                let mut shard = Namespace::load(FILE.shard(), NameKey(0), &store);
+                let applied = shard.apply(&mut store, Timestamp::default(), records).0;
+                (applied, FILE_LOCKS.all(&store, &()).len(), shard.has_locks_to_free())
+            };
+            apply(vec![Record::Format]);
+            let locks = (0..LOCKS).map(|nth| change(lock(1, Shared, 4 * nth, 4 * nth + 2)));
+            let (_, mut rows, _) = apply(locks.collect());
+            let rival = || change(lock(2, Exclusive, 4 * LOCKS - 8, 4 * LOCKS - 8));
 
-        let unlock = |session| change(lock(session, Unlocked, 0, u64::MAX));
-        assert_eq!(is_done((0..4).map(unlock).collect()), [true, true, false, true]);
-        assert_eq!(is_done(vec![unlock(2), change(lock(3, Exclusive, 0, u64::MAX))]), [true; 2]);
+            let mut first = change(lock(1, mode, 1, 4 * LOCKS - 3));
+            let verdict = loop {
+                let (mut applied, left, goes_on) = apply(vec![first, rival()]);
+                assert!(rows - left < 3000, "one entry went from {rows} rows to {left}");
+                if !goes_on {
+                    rows = left;
+                    break applied.remove(1);
+                }
+                assert_eq!(applied[1], Applied::Outdated);
+                (first, rows) = (Record::FreeLocks, left);
+            };
+            let outcome = match mode {
+                Unlocked => Outcome::Done,
+                _ => Outcome::Refused(Errno::WouldBlock),
+            };
+            assert_eq!((verdict, rows), (Applied::Fresh(outcome), 3));
+        }
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub enum Record {
     Fence(Arc<Fences>),
     /// The new counts of silent writers' strikes.
     Strikes(Vec<(SessionId, u32)>),
-    /// Ends some more of the file locks of sessions that have settled.
+    /// Ends some more of the file locks that have been replaced, or whose sessions have settled.
     FreeLocks,
     /// Nobody can have these unlinked inodes open any more.
     Reap(Vec<FileId>),

@@ -166,6 +166,7 @@ impl Step {
             Self::SetXattr { file, name, value, mode } => {
                 Ok(check_xattr(view, *file, name, value.as_ref(), *mode)?)
             }
+            Self::Lock(file, _) if !locks.is_settled(*file) => Err(Obstacle::Outdated),
             Self::Lock(file, wanted) => {
                 if wanted.lock.mode != LockMode::Unlocked {
                     existing(file)?;

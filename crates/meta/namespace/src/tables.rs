@@ -27,6 +27,8 @@ pub const NAMES: Table<(FileId, Name), Entry> = Table::new(b'n');
 pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
 /// By owner and first byte. They outlast their file, until their owner unlocks or is gone.
 pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
+/// The lock that is set on a file, while the locks that it replaces are still being deleted.
+pub const REPLACING: Table<FileId, (FileId, HeldLock)> = Table::new(b'L');
 /// Each file's registered writers, but for its creator.
 pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Table::new(b'W');
 /// How many deadlines in a row each silent writer has let pass.

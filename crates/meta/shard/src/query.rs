@@ -381,6 +381,9 @@ impl Turn<'_, '_> {
         lock: FileLock,
         wait: bool,
     ) -> Answering {
+        if !self.namespace.are_locks_settled(file) {
+            return Err(self.block_on(id, Event::Applied).into());
+        }
         let conflict =
             self.namespace.lock_conflict(file, HeldLock { session: reader.asker.session, lock });
         let until = reader.arrived + LOCK_WAIT;
