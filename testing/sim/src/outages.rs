@@ -299,3 +299,32 @@ fn a_rack_brings_back_an_object_whose_commit_was_overtaken_by_the_audit() {
         assert!(read.unwrap() == contents(0));
     });
 }
+
+/// The shard has a leader throughout, but the writer cannot reach it until the audit is due.
+#[test]
+fn an_object_that_lost_every_copy_before_its_commit_does_not_escape_the_audit() {
+    tell(|cluster, servers| {
+        let host = cluster.clients[1];
+        let writer = User::start(cluster, host);
+        let file = writer.run(cluster, async |client| {
+            let root = Caller::root();
+            for number in 0..FILES {
+                client.paths(&root).unlink(format!("/{number}")).await.unwrap();
+            }
+            client.paths(&root).open("/late", OpenFlags::WRITE.create_new(0o644)).await.unwrap()
+        });
+        cluster.world.run_for(WRITTEN_OFF);
+        cluster.part(&[host], &cluster.hosts_of(Some(Role::Meta)));
+        let mut saved =
+            writer.begin(async move |_| file.write(0, &contents(0)).await.and(file.close().await));
+        cluster.world.run_for(3000);
+        let stored = |host: &Host| cluster.servers[host].drive.fragment_bytes();
+        assert!(servers.iter().any(|host| stored(host) > 20_000));
+
+        servers.iter().for_each(|&host| restart_on(cluster, host, Drive::empty()));
+        cluster.world.run_for(15_000);
+        cluster.reunite(&[host], &cluster.hosts_of(Some(Role::Meta)));
+        assert!(cluster.world.run_until(15_000, || saved.try_recv() == Ok(Ok(()))));
+        assert_unhealthy_for(cluster, 20_000);
+    });
+}

@@ -437,6 +437,8 @@ pub enum Table {
     Inodes,
     Names,
     Objects,
+    /// The inodes that have a registered writer. A page may be empty, and yet not the last.
+    Written,
 }
 
 /// One row of a [`Table`].

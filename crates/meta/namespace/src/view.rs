@@ -166,24 +166,25 @@ impl View<'_> {
         after: Option<&[u8]>,
         limit: usize,
     ) -> (Vec<Row>, Option<Bytes>) {
-        let (mut rows, mut next) = (Vec::new(), None);
-        let mut push = |key: &[u8], row| {
-            rows.push(row);
-            next = (rows.len() >= limit).then(|| Bytes::copy_from_slice(key));
+        let (mut rows, mut visited, mut next) = (Vec::new(), 0, None);
+        let mut visit = |key: &[u8], row: Option<Row>| {
+            rows.extend(row);
+            visited += 1;
+            next = (visited >= limit).then(|| Bytes::copy_from_slice(key));
             until(next.is_some())
         };
         let from = &&after.map_or(Vec::new(), just_after)[..];
         match table {
-            Table::Inodes => {
-                INODES.scan(self.0, &(), from, |key, inode| push(key, Row::Inode(inode.attr)));
-            }
-            Table::Objects => {
-                OBJECTS.scan(self.0, &(), from, |key, (object, _)| push(key, Row::Object(object)));
-            }
+            Table::Inodes | Table::Written => INODES.scan(self.0, &(), from, |key, inode| {
+                let is_written = inode.writers.creator.is_some() || inode.writers.others > 0;
+                visit(key, (is_written || table == Table::Inodes).then_some(Row::Inode(inode.attr)))
+            }),
+            Table::Objects => OBJECTS
+                .scan(self.0, &(), from, |key, (object, _)| visit(key, Some(Row::Object(object)))),
             Table::Names => NAMES.scan(self.0, &(), from, |key, entry| {
                 let (dir, name) = key.split_first_chunk().expect("a name's key has its directory");
                 let (dir, name) = (FileId(u64::from_be_bytes(*dir)), stored_name(name));
-                push(key, Row::Name { dir, name, entry })
+                visit(key, Some(Row::Name { dir, name, entry }))
             }),
         }
         (rows, next)

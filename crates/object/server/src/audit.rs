@@ -2,15 +2,19 @@
 //!
 //! A survey compares owners with each other, so it is blind to an object that was only on servers
 //! which are all away, emptied or rolled back. The managers call for an audit where that may be.
+//!
+//! A shard knows only what is committed. So its writers are first made to commit, or an object that
+//! was stored before the outage could be committed after the audit, and never be missed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::data::{Object, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
-use shoal_proto::meta::{Answer, Query, Row, Table};
+use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
 use shoal_proto::{NodeId, ShardId};
 use shoal_session::Session;
@@ -29,14 +33,43 @@ const OWNERS_AT_ONCE: usize = 64;
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
+    // For each shard, the latest outage since which its writers have committed.
+    let mut flushed = BTreeMap::new();
     while !session.is_ended() {
         let (due, mut rows) = (server.duties.lock().due_audits(), 0);
         for shard in due {
-            if let Some(audit) = audit(server, session, shard, &mut rows).await {
-                server.duties.lock().note_audit(audit);
+            let Some(map) = server.map() else { break };
+            let outage = map.groups.list.iter().filter_map(|group| group.unaudited_since).max();
+            if flushed.get(&shard) == Some(&outage)
+                || flush_writers(session, shard, &mut rows).await.is_some()
+            {
+                flushed.insert(shard, outage);
+                if let Some(audit) = audit(server, session, &map, shard, &mut rows).await {
+                    server.duties.lock().note_audit(audit);
+                }
             }
         }
         sleep(PAUSE + REST_PER_ROW * rows).await;
+    }
+}
+
+/// Returns `None` if the shard does not answer, or a writer is silent and not yet evicted.
+async fn flush_writers(session: &Session, shard: ShardId, rows_read: &mut u32) -> Option<()> {
+    let is_flushed = async |row| {
+        let Row::Inode(attr) = row else { return false };
+        let stat = Query::Inode { file: attr.file, intent: Intent::Stat, silent: Vec::new() };
+        matches!(ask(session, shard, stat).await, Some(Answer::Node(it)) if it.passed_over.is_empty())
+    };
+    let (mut after, mut are_all_flushed) = (None, true);
+    loop {
+        let scan = Query::Scan { table: Table::Written, after };
+        let Answer::Rows { rows, next } = ask(session, shard, scan).await? else { return None };
+        *rows_read = rows_read.saturating_add(PAGE_ITEMS as u32);
+        are_all_flushed &= !join_all(rows.into_iter().map(is_flushed)).await.contains(&false);
+        if next.is_none() {
+            return are_all_flushed.then_some(());
+        }
+        after = next;
     }
 }
 
@@ -44,10 +77,10 @@ pub async fn run(server: &Server, session: &Session) {
 async fn audit(
     server: &Server,
     session: &Session,
+    map: &ClusterMap,
     shard: ShardId,
     rows_read: &mut u32,
 ) -> Option<Audit> {
-    let map = server.map()?;
     let is_in_doubt = |object: &Object| {
         let group = map.groups.get(object.placement.group);
         object.is_well_formed() && group.is_some_and(|group| group.unaudited_since.is_some())
@@ -62,7 +95,7 @@ async fn audit(
             _ => None,
         }));
         if next.is_none() || batch.len() >= BATCH_OBJECTS {
-            failed.extend(incomplete_groups(server, &map, std::mem::take(&mut batch)).await);
+            failed.extend(incomplete_groups(server, map, std::mem::take(&mut batch)).await);
         }
         if next.is_none() {
             return Some(Audit { shard, epoch: map.epoch, failed });
