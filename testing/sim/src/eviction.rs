@@ -202,6 +202,22 @@ fn the_managers_renew_no_lease_past_the_eviction_of_a_client_that_reaches_only_t
     });
 }
 
+/// While a session is unheard, no shard reclaims any space.
+#[test]
+fn a_client_that_reaches_only_the_managers_gets_no_second_session() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        cluster.part(&[victim.host], &cluster.hosts_of(Some(Role::Meta)));
+        let _trying = victim.begin(async |client| while take_flock(client).await.is_err() {});
+        cluster.world.run_for(65_000);
+        for _ in 0..30 {
+            let status = other.run(cluster, async |it| it.session().managers().status().await);
+            assert_eq!(status.unwrap().sessions, 1);
+            cluster.world.run_for(5000);
+        }
+    });
+}
+
 /// Restarts these servers all at once, every `period`, until `is_done` or for `limit`.
 fn restart_until(
     cluster: &mut Cluster,
