@@ -1,6 +1,7 @@
 //! Makes the calls through the client library.
 
 use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::SetAttr;
 use shoal_proto::{Caller, Errno};
 
@@ -12,12 +13,14 @@ pub struct LibraryDescriptor<'a> {
     path: &'a str,
     cell_bytes: u64,
     file: Option<File>,
+    /// The owner of a lock that it takes and ends in place of each sync. That promises as much.
+    pub locker: Option<u64>,
 }
 
 impl<'a> LibraryDescriptor<'a> {
     /// It is not open yet.
     pub fn new(client: &'a Client, path: &'a str, cell_bytes: u64) -> Self {
-        Self { client, path, cell_bytes, file: None }
+        Self { client, path, cell_bytes, file: None, locker: None }
     }
 
     pub async fn call(&mut self, op: Op) -> Result<Answer, Errno> {
@@ -39,6 +42,21 @@ impl<'a> LibraryDescriptor<'a> {
             Op::Punch { first, len } => file?.punch(first * unit, len * unit).await?,
             Op::Truncate { len } => {
                 file?.set_attr(SetAttr { size: Some(len * unit), ..SetAttr::default() }).await?;
+            }
+            Op::Sync if let Some(owner) = self.locker => {
+                for mode in [LockMode::Shared, LockMode::Unlocked] {
+                    let family = LockFamily::Flock;
+                    file?
+                        .try_lock(FileLock {
+                            family,
+                            mode,
+                            owner,
+                            pid: 1,
+                            first: 0,
+                            last: u64::MAX,
+                        })
+                        .await?;
+                }
             }
             Op::Sync => file?.sync().await?,
             Op::Size => answer.bytes = Some(file?.stat().await?.size),

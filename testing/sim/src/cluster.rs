@@ -91,8 +91,8 @@ impl Cluster {
     }
 
     /// Adds the clients that share files, and starts none of them.
-    pub fn add_shared_files(&mut self) -> SharedFiles {
-        let files = SharedFiles::new(&mut self.world, self.workload.clone());
+    pub fn add_shared_files(&mut self, syncs_by_unlocking: bool) -> SharedFiles {
+        let files = SharedFiles::new(&mut self.world, self.workload.clone(), syncs_by_unlocking);
         self.clients.extend(files.hosts.iter());
         self.shared_files.insert(files).clone()
     }

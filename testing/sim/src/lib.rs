@@ -67,6 +67,8 @@ pub const FIRST_STRAINED_SEED: u64 = 2_000_000;
 pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
 /// In these, clients also work on the same bytes of files that they keep open.
 pub const SHARED_FILE_SEEDS: Range<u64> = 4_000_000..5_000_000;
+/// From this one of those on, they take and end a lock where they would sync.
+pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
 pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
@@ -180,7 +182,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     // Evictions, replacements and collection take minutes, so only some runs wait for them.
     let is_patient = seed.is_multiple_of(4);
     let job = JOB_SEEDS.contains(&seed).then(|| cluster.add_job());
-    let shared_files = SHARED_FILE_SEEDS.contains(&seed).then(|| cluster.add_shared_files());
+    let shared_files = SHARED_FILE_SEEDS
+        .contains(&seed)
+        .then(|| cluster.add_shared_files(seed >= FIRST_SEED_TO_UNLOCK));
     cluster.clients.clone().into_iter().for_each(|host| cluster.start(host));
     let boot = cluster.world.rng.u64(..4000);
     cluster.world.run_for(boot);

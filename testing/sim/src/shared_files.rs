@@ -40,6 +40,7 @@ pub struct SharedFiles {
     pub hosts: Rc<[Host]>,
     seed: u64,
     longest_pause: Millis,
+    syncs_by_unlocking: bool,
     record: Rc<RefCell<Record>>,
     workload: Workload,
 }
@@ -67,13 +68,14 @@ struct Descriptor<'a> {
 
 impl SharedFiles {
     /// Adds the clients' hosts to the world, and starts nothing.
-    pub fn new(world: &mut World, workload: Workload) -> Self {
+    pub fn new(world: &mut World, workload: Workload, syncs_by_unlocking: bool) -> Self {
         let rng = &mut world.rng.fork();
         let hosts = (0..READERS + rng.usize(4..=5)).map(|it| world.add_host(format!("sharer{it}")));
         Self {
             hosts: hosts.collect(),
             seed: rng.u64(..1 << 48),
             longest_pause: [20, 100, 600][rng.usize(..3)],
+            syncs_by_unlocking,
             record: Rc::default(),
             workload,
         }
@@ -225,7 +227,8 @@ impl SharedFiles {
     ) -> Descriptor<'a> {
         let record = &mut *self.record.borrow_mut();
         record.descriptors += 1;
-        let inner = LibraryDescriptor::new(client, path, self.habit(file).cell_bytes);
+        let mut inner = LibraryDescriptor::new(client, path, self.habit(file).cell_bytes);
+        inner.locker = self.syncs_by_unlocking.then_some(record.descriptors);
         let (number, opened_in) = (record.descriptors, client.session());
         Descriptor { files: self, host, file, number, opened_in, inner }
     }

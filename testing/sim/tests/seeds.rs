@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_STRAINED_SEED, Fault, JOB_SEEDS,
-    SHARED_FILE_SEEDS, Summary,
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
+    Fault, JOB_SEEDS, SHARED_FILE_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -70,6 +70,12 @@ fn clients_share_open_files_as_on_one_machine() {
         total.reads_of_unsynced > 10_000 && total.unconfirmed > 20,
         "it did too little: {total:?}"
     );
+}
+
+#[test]
+fn an_unlock_makes_writes_as_safe_as_a_sync_does() {
+    let total = pass(FIRST_SEED_TO_UNLOCK..FIRST_SEED_TO_UNLOCK + 20);
+    assert!(total.reads_of_unsynced > 3000, "it did too little: {total:?}");
 }
 
 #[test]
