@@ -137,3 +137,20 @@ fn a_writer_is_seen_though_its_waits_for_a_lock_leave_no_room_for_its_renewals()
         reader.run(cluster, async |_| drop(gate));
     });
 }
+
+/// It stops with its commit under way, just before the recall is first repeated.
+#[test]
+fn a_writers_deadline_does_not_begin_while_it_is_at_work_on_the_recall() {
+    tell(|cluster, writer, reader| {
+        let file = open_files(cluster, writer, 1).0.remove(0);
+        let id = file.id();
+        cluster.part(&[writer.host], &cluster.hosts_of(Some(Role::Object)));
+        let _open = writer.run(cluster, async |_| (file.write(0, &[1; 1 << 20]).await, file));
+        let mut size = reader.begin(async move |client| size_of(client, id).await);
+        cluster.world.run_for(240);
+        cluster.world.set_paused(writer.host, true);
+        let deadline = WRITER_DEADLINE.mul_f64(0.95).as_millis() as Millis;
+        assert!(!cluster.world.run_until(deadline, || size.try_recv().is_ok()));
+        assert!(cluster.world.run_until(2000 - deadline, || size.try_recv().is_ok()));
+    });
+}

@@ -4,9 +4,11 @@
 //! and the state of `data`. Nothing that waits for another client is done with any of them held.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_file_data::{Data, FileData};
@@ -270,7 +272,8 @@ impl OpenInode {
         writing.commits > 0 || self.data.is_dirty()
     }
 
-    /// Answers a recall of the write lock in the background, and each repeat of it at once.
+    /// Answers a recall of the write lock in the background. Until then it acknowledges the recall and
+    /// each repeat at once, or the shard would count the time that it works as silence.
     pub(super) fn answer(self: Arc<Self>, session_state: &Arc<SessionState>, recall: WriteLock) {
         let shard = self.file.shard();
         session_state.session.hurry();
@@ -280,8 +283,17 @@ impl OpenInode {
         }
         let session_state = session_state.clone();
         session_state.runtime.clone().spawn(async move {
-            self.await_grant(recall.stamp).await;
-            let releases = self.give_way(&session_state, recall).await;
+            let mut answer = pin!(async {
+                self.await_grant(recall.stamp).await;
+                self.give_way(&session_state, recall).await
+            });
+            let releases = match answer.as_mut().now_or_never() {
+                Some(releases) => releases,
+                None => {
+                    session_state.session.release(shard, Releases::Pending);
+                    answer.await
+                }
+            };
             session_state.session.release(shard, releases);
         });
     }
