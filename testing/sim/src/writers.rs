@@ -312,6 +312,30 @@ fn the_dead_nodes_of_a_job_cost_a_serial_reader_one_deadline_each_until_they_are
     });
 }
 
+/// It has no call under way, so nothing but its answer to the recall would ever be repeated.
+#[test]
+fn a_writer_gives_up_any_connection_that_brings_it_recalls_and_loses_its_answers() {
+    for victim in 0..4 {
+        tell(|cluster, writer, other| {
+            let Some(&server) = cluster.hosts_of(Some(Role::Meta)).get(victim) else { return };
+            let (files, ids) = open_files(cluster, writer, 1);
+            let id = ids[0];
+            let files = writer.run(cluster, async move |client| {
+                for _until_it_has_a_shortcut in 0..40 {
+                    committed_size(client, id).await;
+                }
+                files[0].sync().await.map(|()| files).unwrap()
+            });
+            cluster.world.network.set_cut(writer.host, server, true);
+            let mut appended =
+                other.begin(async move |it| open_to_write(it, id).await.append(b"!").await);
+            cluster.world.run_for(15_000);
+            assert_eq!(appended.try_recv(), Ok(Ok(BYTES.len() as u64)), "server {victim}");
+            writer.run(cluster, async |_| drop(files));
+        });
+    }
+}
+
 /// The recalls that it gets keep its connection from falling silent.
 #[test]
 fn a_writer_leaves_a_relay_that_it_hears_and_that_does_not_hear_it() {

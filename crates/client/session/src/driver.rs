@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::credit::Account;
 use crate::lease::SessionLease;
 use crate::links::SETTLED;
-use crate::retrier::{Heard, Retrier, Wires};
+use crate::retrier::{Retrier, Wires};
 use crate::{Managers, Notice, Notices};
 
 /// Notices beyond this are dropped. Shards repeat their recalls, and a lease may always lapse.
@@ -167,7 +167,7 @@ impl Shared {
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
                     self.with(|retrier, now| {
-                        retrier.hear(server, Heard::Answer);
+                        retrier.hear_answer(now, server);
                         retrier.heed(reply.seq, needs_credit);
                         retrier.answered(now, leader, reply, may_dial)
                     });
@@ -181,8 +181,8 @@ impl Shared {
             }
             FromRelay::Recall { shard } => {
                 let recall = codec::decode(&payload)?;
-                self.with(|retrier, _| {
-                    retrier.hear(server, Heard::Recall);
+                self.with(|retrier, now| {
+                    retrier.hear_recall(now, server);
                     retrier.wires.notices.try_send(Notice::Recall(shard, recall))
                 });
             }
@@ -193,13 +193,13 @@ impl Shared {
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
             FromRelay::Heartbeat { is_safe: true, sent } => {
                 self.is_vouched_for.store(true, Relaxed);
-                self.with(|retrier, _| retrier.hear(server, Heard::Answer));
+                self.with(|retrier, now| retrier.hear_answer(now, server));
                 let sent = Time(sent).min(self.endpoint.env().now());
                 self.lease.send_modify(|lease| lease.renew(sent));
             }
             FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
                 self.with(|retrier, now| {
-                    retrier.hear(server, Heard::Answer);
+                    retrier.hear_answer(now, server);
                     retrier.flee(now, server)
                 });
             }

@@ -50,7 +50,7 @@ async fn show_life(shared: Arc<Shared>) {
     let (mut last_resort, mut is_in_danger) = (None, false);
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
-        shared.with(Retrier::beat);
+        shared.with(Retrier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
             let managers =

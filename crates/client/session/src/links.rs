@@ -21,6 +21,9 @@ pub struct Link {
     /// How many calls wait for an answer over it.
     pub waiting: u32,
     pub last_used: Time,
+    /// When its server last showed that it hears us, and since when it has been asked to.
+    pub answered: Time,
+    pub challenged: Option<Time>,
 }
 
 impl Link {
@@ -63,7 +66,15 @@ impl Links {
     pub fn add(&mut self, now: Time, node: NodeId) -> bool {
         let is_new = self.get_mut(node).is_none();
         if is_new {
-            self.all.push(Link { node, is_up: false, waiting: 0, last_used: now });
+            let (last_used, answered) = (now, now);
+            self.all.push(Link {
+                node,
+                is_up: false,
+                waiting: 0,
+                last_used,
+                answered,
+                challenged: None,
+            });
         }
         is_new
     }

@@ -9,7 +9,7 @@ use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{Envelope, ToRelay};
-use shoal_proto::timeouts::RETRY_PERIOD;
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, HEARTBEAT_PERIOD, RETRY_PERIOD};
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 
@@ -42,15 +42,6 @@ pub trait Wires {
     fn reschedule(&mut self);
 }
 
-/// The best sign that a relay has given of hearing the session.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Heard {
-    Nothing,
-    /// These come unasked.
-    Recall,
-    Answer,
-}
-
 pub struct Retrier<W> {
     pub wires: W,
     session: SessionId,
@@ -59,8 +50,6 @@ pub struct Retrier<W> {
     account: Account,
     links: Links,
     routes: Routes,
-    /// Since the last heartbeat.
-    heard: Heard,
     chance: fastrand::Rng,
     /// Stretches every pause. It differs between sessions, so that they do not act as one, but not
     /// between calls, so that a burst is repeated in one packet.
@@ -83,9 +72,7 @@ impl<W: Wires> Retrier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let (account, skew) = (Account::default(), 0.5 + chance.f64());
-        let heard = Heard::Nothing;
-        let mut retrier =
-            Self { wires, session, map, calls, account, links, routes, heard, chance, skew };
+        let mut retrier = Self { wires, session, map, calls, account, links, routes, chance, skew };
         retrier.dial(relay, Duration::ZERO);
         retrier.tidy_links(now);
         Some(retrier)
@@ -119,24 +106,33 @@ impl<W: Wires> Retrier<W> {
         self.wires.send(self.links.relay, head, &codec::encode(&shards).into());
     }
 
-    pub fn hear(&mut self, server: NodeId, heard: Heard) {
-        if server == self.links.relay {
-            self.heard = self.heard.max(heard);
+    pub fn hear_answer(&mut self, now: Time, server: NodeId) {
+        if let Some(link) = self.links.get_mut(server) {
+            (link.answered, link.challenged) = (now, None);
         }
     }
 
-    /// A relay that sends recalls and answers nothing, not even a heartbeat, does not hear us. Its
-    /// connection would never fall silent, since the shards repeat those recalls.
-    pub fn beat(&mut self, now: Time) {
-        match std::mem::replace(&mut self.heard, Heard::Nothing) {
-            Heard::Recall => self.lost(now, self.links.relay, true),
-            Heard::Nothing | Heard::Answer => self.send_heartbeat(now),
+    /// Recalls come unasked, and are repeated. So they keep a connection from falling silent though
+    /// its server does not hear us. One that brings nothing else must answer a heartbeat.
+    pub fn hear_recall(&mut self, now: Time, server: NodeId) {
+        let Some(link) = self.links.get_mut(server) else { return };
+        match link.challenged {
+            Some(since) if now - since >= HEARTBEAT_PERIOD => self.lost(now, server, true),
+            None if now - link.answered >= CONNECTION_TIMEOUT => {
+                link.challenged = Some(now);
+                self.send_heartbeat_to(now, server);
+            }
+            Some(_) | None => {}
         }
+    }
+
+    fn send_heartbeat_to(&mut self, now: Time, server: NodeId) {
+        let head = ToRelay::Heartbeat { epoch: self.map.epoch, sent: now.0 };
+        self.wires.send(server, head, &Bytes::new());
     }
 
     pub fn send_heartbeat(&mut self, now: Time) {
-        let head = ToRelay::Heartbeat { epoch: self.map.epoch, sent: now.0 };
-        self.wires.send(self.links.relay, head, &Bytes::new());
+        self.send_heartbeat_to(now, self.links.relay);
         // The last demand or its grant may have been lost, or the transfers under way be stuck.
         if self.account.is_waiting() {
             self.send_demand();
@@ -343,7 +339,7 @@ impl<W: Wires> Retrier<W> {
     fn adopt_relay(&mut self, now: Time, relay: NodeId, pause: Duration) {
         let demands = i32::from(self.account.is_waiting());
         self.count_debt(now, self.links.relay, -demands);
-        (self.links.relay, self.links.relay_since, self.heard) = (relay, now, Heard::Nothing);
+        (self.links.relay, self.links.relay_since) = (relay, now);
         self.connect(now, relay, pause);
         self.count_debt(now, relay, demands);
         self.send_heartbeat(now);
