@@ -312,6 +312,26 @@ fn the_dead_nodes_of_a_job_cost_a_serial_reader_one_deadline_each_until_they_are
     });
 }
 
+#[test]
+fn the_dead_nodes_of_a_job_cost_a_listing_and_its_stats_one_deadline_and_hide_no_live_writer() {
+    tell(|cluster, writer, reader| {
+        writer.run(cluster, async |it| it.split(&Caller::root(), FileId::ROOT, 0).await.unwrap());
+        dead_ranks(cluster, 1..25);
+        let (files, _) = open_files(cluster, writer, 1);
+        let mut listed = reader.begin(async |client| {
+            let began = Instant::now();
+            for listed in client.list_all(&Caller::root(), FileId::ROOT, true).await.unwrap() {
+                assert_eq!(size_of(client, listed.entry.file).await, BYTES.len() as u64);
+            }
+            began.elapsed()
+        });
+        cluster.world.run_for(40_000);
+        let cost = listed.try_recv().unwrap();
+        assert!(cost < Duration::from_secs(2), "{cost:?}");
+        writer.run(cluster, async |_| drop(files));
+    });
+}
+
 /// It has no call under way, so nothing but its answer to the recall would ever be repeated.
 #[test]
 fn a_writer_gives_up_any_connection_that_brings_it_recalls_and_loses_its_answers() {

@@ -233,6 +233,12 @@ impl WriteLocks {
         self.recalls.add(now, session, None);
     }
 
+    /// Begins a writer's deadline before any of its locks is wanted. Returns whether to send it an
+    /// empty recall.
+    pub fn probe(&mut self, now: Time, session: SessionId) -> bool {
+        self.recalls.probe(now, session)
+    }
+
     /// To be called for every message of a session.
     pub fn hear(&mut self, session: SessionId) {
         self.recalls.hear(session);

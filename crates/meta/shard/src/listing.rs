@@ -141,7 +141,7 @@ impl Turn<'_, '_> {
                     let current = self
                         .view()
                         .inode(entry.file)
-                        .inspect(|inode| self.offer_lock(reader, inode));
+                        .inspect(|inode| self.note_listed(reader, inode));
                     attr = current.map(|inode| inode.attr).or_else(|| pinned.attr(entry.file));
                 }
             }

@@ -46,6 +46,8 @@ pub struct Reader {
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
+    /// To be probed along with the answer.
+    pub listed_writers: Vec<SessionId>,
 }
 
 /// How far a listing is with getting its snapshot.
@@ -93,6 +95,7 @@ impl Turn<'_, '_> {
             registered_at: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
+            listed_writers: Vec::new(),
         };
         QueryOp { query, reader, blocker: None }
     }
@@ -108,6 +111,7 @@ impl Turn<'_, '_> {
             Err(Unanswered::Blocked) => return Err(Blocked),
         };
         self.let_go(&mut op.reader.holdings);
+        op.reader.listed_writers.drain(..).for_each(|writer| self.probe(writer));
         let locks =
             op.reader.locks.drain(..).filter(|_| result.is_ok()).collect::<SmallVec<[_; 4]>>();
         self.reply(op.reader.asker, result, locks);
@@ -328,7 +332,10 @@ impl Turn<'_, '_> {
             .iter()
             .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
         let inodes = files.iter().filter_map(|file| self.view().inode(*file));
-        Ok(inodes.inspect(|inode| self.offer_lock(reader, inode)).map(|inode| inode.attr).collect())
+        Ok(inodes
+            .inspect(|inode| self.note_listed(reader, inode))
+            .map(|inode| inode.attr)
+            .collect())
     }
 
     fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {

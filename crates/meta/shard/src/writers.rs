@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use shoal_locks::{Demand, DemandId, Purpose, Scope};
 use shoal_namespace::{Inode, Record, Registration, WriterChange, Writers};
-use shoal_proto::lock::{Ahead, Generation, LockKey, WHOLE_FILE};
+use shoal_proto::lock::{Ahead, Generation, LockKey, Recall, WHOLE_FILE};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Answer, PAGE_ITEMS};
+use shoal_proto::meta::{Answer, FromShard, PAGE_ITEMS};
 use shoal_proto::{Errno, FileId, SessionId};
 use smallvec::smallvec;
 
@@ -25,6 +25,25 @@ impl Turn<'_, '_> {
         // The table follows the log, so it knows no writer that the inode does not.
         (others > 0 || creator.is_some_and(is_other))
             && self.leader.write_locks.is_held_by_another(inode.attr.file, session) != Some(false)
+    }
+
+    /// For an inode in a listing. A `stat` of each is likely to follow, one after another, and would
+    /// wait out each dead writer in turn. Probed now, they all have the same deadline.
+    pub fn note_listed(&self, reader: &mut Reader, inode: &Inode) {
+        self.offer_lock(reader, inode);
+        // One `stat` asks all writers of a shared file at once.
+        if inode.writers.others <= 1 && self.has_other_writers(inode, reader.asker.session) {
+            reader.listed_writers.extend(self.view().writers(inode));
+        }
+    }
+
+    pub fn probe(&mut self, writer: SessionId) {
+        if !self.namespace.fences().has_ended(writer)
+            && self.leader.write_locks.probe(self.cx.now, writer)
+        {
+            let empty = FromShard::Recall(Recall::WriteLocks(Vec::new()));
+            self.cx.outputs.push(Output::Client(writer, empty));
+        }
     }
 
     /// Waits until the store has what others have written to `bytes`. Returns the writers that

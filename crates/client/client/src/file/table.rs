@@ -103,13 +103,16 @@ impl OpenFiles {
         Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
     }
 
-    /// Answers a shard's recall of write locks.
+    /// Answers a shard's recall of write locks. One of none only asks for a sign of life.
     pub fn answer(
         &self,
         session_state: &Arc<SessionState>,
         shard: ShardId,
         recalls: Vec<WriteLock>,
     ) {
+        if recalls.is_empty() {
+            return session_state.session.release(shard, Releases::Pending);
+        }
         let (mut table, mut closed) = (self.table.lock(), Vec::new());
         for recall @ WriteLock { file, .. } in recalls {
             table.meet(file);

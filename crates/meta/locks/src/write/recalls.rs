@@ -16,6 +16,8 @@ use shoal_proto::{FileId, SessionId, Time};
 const SILENT_AFTER: u32 = (WRITER_DEADLINE.as_millis() / RESEND_PERIOD.as_millis()) as u32;
 /// With so many strikes it has been silent for long enough to be evicted.
 const MOST_STRIKES: u32 = EVICTION_TIMEOUT.as_millis().div_ceil(WRITER_DEADLINE.as_millis()) as u32;
+/// Nobody is probed while there are so many debtors, since each repeat goes to every relay.
+const MOST_PROBED: usize = 256;
 
 #[derive(Default)]
 pub struct Recalls {
@@ -29,6 +31,8 @@ pub struct Recalls {
 
 struct Debtor {
     files: BTreeSet<FileId>,
+    /// It is asked again until it speaks, even for no file.
+    is_probed: bool,
     due: Time,
     /// How many whole periods it has been quiet for. `None` if it has spoken in this one.
     quiet: Option<u32>,
@@ -45,9 +49,20 @@ impl Recalls {
         let debtor = self.debtors.entry(session).or_insert_with(|| {
             let due = now + RESEND_PERIOD;
             self.schedule.push_back((due, session));
-            Debtor { files: BTreeSet::new(), due, quiet: Some(0) }
+            Debtor { files: BTreeSet::new(), is_probed: false, due, quiet: Some(0) }
         });
         debtor.files.extend(file);
+    }
+
+    /// Returns whether it is to be asked now.
+    pub fn probe(&mut self, now: Time, session: SessionId) -> bool {
+        let is_due = self.debtors.len() < MOST_PROBED
+            && self.debtors.get(&session).is_none_or(|it| it.files.is_empty() && !it.is_probed);
+        if is_due {
+            self.add(now, session, None);
+            self.debtors.entry(session).and_modify(|debtor| debtor.is_probed = true);
+        }
+        is_due
     }
 
     /// Returns whether it was owed.
@@ -62,12 +77,13 @@ impl Recalls {
 
     pub fn hear(&mut self, session: SessionId) {
         if let Some(debtor) = self.debtors.get_mut(&session) {
-            debtor.quiet = None;
+            (debtor.quiet, debtor.is_probed) = (None, false);
         }
         self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
     }
 
     pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) {
+        self.debtors.retain(|session, _| !has_ended(*session));
         let ended = self.strikes.extract_if(.., |session, _| has_ended(*session));
         self.unlogged.extend(ended.map(|(session, _)| (session, 0)));
     }
@@ -90,8 +106,9 @@ impl Recalls {
                 continue;
             };
             let quiet = *debtor.quiet.insert(debtor.quiet.map_or(0, |quiet| quiet + 1));
+            let is_asked = debtor.is_probed || !debtor.files.is_empty();
             // A cache lock is recalled only while its lease lasts, so nobody is silent by that alone.
-            if debtor.files.is_empty() && !(1..SILENT_AFTER).contains(&quiet) {
+            if !is_asked && !(1..SILENT_AFTER).contains(&quiet) {
                 self.debtors.remove(&session);
                 continue;
             }
@@ -102,7 +119,7 @@ impl Recalls {
             }
             debtor.due = now + RESEND_PERIOD;
             self.schedule.push_back((debtor.due, session));
-            if !debtor.files.is_empty() {
+            if is_asked {
                 return Some((session, self.files(session).take(PAGE_ITEMS).collect()));
             }
         }
