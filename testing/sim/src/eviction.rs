@@ -202,13 +202,39 @@ fn the_managers_renew_no_lease_past_the_eviction_of_a_client_that_reaches_only_t
     });
 }
 
+#[test]
+fn evictions_that_come_on_time_hold_no_space_back() {
+    tell(|cluster, _, other| {
+        let stored = |cluster: &Cluster| -> u64 {
+            cluster.servers.values().map(|server| server.drive.fragment_bytes()).sum()
+        };
+        other.run(cluster, async |client| {
+            let file = open(client, "/gone").await;
+            file.write(0, &BYTES).await.and(file.sync().await).unwrap();
+            client.paths(&Caller::root()).unlink("/gone").await.unwrap();
+        });
+        let (before, host) = (stored(cluster), cluster.world.add_host("dying".into()));
+        for _ in 0..COLLECTION / 1100 {
+            let dying = User::start(cluster, host);
+            session(cluster, &dying);
+            cluster.kill(host);
+            cluster.world.run_for(1100);
+        }
+        assert!(stored(cluster) + BYTES.len() as u64 <= before);
+    });
+}
+
 /// While a session is unheard, no shard reclaims any space.
 #[test]
 fn a_client_that_reaches_only_the_managers_gets_no_second_session() {
     tell(|cluster, victim, other| {
         let _held = victim.run(cluster, take_flock).unwrap();
         cluster.part(&[victim.host], &cluster.hosts_of(Some(Role::Meta)));
-        let _trying = victim.begin(async |client| while take_flock(client).await.is_err() {});
+        let _trying = victim.begin(async |client| {
+            while client.paths(&Caller::root()).unlink("/locked").await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+        });
         cluster.world.run_for(65_000);
         for _ in 0..30 {
             let status = other.run(cluster, async |it| it.session().managers().status().await);

@@ -123,6 +123,8 @@ pub const SESSION_LEASE_WITH_DRIFT: Duration = scale(SESSION_LEASE, 11, 10);
 /// How long a session lives on the heartbeats that it sends to the managers itself. One that reaches
 /// no metadata server can neither use its locks nor give them back.
 pub const UNRELAYED_TIMEOUT: Duration = scale(EVICTION_TIMEOUT, 2, 1);
+/// An eviction is late beyond this. Silence counts only up to the relays' last reports, so it lags a little.
+pub const EVICTION_DEADLINE: Duration = EVICTION_TIMEOUT.saturating_add(scale(REPORT_PERIOD, 4, 1));
 /// How often a client reports the files that it has held open for this long.
 pub const OPEN_REPORT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 3);
 /// How long unlinked or overwritten data outlives the last sign of a reader. Shards also reclaim
@@ -136,7 +138,7 @@ const _: () = assert!(fit(&[HEARTBEAT_PERIOD, SESSION_LEASE_WITH_DRIFT], EVICTIO
 const _: () =
     assert!(fit(&[HEARTBEAT_PERIOD, CONNECTION_TIMEOUT, HEARTBEAT_PERIOD], SESSION_LEASE));
 // Only an evicted reader can find its data gone.
-const _: () = assert!(fit(&[OPEN_REPORT_PERIOD, EVICTION_TIMEOUT], READER_GRACE));
+const _: () = assert!(fit(&[OPEN_REPORT_PERIOD, EVICTION_DEADLINE, DOWN_AFTER], READER_GRACE));
 
 // Calls.
 

@@ -11,7 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::{Heartbeat, Refusal, Space};
 use shoal_proto::map::{ClusterMap, Role};
-use shoal_proto::timeouts::{DOWN_AFTER, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT};
+use shoal_proto::timeouts::{
+    DOWN_AFTER, EVICTION_DEADLINE, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT,
+};
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
 /// A gap this long between two looks means that the leader itself was away.
@@ -172,10 +174,10 @@ impl Watch {
         now - self.hears_meta_since
     }
 
-    /// Whether a session is known to have reached a metadata server within the eviction timeout.
+    /// Whether a session is known to have reached a metadata server so lately that its eviction is not late.
     pub fn is_session_heard(&self, now: Time, session: SessionId) -> bool {
         let relayed = self.sessions.get(&session).and_then(|heard| heard.relayed);
-        relayed.is_some_and(|at| now - at < EVICTION_TIMEOUT)
+        relayed.is_some_and(|at| now - at < EVICTION_DEADLINE)
     }
 
     /// A server's last heartbeat, however old.
