@@ -23,7 +23,7 @@ Two lists: the bugs that we planted to see whether the [checks](../docs/design/c
 | acknowledging before the sync | needs a power loss; with the log's sync taken out of a7777a5, one loss of all metadata servers broke six promises | caught |
 | no recall of a lock on subdirectories | caught by `stale-caches` | caught |
 | a truncation that leaves the bytes | caught by 4 faults, `--wide` | caught |
-| an unlock that does not commit | caught by 4 faults, `--wide` | cannot see it |
+| an unlock that does not commit | caught by 4 faults, `--wide`, before there were write locks | caught by the seeds from 4,500,000 |
 | a shard keeps a member that is gone | caught by `attrition` | not tried |
 | leads are not evened out | caught by `attrition` | not tried |
 | an heir only pretends to rebuild | caught by `attrition`: 5 objects lost with the second server | missed by 600 seeds |

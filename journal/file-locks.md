@@ -26,7 +26,7 @@ The locks of ended sessions used to be filtered out at each look. Skipping them 
 now stands until its row is deleted, and the leader logs that a page at a time.
 
 **The price** is memory on all three replicas, and reading the rows at a start. So a shard takes about four million locks. One owner may
-still have 65,536 on a file, and one unlock of them all is one log entry of that size. [No entry has two such](second-reading.md).
+still have 65,536 on a file, and one unlock of them all was one log entry of that size. It is now [spread over many](loose-ends.md#a-large-unlock).
 
 ## The lock of a closed file
 

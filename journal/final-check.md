@@ -16,7 +16,7 @@ Changed tests were read a second time. 15d8aca takes 95% of the writer's deadlin
 confines misses to one relay, which is stricter. ba9dc39 only splits a test. f62a71a excuses a reader after a silent metadata server, as the new
 contract does, and adds looks that nothing excuses. c684d26, 5c3d3f8 and 8325311 are as strict as before, or more.
 The two stories of `the_dead_nodes_of_a_job` can fail, but are **weaker** than the one that they replace: a serial `ls -l` after a job's nodes died
-took under 2 s, and may now take until their eviction. That came with deleting the broadcast of silence.
+took under 2 s, and may now take until their eviction. That came with deleting the broadcast of silence, and has [since been cured](loose-ends.md#ls--l-after-a-job-has-died).
 
 ## 559cec4
 
@@ -29,7 +29,7 @@ took under 2 s, and may now take until their eviction. That came with deleting t
 | Seeds 10001055, 10001758: **a client stalled for as long as a partial fault lasted** | Its packets to its relay were lost. The shard's repeated recalls still arrived, so the connection never fell silent. | ce3b6b7: a relay that sends recalls and answers nothing between two heartbeats is left. |
 | Seeds 4001080, 4001488: an orphan stayed | A truncation's compaction never abandoned what it had stored in vain. | 2b759f7 |
 | `faults --wide --preload`, seeds 74 and 75: calls took 106 and 60.5 s | [An eviction starts afresh](#an-eviction-starts-afresh). | **None.** |
-| Seed 4001039: a reader passed over a writer too soon, said the judge | The writer was asked, began a slow commit, and was cut off 227 ms later, before the recall's first repeat. So it *was* silent for the deadline. The judge counts from the fault, and allows 200 ms. | None. Allowing more would weaken the judge for all seeds. |
+| Seed 4001039: a reader passed over a writer too soon, said the judge | The writer was asked, began a slow commit, and was cut off 227 ms later, before the recall's first repeat. So it *was* silent for the deadline. The judge counts from the fault, and allows 200 ms. | None. Allowing more would weaken the judge for all seeds. [The judge was right](loose-ends.md#two-seeds), we later decided. |
 | `overlapping-writes`, seeds 70 and 71: an `EEXIST` | An actor that had been killed made its directory again, as it is meant to. The judge had lately stopped excusing that. | af26343 accepts it only after an earlier `mkdir` of that name. |
 | `overlapping-writes --preload`, seeds 71 and 72, on Linux 7.3: 24 files had a **size that was too small** | In each of the 16 that were told in full, another thread of that mount was making the file longer with `ftruncate`. Linux 7.3 then [tells the size that it last knew](../docs/use/semantics.md#bytes). 6.18 passed. | None for the kernel. 34c4ada leaves those sizes unjudged from Linux 7 on, about 130 a run, as `shared-files` does in its way. |
 
@@ -60,7 +60,7 @@ the slowest create took 7.45 s and the slowest close 11.3 s. All 403,200 files w
 
 These ran on 559cec4 with the first cure. The simulator caught all 18 that it can see, each within 600 seeds, and `shoal-check` 8 of the other 9.
 It **missed `unlock-before-commit`**, in 8 faults of `faults --wide --brief`. The likely reason is that it no longer gives a wrong answer there: the lock's next holder
-reads through a descriptor that is open for writing, which now has the last one commit. That was reasoned, not shown.
+reads through a descriptor that is open for writing, which now has the last one commit. That was reasoned, not shown. The simulator [now catches it](loose-ends.md#an-unlock-that-does-not-commit).
 
 ## Taken back, and failed once
 

@@ -20,7 +20,7 @@ The first two have one root: the lease's proof was written for one way of being 
 the harness force every Shoal mount that it sees: its namespace has copies of the machine's own, and a connection is shared by all copies.
 
 **Why not split a large unlock?** Between its parts another owner would see half of it. And a lower limit for each owner would
-not have bounded the entry.
+not have bounded the entry. (It was [split after all](loose-ends.md#a-large-unlock), and the test above replaced.)
 
 ## The changed tests
 
@@ -58,15 +58,9 @@ Of seeds 0 to 1,999, 110 and 599 end so when leaders always go ahead, and 599 al
 
 ## Left
 
-The late change of an evicted holder, which was listed here, has been [cured](eviction.md#the-barrier-after-all).
+Four that were listed here are gone: the [late change](eviction.md#the-barrier-after-all) of an evicted holder, and [three more](loose-ends.md).
 
 - **A lost table beside an old disk can lose acknowledged entries** if the third member is over 64 MiB of log behind. The group then waits, and gives no wrong answer. That is two bad disks, and one is
-  promised. The only cure is a log without a bound. Seed 150 was in the test to reach that wait, and no longer does; 599 would.
-- **One unlock of 65,536 ranges** is still one entry. And the budget is an entry's: a replica may apply several in one turn. Our first
-  test measured a turn, and failed with the cure too.
-- **An audit sees only committed objects.** If all of an object's servers are written off between its put and a commit that waits for
-  an absent shard, the audit may come first, and release the former owners. That takes two faults beyond the redundancy at once. We have since brought it about
-  (`a_rack_brings_back_an_object_whose_commit_was_overtaken_by_the_audit`), and **no data is lost**: the map alone deletes nothing, and the servers get their positions back when
-  they return. But until then `status` says healthy and only `fsck` knows better, so an operator could be led to wipe them.
-- **Clients that reach only the managers** each hold back reclaiming for about 45 s in 60. Several, out of step, could do so for as long as their fault lasts.
+  promised. The only cure is a log without a bound. The test plays seed 599, and now fails if none of its seeds reaches that wait.
+- **The budget for locks is an entry's,** and a replica may apply several in one turn. Our first test measured a turn, and failed with the cure too.
 - **A `SIGKILL` to a mount's cgroup, or to `shoal-check` itself,** still takes `umount -f` or the abort file. The watchdog could outlive it only by leaving the cgroup.
