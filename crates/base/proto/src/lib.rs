@@ -3,6 +3,7 @@
 //! Nothing here does I/O or keeps state. `docs/design/protocol.md` tells how the messages are used.
 
 mod attr;
+pub mod board;
 mod capability;
 pub mod codec;
 pub mod data;

@@ -7,6 +7,7 @@
 //! This runs inside other people's programs. It makes its system calls itself, and so leaves
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
+mod answers;
 mod hidden;
 mod link;
 pub mod message;
@@ -17,9 +18,11 @@ mod stat;
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 
+use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use message::{Reply, Request};
+use link::Link;
+use message::{OpenDirectory, Reply, Request};
 pub use open::open;
 use places::Place;
 pub use stat::Status;
@@ -29,21 +32,39 @@ pub type Outcome<T> = Result<T, Errno>;
 
 /// As `stat(2)`, or `lstat(2)` unless it `follows` a symlink.
 pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {
+    stat_at(libc::AT_FDCWD, path, follows)
+}
+
+/// As `fstatat(2)`.
+pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>> {
     let _inside = Inside::enter()?;
-    let place = Place::of(path)?;
-    let request = Request::Stat { path: place.rest, follows };
-    let reply = link::with(&place, |link| link.shares_ids.then(|| link.call(&request)).flatten())?;
-    Some(reply.and_then(|reply| match reply {
-        Reply::Stat(stat) => Ok(Status::new(place.start, &stat)),
-        _ => Err(Errno::IO),
-    }))
+    let (linked, place, from) = if at == libc::AT_FDCWD || path.to_bytes().starts_with(b"/") {
+        Place::of(path).map(|place| (place, place, None))?
+    } else {
+        let (mountpoint, place) = Place::of_descriptor(at, path)?;
+        (mountpoint, place, Some(OpenDirectory { descriptor: at, inode: place.start.stx_ino }))
+    };
+    let ask = |link: &mut Link| {
+        Some(match link.call(&place, &Request::Stat { path: place.rest, from })? {
+            Ok(Reply::Stat(stat)) => Ok(stat),
+            other => other.and(Err(Errno::IO)),
+        })
+    };
+    let find =
+        |link: &mut Link| link.shares_ids.then(|| link.known(&place).or_else(|| ask(link)))?;
+    match link::with(&linked, find)? {
+        // Only the kernel knows where it leads.
+        Ok(stat) if follows && FileType::from_raw_mode(stat.mode.into()).is_symlink() => None,
+        found => Some(found.map(|stat| Status::new(place.start, &stat))),
+    }
 }
 
 /// As `unlink(2)`.
 pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     let _inside = Inside::enter()?;
     let place = Place::of(path)?;
-    let reply = link::with(&place, |link| link.call(&Request::Unlink { path: place.rest }))?;
+    let reply =
+        link::with(&place, |link| link.call(&place, &Request::Unlink { path: place.rest }))?;
     Some(reply.map(drop))
 }
 

@@ -4,24 +4,29 @@
 //! files, fork, or become another user, so each use begins by looking for all of that.
 
 use std::cell::RefCell;
-use std::io::IoSlice;
+use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::fs::{Statx, XattrFlags};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{
-    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix,
-    SocketFlags, SocketType, UCred,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, UCred,
 };
 use rustix::process::{Gid, Pid, Uid};
 use serde::de::DeserializeOwned;
 use shoal_proto::codec;
 
 use crate::Outcome;
+use crate::answers::Answers;
 use crate::hidden::Hidden;
-use crate::message::{Greeting, Reply, Request, VERSION, XATTR, user_namespace};
+use crate::message::{
+    Greeting, Known, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, time_namespace,
+    user_namespace,
+};
 use crate::open::Run;
 use crate::places::{self, Place};
 
@@ -36,10 +41,15 @@ pub struct Link {
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
     pub run: Run,
+    answers: Option<Answers>,
     is_broken: bool,
 }
 
-struct Socket(Hidden);
+struct Socket {
+    descriptor: Hidden,
+    /// A thread's stack may be too small for a reply.
+    received: Vec<u8>,
+}
 
 /// All that a link is good for.
 #[derive(PartialEq)]
@@ -97,7 +107,7 @@ impl Key {
 impl Slot {
     fn is_current(&self) -> bool {
         match self {
-            Self::Linked(link) => !link.is_broken && link.socket.0.is_ours(),
+            Self::Linked(link) => !link.is_broken && link.socket.descriptor.is_ours(),
             Self::Refused(second) => *second == places::second(),
         }
     }
@@ -107,15 +117,15 @@ impl Link {
     fn connect(place: &Place, key: &Key) -> Option<Self> {
         let mut address = [0; 108];
         let length = rustix::fs::getxattr(place.lead, XATTR, &mut address).ok()?;
-        let socket = Socket::new()?;
+        let mut socket = Socket::new()?;
         let address = SocketAddrUnix::new(&address[..length]).ok()?;
         socket.limit_waits(Some(GREETING_TIMEOUT))?;
-        rustix::net::connect(&socket.0, &address).ok()?;
+        rustix::net::connect(&socket.descriptor, &address).ok()?;
         let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
         socket.limit_waits(None)?;
 
         rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
-        socket.receive::<Reply>()?;
+        let board = socket.receive_admission()?;
         // Another thread may have changed the working directory in between.
         Key::current(&places::look_at(place.lead)?).filter(|now| now == key)?;
         Some(Self {
@@ -123,17 +133,30 @@ impl Link {
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
             shares_ids: greeting.user_namespace == user_namespace(),
             run: Run::default(),
+            answers: board
+                .filter(|_| greeting.time_namespace == time_namespace())
+                .and_then(Answers::new),
             is_broken: false,
         })
     }
 
+    /// What `lstat` gives, if the daemon need not be asked.
+    pub fn known(&mut self, place: &Place) -> Option<Outcome<Stat>> {
+        self.answers.as_mut()?.get(place)
+    }
+
     /// `None` if the daemon has done nothing. If it dies with the request, that may have been
     /// applied and must not be repeated, so the call fails as one through the kernel would.
-    pub fn call(&mut self, request: &Request) -> Option<Outcome<Reply>> {
+    pub fn call(&mut self, place: &Place, request: &Request) -> Option<Outcome<Reply>> {
         self.is_broken = true;
         self.socket.send(&codec::encode(request), self.credentials).ok()?;
-        let Some(reply) = self.socket.receive() else { return Some(Err(Errno::CONNABORTED)) };
+        let Some((reply, known)) = self.socket.receive::<(Reply, Vec<Known>)>() else {
+            return Some(Err(Errno::CONNABORTED));
+        };
         self.is_broken = false;
+        if let Some(answers) = &mut self.answers {
+            answers.keep(place, known);
+        }
         match reply {
             Reply::Declined => None,
             Reply::Failed(errno) => Some(Err(Errno::from_raw_os_error(errno.code()))),
@@ -146,11 +169,11 @@ impl Socket {
     fn new() -> Option<Self> {
         let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
         let low = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None).ok()?;
-        Hidden::new(low).map(Self)
+        Some(Self { descriptor: Hidden::new(low)?, received: vec![0; REPLY_BYTES] })
     }
 
     fn limit_waits(&self, limit: Option<Duration>) -> Option<()> {
-        let limit = |wait| set_socket_timeout(&self.0, wait, limit).ok();
+        let limit = |wait| set_socket_timeout(&self.descriptor, wait, limit).ok();
         limit(Timeout::Send).and(limit(Timeout::Recv))
     }
 
@@ -159,14 +182,27 @@ impl Socket {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmCredentials(credentials));
-        let (socket, message) = (&self.0, [IoSlice::new(message)]);
+        let (socket, message) = (&self.descriptor, [IoSlice::new(message)]);
         retry_on_intr(|| rustix::net::sendmsg(socket, &message, &mut control, SendFlags::NOSIGNAL))
     }
 
-    fn receive<T: DeserializeOwned>(&self) -> Option<T> {
-        let (socket, mut message) = (&self.0, [0; 256]);
-        let received =
-            retry_on_intr(|| rustix::net::recv(socket, &mut message, RecvFlags::empty()));
-        codec::decode(&message[..received.ok()?.0]).ok()
+    fn receive<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let Self { descriptor, received } = self;
+        let receive = || rustix::net::recv(&*descriptor, &mut received[..], RecvFlags::empty());
+        let (length, _) = retry_on_intr(receive).ok()?;
+        codec::decode(&received[..length]).ok()
+    }
+
+    /// Awaits the word that we are vouched for, and the board that may come with it.
+    fn receive_admission(&self) -> Option<Option<OwnedFd>> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, mut done) = (RecvAncillaryBuffer::new(&mut space), [0]);
+        let (mut room, flags) = ([IoSliceMut::new(&mut done)], RecvFlags::CMSG_CLOEXEC);
+        let receive = || rustix::net::recvmsg(&self.descriptor, &mut room, &mut control, flags);
+        retry_on_intr(receive).ok().filter(|received| received.bytes > 0)?;
+        Some(match control.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(mut descriptors)) => descriptors.next(),
+            _ => None,
+        })
     }
 }

@@ -1,4 +1,5 @@
-//! What a program and a daemon say over a `SOCK_SEQPACKET` socket. Each request has one reply.
+//! What a program and a daemon say over a `SOCK_SEQPACKET` socket. Each request has one reply:
+//! a [`Reply`], and a list of what else is [`Known`].
 //!
 //! Nothing in a message says who is asking, or from which directory. The kernel says both: the
 //! daemon greets a connection with a nonce, and the program sets that as the [`XATTR`] of a
@@ -6,42 +7,64 @@
 //! the user can reach that directory, through a mount that is writable.
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::{Errno, Timestamp};
+use shoal_proto::board::Proof;
+use shoal_proto::{Errno, Name, Timestamp};
 
 /// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
 /// namespace the kernel asks for no right to the directory, which is often a root that few may write.
 pub const XATTR: &str = "system.shoal.bypass";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
 /// Room for the longest path, and the rest of its request.
 pub const MESSAGE_BYTES: usize = PATH_BYTES + 64;
+/// Room for a reply, with all that is [`Known`].
+pub const REPLY_BYTES: usize = 32 << 10;
 
 /// Shown to the mount by a program, so that the kernel says whose its connection is.
 pub type Nonce = [u8; 16];
 
-/// The daemon's first message. The next, once the nonce is back, is [`Reply::Done`].
+/// The daemon's first message. The next, once the nonce is back, is [`Reply::Done`], with a descriptor
+/// of the [`Board`](shoal_proto::board::Board) if there is one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub version: u32,
     pub nonce: Nonce,
     /// The daemon's [`user_namespace`], in which the ids of a [`Stat`] are meant.
     pub user_namespace: Option<u64>,
+    /// The daemon's [`time_namespace`], by whose clock the board's leases end.
+    pub time_namespace: Option<u64>,
 }
 
 /// Paths are from the connection's directory.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
     /// kernel. `mode` is after the umask. Answer: `Opened`.
     Open { path: &'a [u8], flags: i32, mode: u16 },
     /// That `open` has failed. Answer: `Done`.
     Abandon,
-    /// Answer: `Stat`.
-    Stat { path: &'a [u8], follows: bool },
+    /// As `lstat`, from another directory if `from` says so. Answer: `Stat`.
+    Stat { path: &'a [u8], from: Option<OpenDirectory> },
     /// Answer: `Done`.
     Unlink { path: &'a [u8] },
+}
+
+/// One of the thread's descriptors. The daemon asks the kernel whether that is so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenDirectory {
+    pub descriptor: i32,
+    pub inode: u64,
+}
+
+/// What a [`Request::Stat`] would get, if its path were the request's with this last name. It holds
+/// for as long as its proof does, and the thread's user and mounts stay the same.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Known {
+    pub name: Name,
+    pub answer: Result<Stat, Errno>,
+    pub proof: Proof,
 }
 
 /// Each [`Request`] says which of these it gets when it succeeds.
@@ -60,7 +83,7 @@ pub enum Reply {
 }
 
 /// What a program needs to fill in a `struct stat`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stat {
     pub inode: u64,
     /// With the file's type.
@@ -80,4 +103,9 @@ pub struct Stat {
 /// Identifies this process's user namespace.
 pub fn user_namespace() -> Option<u64> {
     rustix::fs::stat(c"/proc/self/ns/user").ok().map(|stat| stat.st_ino)
+}
+
+/// Identifies this thread's time namespace.
+pub fn time_namespace() -> Option<u64> {
+    rustix::fs::stat(c"/proc/thread-self/ns/time").ok().map(|stat| stat.st_ino)
 }

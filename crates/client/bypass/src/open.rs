@@ -36,9 +36,14 @@ fn open_on(
     flags: c_int,
     mode: libc::mode_t,
 ) -> Option<Outcome<RawFd>> {
+    if flags & libc::O_CREAT == 0
+        && let Some(Err(errno)) = link.known(place)
+    {
+        return Some(Err(errno));
+    }
     // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
     let mode = if flags & libc::O_CREAT != 0 { mode as u16 & 0o7777 & !umask()? } else { 0 };
-    let (dir, is_new) = match link.call(&Request::Open { path: place.rest, flags, mode })? {
+    let (dir, is_new) = match link.call(place, &Request::Open { path: place.rest, flags, mode })? {
         Ok(Reply::Opened { dir, is_new }) => (dir, is_new),
         other => return Some(other.and(Err(Errno::IO))),
     };
@@ -52,7 +57,11 @@ fn open_on(
         Some((dir, name)) => openat(dir, name, flags, Mode::empty()),
         None => openat(CWD, path, flags, Mode::empty()),
     };
-    Some(fetched.map(IntoRawFd::into_raw_fd).inspect_err(|_| _ = link.call(&Request::Abandon)))
+    Some(
+        fetched
+            .map(IntoRawFd::into_raw_fd)
+            .inspect_err(|_| _ = link.call(place, &Request::Abandon)),
+    )
 }
 
 /// A thread's latest opens, all by one path to one directory.

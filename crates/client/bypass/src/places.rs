@@ -1,6 +1,7 @@
 //! Which paths lead into a Shoal mount.
 
 use std::ffi::CStr;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -13,6 +14,7 @@ use shoal_mounts::Mounted;
 use crate::message::PATH_BYTES;
 
 /// A path, cut where the kernel's part ends and the daemon's begins.
+#[derive(Clone, Copy)]
 pub struct Place<'a> {
     /// Leads to a directory of a Shoal mount.
     pub lead: &'a [u8],
@@ -34,6 +36,20 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// For a path from an open directory: a mount point of its file system, and the place itself.
+    pub fn of_descriptor(at: RawFd, path: &'a CStr) -> Option<(Self, Self)> {
+        let (rest, mounts) = (path.to_bytes(), mounts());
+        // SAFETY: it is only asked about, which fails if it is not open.
+        let at = (at >= 0 && !mounts.is_empty()).then(|| unsafe { BorrowedFd::borrow_raw(at) })?;
+        let start = look_from(at, b"").filter(is_directory)?;
+        let mut own = mounts.iter().filter(|mount| mount.device == device(&start));
+        let mountpoint = own.find_map(|mount| {
+            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
+                .filter(|place| device(&place.start) == device(&start))
+        })?;
+        Some((mountpoint, Self { start, ..mountpoint }))
+    }
+
     /// Cuts before the last component.
     pub fn of_parent(path: &'a CStr) -> Option<Self> {
         let (lead, rest) = Self::split_last(path)?;
@@ -52,17 +68,28 @@ impl<'a> Place<'a> {
             return None;
         }
         let start = look_at(lead)?;
-        let device = (start.stx_dev_major, start.stx_dev_minor);
-        let is_ours = mounts.iter().any(|mount| mount.device == device);
-        let is_directory = FileType::from_raw_mode(start.stx_mode.into()).is_dir();
-        (is_ours && is_directory).then_some(Self { lead, start, rest })
+        let is_ours = mounts.iter().any(|mount| mount.device == device(&start));
+        (is_ours && is_directory(&start)).then_some(Self { lead, start, rest })
     }
 }
 
 /// What the kernel knows of `path` without asking for its attributes.
 pub fn look_at(path: &[u8]) -> Option<Statx> {
+    // A step to `.` would have the kernel ask the daemon for the directory's mode.
+    look_from(CWD, if path == b"." { b"" } else { path })
+}
+
+fn look_from(at: BorrowedFd, path: &[u8]) -> Option<Statx> {
     let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
-    rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()
+    rustix::fs::statx(at, path, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH, wanted).ok()
+}
+
+fn device(found: &Statx) -> (u32, u32) {
+    (found.stx_dev_major, found.stx_dev_minor)
+}
+
+fn is_directory(found: &Statx) -> bool {
+    FileType::from_raw_mode(found.stx_mode.into()).is_dir()
 }
 
 /// Counts the seconds after which anything that we remember is looked at again.

@@ -37,6 +37,7 @@ use tokio::runtime::Handle;
 
 pub use budget::{Budget, Charge};
 use cache::Cache;
+pub use cache::Publisher;
 use file::Reports;
 pub use file::{Create, File, OpenFlags};
 use flight::SingleFlight;
@@ -127,6 +128,11 @@ impl Client {
         self.session().close().await;
     }
 
+    /// From now on [`Self::prove`] has answers. Their proofs are about this board.
+    pub fn publish(&self, publisher: Publisher) {
+        self.peek(|cache, _| cache.begin_publishing(publisher));
+    }
+
     /// The present session.
     pub fn session(&self) -> Session {
         self.current().session.clone()
@@ -178,7 +184,11 @@ impl Client {
             })?;
             let mut former = self.0.former.lock();
             former.retain(|session_state| session_state.strong_count() > 0);
-            former.push(Arc::downgrade(&std::mem::replace(&mut session_state.write(), new)));
+            let mut current = session_state.write();
+            if let Some(publisher) = current.with_cache(|cache, _| cache.end_publishing()) {
+                new.with_cache(|cache, _| cache.begin_publishing(publisher));
+            }
+            former.push(Arc::downgrade(&std::mem::replace(&mut current, new)));
         }
         Ok(self.current())
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use shoal_proto::board::Proof;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
@@ -59,6 +60,20 @@ impl Client {
             }
         }
         Err(Errno::Stale)
+    }
+
+    /// What `lstat` gives for the path of `names` from `dir`, for as long as the proof holds. `None`
+    /// unless the cache knows that, and will know when it changes.
+    pub fn prove(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        names: &[Name],
+    ) -> Option<(Result<Attr, Errno>, Proof)> {
+        let session_state = self.current();
+        let proven = session_state.with_cache(|cache, now| cache.prove(now, caller, dir, names))?;
+        // Asked last, as a writer that comes after this ends the proof.
+        (proven.0.iter().all(|attr| session_state.files.is_at_rest(attr))).then_some(proven)
     }
 
     /// An inode's attributes, with every client's writes so far.

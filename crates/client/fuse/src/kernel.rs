@@ -16,7 +16,7 @@ use fuser::{
 };
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Entry, Errno, Kind, Rights};
+use shoal_proto::{Caller, Entry, Errno, Kind, Rights};
 
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
@@ -405,17 +405,19 @@ impl Filesystem for Kernel {
 
     fn readdir(
         &self,
-        _: &Request,
-        _: INodeNo,
+        request: &Request,
+        dir: INodeNo,
         handle: FileHandle,
         position: u64,
         mut page: ReplyDirectory,
     ) {
         let volume = self.names.volume.clone();
+        let (thread, uid) = (request.pid(), request.uid().unwrap_or(Caller::NOBODY));
         self.names.run(async move {
             let filled = async {
                 let directory = volume.directories.get(handle)?;
                 let add = |name: &[u8], Entry { file, kind }, next| {
+                    volume.listed.note(thread, uid, volume.file(dir), name);
                     page.add(
                         INodeNo(file.0),
                         next,

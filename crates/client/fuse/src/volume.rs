@@ -10,7 +10,7 @@ use shoal_client::Client;
 use shoal_proto::{Errno, FileId, HashMap};
 
 use crate::Options;
-use crate::bypass::{Door, Handoffs};
+use crate::bypass::{Door, Handoffs, Listed};
 use crate::caller::Callers;
 use crate::fence::Fence;
 use crate::files::OpenFile;
@@ -45,6 +45,7 @@ pub struct Volume {
     pub fence: Fence,
     pub door: Door,
     pub handoffs: Handoffs,
+    pub listed: Listed,
 }
 
 impl Volume {
@@ -67,6 +68,7 @@ impl Volume {
             fence: Fence::default(),
             door: Door::default(),
             handoffs: Handoffs::default(),
+            listed: Listed::default(),
         }
     }
 

@@ -77,6 +77,8 @@ replace! {
         try_stat(AT_FDCWD, path, 0, to, Status::to_stat);
     [__lxstat, __lxstat64](version: c_int, path: Text, to: *mut libc::stat) -> c_int =
         try_stat(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, to, Status::to_stat);
+    [__fxstatat, __fxstatat64](version: c_int, at: c_int, path: Text, to: *mut libc::stat, flags: c_int) -> c_int =
+        try_stat(at, path, flags, to, Status::to_stat);
     [fstatat, fstatat64](at: c_int, path: Text, to: *mut libc::stat, flags: c_int) -> c_int =
         try_stat(at, path, flags, to, Status::to_stat);
     [statx](at: c_int, path: Text, flags: c_int, wanted: c_uint, to: *mut libc::statx) -> c_int =
@@ -136,8 +138,8 @@ unsafe fn try_stat<T>(
         return None;
     }
     // SAFETY: passed on from the caller.
-    let path = unsafe { standalone(at, path) }?;
-    let status = shoal_bypass::stat(path, flags & AT_SYMLINK_NOFOLLOW == 0)?;
+    let path = unsafe { c_path(path) }?;
+    let status = shoal_bypass::stat_at(at, path, flags & AT_SYMLINK_NOFOLLOW == 0)?;
     // SAFETY: as is the room at `to`.
     Some(finish(status.map(|status| unsafe { to.write(form(&status)) }).and(Ok(0))))
 }

@@ -30,6 +30,11 @@ impl Hints {
         self.split.get(&dir).copied().unwrap_or(Stripes::ONE)
     }
 
+    /// How many directories are known to have split.
+    pub(super) fn splits(&self) -> usize {
+        self.split.len()
+    }
+
     /// Whether many requests may be sent on the strength of [`Self::stripes`].
     pub fn is_sure(&self, now: Time, dir: FileId) -> bool {
         self.split.contains_key(&dir) || self.whole.get(&dir).is_some_and(|at| now < *at + LEASE)

@@ -23,8 +23,8 @@ pub struct Held {
 pub struct Lease {
     /// Least recently used first.
     pub locks: LinkedHashMap<LockKey, Held, foldhash::fast::FixedState>,
-    epoch: Stamp,
-    end: Time,
+    pub epoch: Stamp,
+    pub end: Time,
     /// The latest stamp that we have released at. A grant up to it may be of a lock that the shard
     /// now takes to be free.
     released_through: Option<Stamp>,
@@ -38,11 +38,6 @@ impl Lease {
     pub fn fact(&mut self, now: Time, key: LockKey) -> Option<&Fact> {
         let held = self.locks.to_back(&key)?;
         (now < self.end && held.stamp >= self.epoch).then_some(&held.fact)
-    }
-
-    /// `None` if it has lapsed.
-    pub fn end(&self, now: Time) -> Option<Time> {
-        (now < self.end).then_some(self.end)
     }
 
     pub fn note_use(&mut self, now: Time) {

@@ -7,6 +7,7 @@ mod conflict;
 mod fact;
 mod hints;
 mod lease;
+mod publisher;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use fact::Fact;
 pub use fact::{Inode, Topic};
 use hints::Hints;
 use lease::{Held, Lease};
+pub use publisher::Publisher;
 
 /// A session keeps so many of a shard's locks however scarce they are: enough for its paths.
 const FEWEST_LOCKS: usize = 256;
@@ -35,6 +37,7 @@ pub struct Cache {
     next_renewal: Time,
     /// The answers to requests that were sent up to this time are not kept.
     distrusted: Option<Time>,
+    publisher: Option<Publisher>,
 }
 
 impl Cache {
@@ -49,6 +52,7 @@ impl Cache {
             capacity,
             next_renewal: Time::default(),
             distrusted: None,
+            publisher: None,
         }
     }
 
@@ -85,7 +89,7 @@ impl Cache {
             return Vec::new();
         }
         let in_use = || self.leases.iter().filter(|(_, lease)| lease.is_in_use(now));
-        let first_end = in_use().filter_map(|(_, lease)| lease.end(now)).min();
+        let first_end = in_use().map(|(_, lease)| lease.end).filter(|end| now < *end).min();
         let left = first_end.map_or(LEASE, |end| end - now);
         if left > LEASE - RENEWAL_PERIOD {
             self.next_renewal = now + (left - (LEASE - RENEWAL_PERIOD));
@@ -145,7 +149,12 @@ impl Cache {
         result: &Result<Answer, Refusal>,
         grant: Option<(Grant, Time)>,
     ) {
+        let splits = self.hints.splits();
         self.hints.handle_reply(now, topic, result);
+        // A new stripe takes it that whoever knows of the split has stopped trusting the home's locks.
+        if self.hints.splits() > splits {
+            self.withdraw_all();
+        }
         let Some((mut grant, first_sent)) = grant else { return };
         self.renew(shard, &grant, first_sent);
         if Some(first_sent) <= self.distrusted {
@@ -171,7 +180,12 @@ impl Cache {
 
     /// Takes in all of a grant but its locks.
     pub fn renew(&mut self, shard: ShardId, grant: &Grant, first_sent: Time) {
-        self.leases.entry(shard).or_default().renew(first_sent, grant);
+        let lease = self.leases.entry(shard).or_default();
+        let voids_locks = grant.epoch > lease.epoch && !lease.locks.is_empty();
+        lease.renew(first_sent, grant);
+        if voids_locks {
+            self.withdraw_all();
+        }
         for key in &grant.outdated {
             self.give_up(shard, *key);
         }
@@ -182,6 +196,7 @@ impl Cache {
             (0..due.min(count.saturating_sub(FEWEST_LOCKS)))
                 .for_each(|_| self.give_up_oldest(shard));
         }
+        self.publish_lease(shard);
     }
 
     fn give_up_oldest(&mut self, shard: ShardId) {
@@ -202,6 +217,10 @@ impl Cache {
         }
         self.weight += new.fact.weight();
         locks.insert(key, new);
+        // Its access time moves without a recall.
+        if let LockKey::Inode(_) = key {
+            self.withdraw(key);
+        }
     }
 
     /// Drops the lock that `shard` calls back, even if its grant is still on the way. After this
@@ -252,6 +271,7 @@ impl Cache {
     fn remove(&mut self, shard: ShardId, key: LockKey) {
         if let Some(held) = self.leases.get_mut(&shard).and_then(|it| it.locks.remove(&key)) {
             self.weight -= held.fact.weight();
+            self.withdraw(key);
         }
     }
 }

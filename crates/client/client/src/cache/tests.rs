@@ -1,7 +1,9 @@
+use std::hash::RandomState;
 use std::time::Duration;
 
+use shoal_proto::board::{Board, Proof};
 use shoal_proto::meta::{Change, Intent, NewNode, Node, SetAttr};
-use shoal_proto::{Attr, Entry, Kind, Stripes, Term, Timestamp};
+use shoal_proto::{Attr, Caller, Entry, Kind, Stripes, Term, Timestamp};
 
 use super::*;
 
@@ -271,4 +273,53 @@ fn after_a_barrier_only_what_was_asked_later_is_kept() {
     cache.hear("c", 101, 1, 3);
     let is_known = |it| cache.lookup(at(200), DIR, &name(it)).is_some();
     assert_eq!(["a", "b", "c"].map(is_known), [false, false, true]);
+}
+
+/// A cache that knows `a` from time 0, and the proof of that.
+fn proven() -> (Cache, &'static Board, Proof) {
+    // SAFETY: zeros are a board.
+    let board = Box::leak(unsafe { Box::<Board>::new_zeroed().assume_init() });
+    let mut cache = cache();
+    cache.hear("a", 0, 1, 1);
+    cache.begin_publishing(Publisher { board, secret: RandomState::new() });
+    let (answer, proof) = cache.prove(at(1), &Caller::root(), DIR, &[name("a")]).unwrap();
+    assert_eq!(answer.map(|attr| attr.file), Ok(FILE));
+    (cache, board, proof)
+}
+
+#[test]
+fn a_proof_lapses_with_its_lease_and_is_renewed_with_it() {
+    let (mut cache, board, proof) = proven();
+    assert!(board.upholds(&proof, at(999)) && !board.upholds(&proof, at(1000)));
+    cache.hear_nothing(5000, 1, 2);
+    assert!(board.upholds(&proof, at(5999)) && !board.upholds(&proof, at(6000)));
+}
+
+#[test]
+fn a_proof_ends_for_good_with_anything_that_it_rests_on() {
+    fn recall(cache: &mut Cache, key: LockKey) {
+        cache.handle_recall(HOME, Release { key, stamp: stamp(1) });
+    }
+    let ends: [fn(&mut Cache); 8] = [
+        |cache| cache.distrust(at(10)),
+        |cache| recall(cache, cache.key("a")),
+        |cache| recall(cache, LockKey::Access(DIR)),
+        |cache| recall(cache, LockKey::Inode(FILE)),
+        |cache| cache.make_way_for(&Change::Unlink { dir: DIR, name: name("a") }),
+        |cache| cache.hear_nothing(10, 5, 5),
+        |cache| {
+            let moved = Err(Refusal::Moved(Stripes::new(4, 4)));
+            cache.handle_reply(at(10), HOME, &Topic::Name(DIR, name("b")), &moved, None);
+        },
+        |old| {
+            let mut new = cache();
+            new.begin_publishing(old.end_publishing().unwrap());
+            new.hear_nothing(10, 1, 1);
+        },
+    ];
+    for (case, end) in ends.into_iter().enumerate() {
+        let (mut cache, board, proof) = proven();
+        end(&mut cache);
+        assert!(!board.upholds(&proof, at(20)), "{case}");
+    }
 }

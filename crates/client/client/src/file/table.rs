@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use shoal_proto::lock::{Generation, Releases, WriteLock};
+use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::Opened;
 use shoal_proto::{Attr, Caller, FileId, HashMap, ShardId, Time};
 
@@ -91,6 +91,13 @@ impl OpenFiles {
                 attr.changed = attr.changed.max(written);
             }
         }
+    }
+
+    /// Whether we have nothing to add to `attr`, and no handle that could change that.
+    pub fn is_at_rest(&self, attr: &Attr) -> bool {
+        let (has_writers, mut reconciled) = (self.writers(attr.file) > 0, attr.clone());
+        self.reconcile(&mut reconciled);
+        !has_writers && reconciled == *attr
     }
 
     /// How many handles have the file open for writing.
@@ -183,6 +190,10 @@ impl Binding {
         table.last_handle.0 += 1;
         let handle = table.last_handle;
         drop(table);
+        if permit.may_write() {
+            // Unflushed writes change its attributes, and end no lock.
+            session_state.with_cache(|cache, _| cache.withdraw(LockKey::Inode(attr.file)));
+        }
         Self { inode, permit, handle }
     }
 

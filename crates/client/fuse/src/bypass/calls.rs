@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use shoal_bypass::message::{Nonce, Reply, Request, Stat};
+use shoal_bypass::message::{Known, Nonce, REPLY_BYTES, Reply, Request, Stat};
 use shoal_client::{Create, OpenFlags};
-use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name, codec};
 
 use super::handoff::Handoff;
 use crate::convert;
@@ -15,6 +15,8 @@ use crate::walks::Step;
 
 /// A path with more names is declined, as other users' calls may wait while we walk it.
 const MOST_STEPS: usize = 64;
+/// A reply is full with so much that is known. It leaves room for one more of the deepest path.
+const KNOWN_BYTES: usize = REPLY_BYTES - (4 << 10);
 
 /// Who is connected, on the kernel's word.
 #[derive(Clone)]
@@ -27,6 +29,21 @@ pub struct Guest {
     pub dir: FileId,
     /// The names on which it may have something mounted.
     pub covered: Arc<[Name]>,
+}
+
+impl Guest {
+    /// The names that lead to a path's directory, and its last.
+    fn parse(&self, path: &[u8]) -> Result<(Vec<Name>, Name), Stop> {
+        let name = |component: &[u8]| {
+            let name = Name::new(component).ok().filter(|name| !self.covered.contains(name));
+            name.ok_or(Stop::Declined)
+        };
+        let mut components = path.split(|&byte| byte == b'/');
+        let last = name(components.next_back().unwrap_or_default())?;
+        let way = components.filter(|component| !matches!(*component, b"" | b"."));
+        let way: Vec<_> = way.take(MOST_STEPS + 1).map(name).collect::<Result<_, _>>()?;
+        if way.len() > MOST_STEPS { Err(Stop::Declined) } else { Ok((way, last)) }
+    }
 }
 
 /// Why a call ends early.
@@ -42,18 +59,47 @@ impl From<Errno> for Stop {
 }
 
 impl Volume {
-    pub(super) async fn answer(&self, guest: &Guest, request: Request<'_>) -> Reply {
+    pub(super) async fn answer(&self, guest: &Guest, request: Request<'_>) -> (Reply, Vec<Known>) {
         self.handoffs.withdraw(guest);
         let result = match request {
             Request::Open { path, flags, mode } => self.open_path(guest, path, flags, mode).await,
-            Request::Stat { path, follows } => self.stat_path(guest, path, follows).await,
+            Request::Stat { path, .. } => self.stat_path(guest, path).await,
             Request::Unlink { path } => self.unlink_path(guest, path).await,
             Request::Abandon => Ok(Reply::Done),
         };
-        result.unwrap_or_else(|stop| match stop {
+        let known = match (request, &result) {
+            (Request::Stat { path, .. }, Ok(_) | Err(Stop::Failed(_)))
+            | (Request::Open { path, .. }, Err(Stop::Failed(Errno::NotFound))) => {
+                self.known_around(guest, path).await
+            }
+            _ => Vec::new(),
+        };
+        let reply = result.unwrap_or_else(|stop| match stop {
             Stop::Failed(errno) => Reply::Failed(errno),
             Stop::Declined => Reply::Declined,
-        })
+        });
+        (reply, known)
+    }
+
+    /// What the cache has of `path`, and of the names that the thread has listed, if they are beside it.
+    async fn known_around(&self, guest: &Guest, path: &[u8]) -> Vec<Known> {
+        self.listed.follow(guest);
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        let Ok((mut names, last)) = guest.parse(path) else { return all };
+        let listed = std::iter::from_fn(|| self.listed.take_next(guest));
+        for name in [last].into_iter().chain(listed.filter(|name| !guest.covered.contains(name))) {
+            names.push(name);
+            let proven = self.client().prove(&guest.caller, guest.dir, &names);
+            let name = names.pop().expect("it was just pushed");
+            let Some((answer, proof)) = proven else { continue };
+            let known = Known { name, answer: answer.map(|attr| stat(&attr)), proof };
+            bytes += codec::encoded_len(&known);
+            all.push(known);
+            if bytes > KNOWN_BYTES {
+                break;
+            }
+        }
+        all
     }
 
     async fn open_path(
@@ -94,12 +140,9 @@ impl Volume {
         Ok(Reply::Opened { dir: dir.0, is_new })
     }
 
-    async fn stat_path(&self, guest: &Guest, path: &[u8], follows: bool) -> Result<Reply, Stop> {
+    async fn stat_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
         let (_, dir, name) = self.walk_to_parent(guest, path).await?;
-        match self.client().stat_at(&guest.caller, dir, &name).await? {
-            attr if follows && attr.kind == Kind::Symlink => Err(Stop::Declined),
-            attr => Ok(Reply::Stat(stat(&attr))),
-        }
+        Ok(Reply::Stat(stat(&self.client().stat_at(&guest.caller, dir, &name).await?)))
     }
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
@@ -113,17 +156,11 @@ impl Volume {
         guest: &Guest,
         path: &[u8],
     ) -> Result<(Vec<Step>, FileId, Name), Stop> {
-        let name = |component: &[u8]| {
-            let name = Name::new(component).ok().filter(|name| !guest.covered.contains(name));
-            name.ok_or(Stop::Declined)
-        };
-        let mut components = path.split(|&byte| byte == b'/');
-        let last = name(components.next_back().unwrap_or_default())?;
+        let (way, last) = guest.parse(path)?;
         let (mut steps, mut dir) = (Vec::new(), guest.dir);
-        for component in components.filter(|component| !matches!(*component, b"" | b".")) {
-            let name = name(component)?;
+        for name in way {
             let entry = self.client().lookup(&guest.caller, dir, &name).await?;
-            if entry.kind != Kind::Directory || steps.len() == MOST_STEPS {
+            if entry.kind != Kind::Directory {
                 return Err(Stop::Declined);
             }
             steps.push(Step { dir, name, found: entry.file });

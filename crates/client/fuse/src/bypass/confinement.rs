@@ -11,8 +11,11 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use shoal_bypass::message::user_namespace;
+use shoal_bypass::message::{OpenDirectory, user_namespace};
 use shoal_proto::Name;
+
+/// The fields that every descriptor has come first, and are shorter.
+const FDINFO_BYTES: u64 = 256;
 
 pub struct Confinement {
     /// The thread's `mountinfo`, which tells when it has changed.
@@ -56,8 +59,27 @@ impl Confinement {
         self.covered.clone()
     }
 
+    /// The ids of the mounts of our file system.
+    pub fn mounts(&self) -> Vec<u64> {
+        let id = |line: &Vec<u8>| {
+            str::from_utf8(line.split(|&byte| byte == b' ').next()?).ok()?.parse().ok()
+        };
+        self.ours.iter().filter_map(id).collect()
+    }
+
     /// Whether anything has been mounted, unmounted or remounted since. It says so once.
     pub fn has_changed(&self) -> bool {
         poll(&mut [PollFd::new(&self.table, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0)
     }
+}
+
+/// The id of the mount through which a thread of this user has `open`, if it has. May block.
+pub fn mount_of(open: OpenDirectory, thread: u32, uid: u32) -> Option<u64> {
+    let (path, mut text) = (format!("/proc/{thread}/fdinfo/{}", open.descriptor), Vec::new());
+    File::open(&path).ok()?.take(FDINFO_BYTES).read_to_end(&mut text).ok()?;
+    // Asked last: the thread may have run a privileged program, or left its id to another user's.
+    fs::metadata(path).ok().filter(|it| it.uid() == uid)?;
+    let text = String::from_utf8_lossy(&text);
+    let field = |label| text.lines().find_map(|line| line.strip_prefix(label)?.parse().ok());
+    field("mnt_id:\t").filter(|_| field("ino:\t") == Some(open.inode))
 }

@@ -4,13 +4,14 @@
 //! TCP socket lingers. They are closed by whoever receives the message, or closes the socket that it
 //! waits in. So such a message is never received, and connections are closed by a thread of their own.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::mpsc;
 
 use rustix::net::{
-    self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, Shutdown,
+    self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, Shutdown,
 };
 use serde::Serialize;
 use shoal_client::Charge;
@@ -68,6 +69,20 @@ impl Connection {
         Ok(net::send(&self.socket, &codec::encode(message), SendFlags::NOSIGNAL)?)
     }
 
+    /// As [`Self::send`], and passes a descriptor.
+    pub fn send_with(&self, message: &impl Serialize, passed: BorrowedFd) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, passed) = (SendAncillaryBuffer::new(&mut space), [passed]);
+        control.push(SendAncillaryMessage::ScmRights(&passed));
+        let message = codec::encode(message);
+        Ok(net::sendmsg(
+            &self.socket,
+            &[IoSlice::new(&message)],
+            &mut control,
+            SendFlags::NOSIGNAL,
+        )?)
+    }
+
     /// The program's next request fails, and so is known to have done nothing.
     pub fn send_last(&self, message: &impl Serialize) -> io::Result<usize> {
         net::shutdown(&self.socket, Shutdown::Read)?;
@@ -105,13 +120,13 @@ pub fn refuse_descriptors(listener: &OwnedFd) {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{IoSlice, Write};
+    use std::io::Write;
     use std::net::{TcpListener, TcpStream};
     use std::os::fd::AsFd;
     use std::sync::Arc;
     use std::time::Duration;
 
-    use rustix::net::{AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SocketType};
+    use rustix::net::{AddressFamily, SocketType};
     use tokio::sync::Semaphore;
 
     use super::super::socket::{FLAGS, register};

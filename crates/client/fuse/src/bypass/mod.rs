@@ -2,16 +2,20 @@
 //!
 //! `socket` admits them, `calls` answers them, and `handoff` turns a file that one has opened here
 //! into a descriptor of the kernel's. `connection` and `confinement` guard against those who mean harm.
+//! A program may keep answers while the `board` upholds them, and is sent those to what it has `listed`.
 
+mod board;
 mod calls;
 mod confinement;
 mod connection;
 mod handoff;
+mod listed;
 mod socket;
 
 use std::sync::Arc;
 
 pub use handoff::Handoffs;
+pub use listed::Listed;
 pub use socket::Door;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -10,9 +10,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use shoal_bypass::message::{Greeting, MESSAGE_BYTES, Nonce, Reply, VERSION, user_namespace};
+use shoal_bypass::message::{
+    Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Reply, Request, VERSION, time_namespace,
+    user_namespace,
+};
 use shoal_proto::{Caller, Errno, FileId, HashMap, codec};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -20,8 +24,9 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 
+use super::board;
 use super::calls::Guest;
-use super::confinement::Confinement;
+use super::confinement::{Confinement, mount_of};
 use super::connection::{Closer, Connection, refuse_descriptors};
 use crate::caller::Thread;
 use crate::users;
@@ -33,11 +38,13 @@ const MOST_CONNECTIONS: usize = 2 * users::CONNECTIONS;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits for us to read its mounts. It holds the lock of a directory meanwhile.
 const MOUNTS_TIMEOUT: Duration = Duration::from_millis(500);
+const DECLINED: (Reply, Vec<Known>) = (Reply::Declined, Vec::new());
 pub(super) const FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 
 /// What the mount tells of the socket, and hears for it.
 pub struct Door {
     address: OnceLock<Bytes>,
+    board: OnceLock<OwnedFd>,
     /// One for each connection that we may yet accept.
     slots: Arc<Semaphore>,
     waiting: Mutex<HashMap<Nonce, oneshot::Sender<(Guest, Confinement)>>>,
@@ -46,7 +53,7 @@ pub struct Door {
 impl Default for Door {
     fn default() -> Self {
         let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-        Self { address: OnceLock::new(), slots, waiting: Mutex::default() }
+        Self { address: OnceLock::new(), board: OnceLock::new(), slots, waiting: Mutex::default() }
     }
 }
 
@@ -109,6 +116,10 @@ impl Listener {
         net::bind(&socket, &SocketAddrUnix::new(&path)?)?;
         net::listen(&socket, MOST_CONNECTIONS as i32)?;
         fs::set_permissions(&path, Permissions::from_mode(0o666))?;
+        match board::publish(volume.client()) {
+            Ok(board) => _ = volume.door.board.set(board),
+            Err(error) => tracing::warn!(%error, "no board: preloaded programs will ask each time"),
+        }
         volume.door.address.get_or_init(|| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
         Ok(Self { socket: register(socket)?, path, closer: Closer::start()?, volume })
     }
@@ -148,8 +159,12 @@ impl Connection {
         self.charge = Some(charge.ok_or(io::ErrorKind::QuotaExceeded)?);
         let (mut guest, confinement) = self.admit(&volume.door).await?;
         self.confinement = Some(confinement);
-        self.send(&Reply::Done)?;
+        match volume.door.board.get() {
+            Some(board) => self.send_with(&Reply::Done, board.as_fd())?,
+            None => self.send(&Reply::Done)?,
+        };
         let ended = self.converse(volume, &mut guest).await;
+        volume.listed.forget(&guest);
         volume.handoffs.withdraw(&guest);
         ended
     }
@@ -158,7 +173,8 @@ impl Connection {
         let (nonce, (voucher, vouched)) = (nonce()?, oneshot::channel());
         door.waiting.lock().insert(nonce, voucher);
         let admitted = async {
-            self.send(&Greeting { version: VERSION, nonce, user_namespace: user_namespace() })?;
+            let (user_namespace, time_namespace) = (user_namespace(), time_namespace());
+            self.send(&Greeting { version: VERSION, nonce, user_namespace, time_namespace })?;
             tokio::select! {
                 biased;
                 guest = timeout(TIMEOUT, vouched) => guest?.map_err(io::Error::other),
@@ -171,7 +187,7 @@ impl Connection {
     }
 
     async fn converse(&mut self, volume: &Volume, guest: &mut Guest) -> io::Result<()> {
-        let mut buffer = vec![0; MESSAGE_BYTES];
+        let (mut buffer, mut last_opened) = (vec![0; MESSAGE_BYTES], None);
         loop {
             // A killed thread's connection stays open if a child has inherited it.
             let Ok(received) = timeout(TIMEOUT, self.receive(&mut buffer)).await else {
@@ -184,13 +200,35 @@ impl Connection {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
             if !self.is_as_vouched(volume, guest).await {
-                return self.send_last(&Reply::Declined).map(drop);
+                return self.send_last(&DECLINED).map(drop);
             }
             let request = codec::decode(&buffer[..length]).map_err(io::Error::other)?;
-            self.send(&volume.answer(guest, request).await)?;
+            let start = match request {
+                Request::Stat { from: Some(open), .. } => {
+                    if last_opened != Some(open.inode) {
+                        last_opened =
+                            self.has_open(volume, guest, open).await.then_some(open.inode);
+                    }
+                    last_opened.map(|inode| volume.file(INodeNo(inode)))
+                }
+                _ => Some(guest.dir),
+            };
+            match start {
+                Some(dir) => {
+                    self.send(&volume.answer(&Guest { dir, ..guest.clone() }, request).await)?
+                }
+                None => self.send(&DECLINED)?,
+            };
             // A program that sends without waiting gets no more turns than the others.
             yield_now().await;
         }
+    }
+
+    /// Whether the kernel says that the thread has this directory open, through a mount that its table shows.
+    async fn has_open(&self, volume: &Volume, guest: &Guest, open: OpenDirectory) -> bool {
+        let (thread, uid) = (guest.thread, guest.caller.uid);
+        let mount = volume.users.get(uid).run_blocking(move || mount_of(open, thread, uid)).await;
+        self.confinement.as_ref().zip(mount).is_some_and(|(table, id)| table.mounts().contains(&id))
     }
 
     /// Whether the thread's groups, and its mounts of this file system, are still those that the kernel

@@ -5,8 +5,8 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
 use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
-use std::os::fd::{AsFd, FromRawFd, OwnedFd};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -15,19 +15,21 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, FileType, Mode, inotify};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::net::{
     self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
     SocketAddrUnix, SocketType,
 };
 use rustix::thread::{Gid, Uid};
 use serde::de::DeserializeOwned;
-use shoal_bypass::message::{Greeting, Reply, Request, XATTR};
+use shoal_bypass::message::{Greeting, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::{errno, on_both, remount};
 use crate::library::Counts;
+use crate::preload::answers::{await_service, learn, size};
 
 const USER: u32 = 1000;
 const STRANGER: u32 = 1001;
@@ -320,6 +322,84 @@ fn the_socket_serves_a_user_namespace_only_on_a_node_of_one_user() {
     assert_eq!(errno(enter()), libc::EPERM);
     let _daemon = remount(&cluster, "single_user");
     enter().unwrap();
+}
+
+#[test]
+fn what_a_thread_knows_ends_with_its_rights_its_user_and_its_mounts() {
+    let cluster = cluster!(mounts: 2);
+    let dir = users_directory(cluster.mount(0).join("dir"), 0o755);
+    let (file, elsewhere) = (dir.join("file"), cluster.mount(1).join("dir"));
+    fs::write(&file, "text").unwrap();
+    await_service(&dir);
+    let learn_the_file = || learn(|| assert_eq!(size(&file), Some(Ok(4))));
+    let chmod =
+        |mode| as_user(USER, || fs::set_permissions(&elsewhere, Permissions::from_mode(mode)));
+    on_a_thread(|| {
+        unshare_mounts();
+        learn_the_file();
+        run(Command::new("mount").args(["-t", "tmpfs", "none"]).arg(&dir));
+        assert_eq!(size(&file), None);
+    });
+    on_a_thread(|| {
+        learn_the_file();
+        chmod(0o700).unwrap();
+        learn_the_file();
+        become_user(STRANGER, &[]);
+        assert_eq!(size(&file), Some(Err(libc::EACCES)));
+    });
+    chmod(0o755).unwrap();
+    thread::scope(|scope| {
+        let file = &file;
+        let (learnt, is_learnt) = std::sync::mpsc::sync_channel(0);
+        scope.spawn(move || {
+            become_user(STRANGER, &[]);
+            learn_the_file();
+            // The second waits for the change.
+            (0..2).for_each(|_| learnt.send(()).unwrap());
+            assert_eq!(size(file), Some(Err(libc::EACCES)));
+        });
+        is_learnt.recv().unwrap();
+        chmod(0o700).unwrap();
+        is_learnt.recv().unwrap();
+    });
+}
+
+#[test]
+fn nobody_can_write_the_board_or_ask_from_a_directory_that_they_do_not_have_open() {
+    let cluster = cluster!(mounts: 1);
+    let (root, dir) = (cluster.mount(0), users_directory(cluster.mount(0).join("dir"), 0o755));
+    fs::write(dir.join("file"), "text").unwrap();
+    let intruder = Intruder::connect(&root);
+    xattr::set(&root, XATTR, &intruder.receive::<Greeting>().unwrap().nonce).unwrap();
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = net::RecvAncillaryBuffer::new(&mut space);
+    net::recvmsg(&intruder.0, &mut [], &mut control, RecvFlags::empty()).unwrap();
+    let Some(net::RecvAncillaryMessage::ScmRights(mut passed)) = control.drain().next() else {
+        panic!("no board")
+    };
+    let board = File::from(passed.next().unwrap());
+    let reopened = File::options()
+        .read(true)
+        .write(true)
+        .open(format!("/proc/self/fd/{}", board.as_raw_fd()))
+        .unwrap();
+    for board in [board, reopened] {
+        assert!(board.write_at(&[0xff], 0).is_err() && board.set_len(0).is_err());
+        let (rights, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED);
+        // SAFETY: the kernel chooses the address.
+        assert!(unsafe { mmap(std::ptr::null_mut(), 1, rights, flags, &board, 0) }.is_err());
+    }
+
+    let (open_root, open_dir) = (File::open(&root).unwrap(), File::open(&dir).unwrap());
+    let ask = |open: &File| {
+        let (descriptor, inode) = (open.as_raw_fd(), open_dir.metadata().unwrap().ino());
+        let request =
+            Request::Stat { path: b"file", from: Some(OpenDirectory { descriptor, inode }) };
+        net::send(&intruder.0, &codec::encode(&request), SendFlags::NOSIGNAL).unwrap();
+        intruder.receive().unwrap()
+    };
+    assert!(matches!(ask(&open_root), Reply::Declined));
+    assert!(matches!(ask(&open_dir), Reply::Stat(_)));
 }
 
 #[test]

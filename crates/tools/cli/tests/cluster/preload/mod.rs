@@ -1,5 +1,7 @@
 //! Programs that have the preload library, or link its C interface.
 
+pub mod answers;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};

@@ -1,0 +1,91 @@
+//! The answers that a link has been given, for as long as the daemon's board upholds them.
+//!
+//! They are the thread's own, so nobody else can read or plant one. All that is shared is the board,
+//! which only the daemon can write.
+
+use std::os::fd::OwnedFd;
+use std::ptr;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::time::{ClockId, clock_gettime};
+use shoal_proto::board::Board;
+use shoal_proto::{HashMap, Time};
+
+use crate::Outcome;
+use crate::hidden::Hidden;
+use crate::message::{Known, Stat};
+use crate::places::Place;
+
+/// With paths of so many bytes, or with so many answers, it starts afresh.
+const MOST_PATH_BYTES: usize = 4 << 20;
+const MOST_ANSWERS: usize = 1 << 15;
+
+pub struct Answers {
+    board: *const Board,
+    /// The thread's `mountinfo`. Something may be mounted on a name that an answer has passed.
+    mounts: Hidden,
+    /// By the inode number of a directory, and the path from there.
+    known: HashMap<(u64, Vec<u8>), Known>,
+    path_bytes: usize,
+}
+
+impl Answers {
+    pub fn new(board: OwnedFd) -> Option<Self> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let mounts = rustix::fs::open(c"/proc/thread-self/mountinfo", flags, Mode::empty()).ok();
+        let (mounts, bytes) = (mounts.and_then(Hidden::new)?, size_of::<Board>());
+        // SAFETY: the kernel chooses the address.
+        let board =
+            unsafe { mmap(ptr::null_mut(), bytes, ProtFlags::READ, MapFlags::SHARED, board, 0) };
+        Some(Self { board: board.ok()?.cast(), mounts, known: HashMap::default(), path_bytes: 0 })
+    }
+
+    /// What `lstat` gives now, if that is known.
+    pub fn get(&mut self, place: &Place) -> Option<Outcome<Stat>> {
+        let Known { answer, proof, .. } =
+            self.known.get(&(place.start.stx_ino, place.rest.into()))?;
+        let now = Time(clock_gettime(ClockId::Boottime).try_into().ok()?);
+        // SAFETY: it is mapped for as long as we live, cannot shrink, and is a board whatever it holds.
+        let answer = unsafe { &*self.board }.upholds(proof, now).then_some(*answer)?;
+        if self.may_have_new_mounts() {
+            self.clear();
+            return None;
+        }
+        Some(answer.map_err(|errno| Errno::from_raw_os_error(errno.code())))
+    }
+
+    /// Takes what came with the reply to a request about `place`.
+    pub fn keep(&mut self, place: &Place, known: Vec<Known>) {
+        let last = place.rest.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
+        for known in known {
+            if self.known.len() == MOST_ANSWERS || self.path_bytes > MOST_PATH_BYTES {
+                self.clear();
+            }
+            let path = [&place.rest[..last], known.name.as_bytes()].concat();
+            let bytes = path.len();
+            if self.known.insert((place.start.stx_ino, path), known).is_none() {
+                self.path_bytes += bytes;
+            }
+        }
+    }
+
+    /// The kernel says so once.
+    fn may_have_new_mounts(&self) -> bool {
+        let mut table = [PollFd::new(&self.mounts, PollFlags::PRI)];
+        !self.mounts.is_ours() || poll(&mut table, Some(&Timespec::default())) != Ok(0)
+    }
+
+    fn clear(&mut self) {
+        (self.known, self.path_bytes) = Default::default();
+    }
+}
+
+impl Drop for Answers {
+    fn drop(&mut self) {
+        // SAFETY: this is its last use.
+        let _cannot_fail = unsafe { munmap(self.board.cast_mut().cast(), size_of::<Board>()) };
+    }
+}

@@ -1,0 +1,134 @@
+//! What a preloaded thread answers by itself. The test's threads call the library's functions directly.
+
+use std::ffi::CString;
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use libc::{AT_FDCWD, ENOENT};
+use shoal_proto::timeouts::LEASE;
+use shoal_testkit::{TestCluster, cluster, eventually};
+
+/// A file's size, or the error. `None` if the call was left to the kernel.
+pub fn size_at(at: RawFd, path: impl AsRef<Path>) -> Option<Result<i64, i32>> {
+    let path = CString::new(path.as_ref().as_os_str().as_bytes()).unwrap();
+    let found = shoal_bypass::stat_at(at, &path, true)?;
+    Some(found.map(|status| status.to_stat().st_size).map_err(|errno| errno.raw_os_error()))
+}
+
+pub fn size(path: impl AsRef<Path>) -> Option<Result<i64, i32>> {
+    size_at(AT_FDCWD, path)
+}
+
+/// The library looks for new mounts once a second.
+pub fn await_service(dir: &Path) {
+    eventually("it is served", Duration::from_secs(60), || size(dir.join("none")).is_some());
+}
+
+/// How often `work` has waited for anything, such as the daemon.
+fn waits(work: impl FnOnce()) -> i64 {
+    let count = || {
+        // SAFETY: it has only integers, and the call fills them in.
+        unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage.ru_nvcsw
+        }
+    };
+    let before = count();
+    work();
+    count() - before
+}
+
+/// Asks until `look` needs nobody's help.
+pub fn learn(look: impl Fn()) {
+    eventually("the thread knows", Duration::from_secs(60), || {
+        look();
+        waits(&look) == 0
+    });
+}
+
+fn with_a_file() -> TestCluster {
+    let cluster = cluster!(mounts: 2);
+    fs::create_dir(cluster.mount(1).join("dir")).unwrap();
+    fs::write(cluster.mount(1).join("dir/file"), "text").unwrap();
+    await_service(&cluster.mount(0));
+    cluster
+}
+
+#[test]
+fn a_stat_and_a_miss_are_answered_in_the_process_until_any_mount_changes_them() {
+    let cluster = with_a_file();
+    let dir = File::open(cluster.mount(0).join("dir")).unwrap();
+    let expect = |name, expected| {
+        let look = || {
+            assert_eq!(size(cluster.mount(0).join("dir").join(name)), Some(expected));
+            assert_eq!(size_at(dir.as_raw_fd(), name), Some(expected));
+        };
+        learn(look);
+    };
+    for changer in [0, 1].map(|mount| cluster.mount(mount).join("dir")) {
+        expect("new", Err(ENOENT));
+        fs::write(changer.join("new"), "12").unwrap();
+        expect("new", Ok(2));
+        let mut writer = File::options().append(true).open(changer.join("new")).unwrap();
+        for unflushed in 3..6 {
+            writer.write_all(b"x").unwrap();
+            assert_eq!(size_at(dir.as_raw_fd(), "new"), Some(Ok(unflushed)));
+        }
+        drop(writer);
+        expect("new", Ok(5));
+        fs::rename(changer.join("new"), changer.join("file")).unwrap();
+        expect("file", Ok(5));
+        expect("new", Err(ENOENT));
+        fs::write(changer.join("file"), "text").unwrap();
+        expect("file", Ok(4));
+    }
+    fs::rename(cluster.mount(1).join("dir"), cluster.mount(1).join("moved")).unwrap();
+    assert_eq!(size(cluster.mount(0).join("dir/file")), Some(Err(ENOENT)));
+}
+
+#[test]
+fn a_paused_or_killed_daemon_leaves_no_stale_answer() {
+    let cluster = with_a_file();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("dir/file"));
+    learn(|| assert_eq!(size(&here), Some(Ok(4))));
+    cluster.pause("mount0");
+    fs::write(&there, "longer").unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(LEASE);
+            cluster.resume("mount0");
+        });
+        assert_eq!(size(&here), Some(Ok(6)));
+    });
+
+    learn(|| assert_eq!(size(&here), Some(Ok(6))));
+    cluster.kill("mount0");
+    fs::set_permissions(&there, Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(size(&here), None);
+}
+
+#[test]
+fn the_names_of_a_listing_come_with_the_first_stat_of_one() {
+    const NAMES: i64 = 300;
+    let cluster = with_a_file();
+    (1..NAMES)
+        .for_each(|it| fs::write(cluster.mount(1).join(format!("dir/{it}")), "text").unwrap());
+    eventually("a listing fits into a lease", Duration::from_secs(60), || {
+        // A new thread knows nothing.
+        let (dir, began) = (cluster.mount(0).join("dir"), Instant::now());
+        let long_listing = thread::spawn(move || {
+            size(&dir);
+            let paths = Vec::from_iter(fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path()));
+            waits(|| assert!(paths.iter().all(|path| size(path) == Some(Ok(4)))))
+        });
+        let (waits, is_in_time) = (long_listing.join().unwrap(), began.elapsed() < LEASE / 2);
+        is_in_time && waits < NAMES / 10
+    });
+}
