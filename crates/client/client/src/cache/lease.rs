@@ -12,6 +12,8 @@ use super::fact::Fact;
 
 /// A lease counts as in use for this long after it has answered a lookup.
 const IN_USE: Duration = Duration::from_secs(5);
+/// How many locks may be kept out of their turn.
+const MOST_SPARED: usize = 64;
 
 /// A lock, and what it vouches for.
 pub struct Held {
@@ -38,6 +40,19 @@ impl Lease {
     pub fn fact(&mut self, now: Time, key: LockKey) -> Option<&Fact> {
         let held = self.locks.to_back(&key)?;
         (now < self.end && held.stamp >= self.epoch).then_some(&held.fact)
+    }
+
+    /// The least recently used lock, but for those of a directory whose subdirectories we have: each of
+    /// those is on the way to thousands of files, most of which are read only once.
+    pub fn least_needed(&self) -> Option<LockKey> {
+        let leads_far = |key: &LockKey| match *key {
+            LockKey::Subdirs(dir) | LockKey::Access(dir) => {
+                self.locks.contains_key(&LockKey::Subdirs(dir))
+            }
+            LockKey::Name(..) | LockKey::Inode(_) => false,
+        };
+        let oldest = || self.locks.keys().copied();
+        oldest().take(MOST_SPARED).find(|key| !leads_far(key)).or_else(|| oldest().next())
     }
 
     pub fn note_use(&mut self, now: Time) {

@@ -200,7 +200,7 @@ impl Cache {
     }
 
     fn give_up_oldest(&mut self, shard: ShardId) {
-        let (&key, _) = self.leases[&shard].locks.front().expect("there is a lock to spare");
+        let key = self.leases[&shard].least_needed().expect("there is a lock to spare");
         self.give_up(shard, key);
     }
 

@@ -217,6 +217,17 @@ fn while_locks_are_scarce_a_reader_keeps_those_that_it_uses_and_gives_back_the_r
     assert_eq!(released.sum::<usize>(), 8001 - (FEWEST_LOCKS + 1));
 }
 
+#[test]
+fn files_that_are_read_once_do_not_push_out_the_directories_above_them() {
+    let (mut cache, top) = (cache(), FileId::minted(HOME, HOME, 1));
+    let Ok(Answer::Found(file)) = found(Stripes::ONE) else { unreachable!() };
+    let answer = Ok(Answer::Found(Found { siblings: vec![(name("sub"), DIR)], ..file }));
+    let grant = grant(1, 1, &[LockKey::Access(top), LockKey::Subdirs(top)]);
+    cache.handle_reply(at(0), HOME, &Topic::Name(top, name("a")), &answer, Some((grant, at(0))));
+    (2..1000).for_each(|serial| cache.hear(&serial.to_string(), 0, 1, serial));
+    assert!(!cache.knows("2", 0) && cache.lookup(at(0), top, &name("sub")).is_some());
+}
+
 /// A cache that has, from time 0, a subdirectory in a directory on each of so many shards.
 fn roamer(shards: u16) -> (Cache, Vec<FileId>) {
     let mut cache = cache();
