@@ -68,6 +68,13 @@ pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     Some(reply.map(drop))
 }
 
+/// Whether `descriptor` is surely no terminal. Python asks that of every file that it opens, and the
+/// kernel would ask the daemon.
+pub fn is_regular_file(descriptor: c_int) -> bool {
+    let found = Inside::enter().and_then(|_inside| places::look_into(descriptor));
+    found.is_some_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
+}
+
 /// Ends a call as the C library does.
 pub fn finish(outcome: Outcome<c_int>) -> c_int {
     outcome.unwrap_or_else(|errno| {

@@ -27,7 +27,7 @@ use crate::message::{
     Greeting, Known, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, time_namespace,
     user_namespace,
 };
-use crate::open::Run;
+use crate::open::Directories;
 use crate::places::{self, Place};
 
 /// How many directories a thread stays connected from.
@@ -40,7 +40,7 @@ pub struct Link {
     credentials: UCred,
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
-    pub run: Run,
+    pub directories: Directories,
     answers: Option<Answers>,
     is_broken: bool,
 }
@@ -132,7 +132,7 @@ impl Link {
             socket,
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
             shares_ids: greeting.user_namespace == user_namespace(),
-            run: Run::default(),
+            directories: Directories::default(),
             answers: board
                 .filter(|_| greeting.time_namespace == time_namespace())
                 .and_then(Answers::new),

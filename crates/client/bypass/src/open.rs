@@ -12,8 +12,9 @@ use crate::message::{Reply, Request};
 use crate::places::Place;
 use crate::{Inside, Outcome};
 
-/// How many opens make a [`Run`] long.
-const LONG_RUN: u64 = 32;
+/// From this open on, a thread holds so many [`Directories`].
+const MANY_OPENS: u64 = 32;
+const MOST_HELD: usize = 4;
 
 /// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
 pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
@@ -53,10 +54,11 @@ fn open_on(
     let flags = OFlags::from_bits_retain((flags & !done) as u32);
     let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
     let last = Place::split_last(path).filter(|_| place.rest.contains(&b'/'));
-    let fetched = match last.and_then(|(lead, name)| Some((link.run.extend(lead, dir)?, name))) {
-        Some((dir, name)) => openat(dir, name, flags, Mode::empty()),
-        None => openat(CWD, path, flags, Mode::empty()),
-    };
+    let fetched =
+        match last.and_then(|(lead, name)| Some((link.directories.hold(lead, dir)?, name))) {
+            Some((dir, name)) => openat(dir, name, flags, Mode::empty()),
+            None => openat(CWD, path, flags, Mode::empty()),
+        };
     Some(
         fetched
             .map(IntoRawFd::into_raw_fd)
@@ -64,31 +66,35 @@ fn open_on(
     )
 }
 
-/// A thread's latest opens, all by one path to one directory.
+/// The directories in which a thread has lately opened files.
 ///
-/// The kernel's walk costs a message for each component, so a long run keeps the directory open.
-/// That also keeps the mount busy, which is why a short one does not.
+/// The kernel's walk costs two messages for each component, so a thread that opens many files keeps
+/// their directories open. That also keeps the mount busy, which is why one that opens few does not.
 #[derive(Default)]
-pub struct Run {
-    lead: Vec<u8>,
-    dir: (u32, u32, u64),
-    length: u64,
-    held: Option<Hidden>,
+pub struct Directories {
+    opens: u64,
+    /// With the path to each, most recently used last.
+    held: Vec<(Vec<u8>, Hidden)>,
 }
 
-impl Run {
-    /// The daemon has found `dir` at `lead`. Returns it, if it is held.
-    fn extend(&mut self, lead: &[u8], dir: (u32, u32, u64)) -> Option<&Hidden> {
-        if (&self.lead[..], self.dir) != (lead, dir) {
-            *self = Self { lead: lead.into(), dir, ..Self::default() };
-        }
-        self.length += 1;
-        if self.length.is_multiple_of(LONG_RUN) && self.held.is_none() {
+impl Directories {
+    /// The daemon has found `dir` at `lead`. Returns it, if it is held or worth holding.
+    fn hold(&mut self, lead: &[u8], dir: (u32, u32, u64)) -> Option<&Hidden> {
+        self.opens += 1;
+        let known = self.held.iter().position(|(path, _)| path == lead);
+        let known = known.map(|at| self.held.remove(at).1);
+        let open = || {
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            self.held = openat(CWD, lead, flags, Mode::empty()).ok().and_then(Hidden::new);
+            (self.opens >= MANY_OPENS)
+                .then(|| Hidden::new(openat(CWD, lead, flags, Mode::empty()).ok()?))?
+        };
+        let is_right = |held: &Hidden| held.identity == dir && held.is_ours();
+        let held = known.filter(is_right).or_else(|| open().filter(is_right))?;
+        if self.held.len() == MOST_HELD {
+            self.held.remove(0);
         }
-        self.held.take_if(|held| held.identity != dir || !held.is_ours());
-        self.held.as_ref()
+        self.held.push((lead.into(), held));
+        self.held.last().map(|(_, held)| held)
     }
 }
 

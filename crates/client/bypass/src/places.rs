@@ -39,14 +39,12 @@ impl<'a> Place<'a> {
     /// For a path from an open directory: a mount point of its file system, and the place itself.
     pub fn of_descriptor(at: RawFd, path: &'a CStr) -> Option<(Self, Self)> {
         let (rest, mounts) = (path.to_bytes(), mounts());
-        // SAFETY: it is only asked about, which fails if it is not open.
-        let at = (at >= 0 && !mounts.is_empty()).then(|| unsafe { BorrowedFd::borrow_raw(at) })?;
-        let start = look_from(at, b"").filter(is_directory)?;
-        let mut own = mounts.iter().filter(|mount| mount.device == device(&start));
-        let mountpoint = own.find_map(|mount| {
-            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
-                .filter(|place| device(&place.start) == device(&start))
-        })?;
+        let start = look_into(at).filter(is_directory)?;
+        let mountpoint =
+            mounts.iter().filter(|mount| mount.device == device(&start)).find_map(|mount| {
+                Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
+                    .filter(|place| device(&place.start) == device(&start))
+            })?;
         Some((mountpoint, Self { start, ..mountpoint }))
     }
 
@@ -77,6 +75,14 @@ impl<'a> Place<'a> {
 pub fn look_at(path: &[u8]) -> Option<Statx> {
     // A step to `.` would have the kernel ask the daemon for the directory's mode.
     look_from(CWD, if path == b"." { b"" } else { path })
+}
+
+/// The same of what `descriptor` has open, if that is on a Shoal mount.
+pub fn look_into(descriptor: RawFd) -> Option<Statx> {
+    let mounts = Some(mounts()).filter(|mounts| descriptor >= 0 && !mounts.is_empty())?;
+    // SAFETY: it is only asked about, which fails if it is not open.
+    let found = look_from(unsafe { BorrowedFd::borrow_raw(descriptor) }, b"")?;
+    mounts.iter().any(|mount| mount.device == device(&found)).then_some(found)
 }
 
 fn look_from(at: BorrowedFd, path: &[u8]) -> Option<Statx> {

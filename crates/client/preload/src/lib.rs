@@ -1,6 +1,6 @@
 //! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
 //!
-//! Those that take a descriptor are not here. The descriptor is the kernel's, so they work as
+//! Those that take a descriptor are not here, but for `isatty`. The descriptor is the kernel's, so they work as
 //! they are, and the kernel runs them in parallel.
 
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
@@ -86,6 +86,11 @@ replace! {
             0 => try_stat(at, path, flags, to, Status::to_statx),
             _ => None,
         };
+
+    [isatty](descriptor: c_int) -> c_int = shoal_bypass::is_regular_file(descriptor).then(|| {
+        *libc::__errno_location() = libc::ENOTTY;
+        0
+    });
 
     [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);
     [unlinkat](at: c_int, path: Text, flags: c_int) -> c_int =
