@@ -49,6 +49,8 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 pub const LEASE_WITH_DRIFT: Duration = scale(LEASE, 11, 10);
 /// How often a client that uses its cache renews its leases.
 pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
+/// How long a preloaded thread answers by itself, before it lets its daemon see the cache in use.
+pub const RENEWAL_NOTICE: Duration = scale(LEASE, 1, 10);
 /// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.
 pub const RENEWAL_BATCH: Duration = scale(LEASE, 1, 5);
 /// How long it gathers the shards' answers, before it sends each session one message with all.
@@ -60,6 +62,8 @@ pub const WRITER_DEADLINE: Duration = scale(STUCK_CLIENT_LIMIT, 3, 4);
 const _: () = assert!(fit(&[scale(LEASE, 105, 100)], LEASE_WITH_DRIFT));
 // A renewal is answered before the lease lapses, with a quarter of it to spare for queues.
 const _: () = assert!(fit(&[RENEWAL_PERIOD, RENEWAL_BATCH, RENEWED_BATCH], scale(LEASE, 3, 4)));
+// A preloaded thread's late notice takes no more than half of that quarter.
+const _: () = assert!(fit(&[RENEWAL_NOTICE], scale(LEASE, 1, 8)));
 // A stuck client is waited out in time, though its silence is noticed only at the next resend.
 const _: () = assert!(fit(&[LEASE_WITH_DRIFT, RESEND_PERIOD], STUCK_CLIENT_LIMIT));
 const _: () = assert!(fit(&[WRITER_DEADLINE, RESEND_PERIOD], STUCK_CLIENT_LIMIT));

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 use shoal_proto::board::Board;
+use shoal_proto::timeouts::RENEWAL_NOTICE;
 use shoal_proto::{HashMap, Time};
 
 use crate::Outcome;
@@ -27,9 +28,20 @@ pub struct Answers {
     board: *const Board,
     /// The thread's `mountinfo`. Something may be mounted on a name that an answer has passed.
     mounts: Hidden,
-    /// By the inode number of a directory, and the path from there.
-    known: HashMap<(u64, Vec<u8>), Known>,
+    known: HashMap<(Start, Vec<u8>), Known>,
     path_bytes: usize,
+    last_asked: Time,
+}
+
+/// Where a path begins: a mount's id, and a directory's inode number.
+type Start = (u64, u64);
+
+fn start(place: &Place) -> Start {
+    (place.start.stx_mnt_id, place.start.stx_ino)
+}
+
+pub fn now() -> Time {
+    Time(clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted"))
 }
 
 impl Answers {
@@ -40,14 +52,15 @@ impl Answers {
         // SAFETY: the kernel chooses the address.
         let board =
             unsafe { mmap(ptr::null_mut(), bytes, ProtFlags::READ, MapFlags::SHARED, board, 0) };
-        Some(Self { board: board.ok()?.cast(), mounts, known: HashMap::default(), path_bytes: 0 })
+        let (known, path_bytes, last_asked) = Default::default();
+        Some(Self { board: board.ok()?.cast(), mounts, known, path_bytes, last_asked })
     }
 
     /// What `lstat` gives now, if that is known.
     pub fn get(&mut self, place: &Place) -> Option<Outcome<Stat>> {
-        let Known { answer, proof, .. } =
-            self.known.get(&(place.start.stx_ino, place.rest.into()))?;
-        let now = Time(clock_gettime(ClockId::Boottime).try_into().ok()?);
+        // The daemon renews only the leases that it sees being used.
+        let now = Some(now()).filter(|now| *now < self.last_asked + RENEWAL_NOTICE)?;
+        let Known { answer, proof, .. } = self.known.get(&(start(place), place.rest.into()))?;
         // SAFETY: it is mapped for as long as we live, cannot shrink, and is a board whatever it holds.
         let answer = unsafe { &*self.board }.upholds(proof, now).then_some(*answer)?;
         if self.may_have_new_mounts() {
@@ -59,6 +72,7 @@ impl Answers {
 
     /// Takes what came with the reply to a request about `place`.
     pub fn keep(&mut self, place: &Place, known: Vec<Known>) {
+        self.last_asked = now();
         let last = place.rest.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
         for known in known {
             if self.known.len() == MOST_ANSWERS || self.path_bytes > MOST_PATH_BYTES {
@@ -66,7 +80,7 @@ impl Answers {
             }
             let path = [&place.rest[..last], known.name.as_bytes()].concat();
             let bytes = path.len();
-            if self.known.insert((place.start.stx_ino, path), known).is_none() {
+            if self.known.insert((start(place), path), known).is_none() {
                 self.path_bytes += bytes;
             }
         }

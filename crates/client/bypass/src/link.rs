@@ -21,11 +21,10 @@ use serde::de::DeserializeOwned;
 use shoal_proto::codec;
 
 use crate::Outcome;
-use crate::answers::Answers;
+use crate::answers::{Answers, now};
 use crate::hidden::Hidden;
 use crate::message::{
-    Greeting, Known, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, time_namespace,
-    user_namespace,
+    Greeting, Known, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
 };
 use crate::open::Directories;
 use crate::places::{self, Place};
@@ -120,8 +119,10 @@ impl Link {
         let mut socket = Socket::new()?;
         let address = SocketAddrUnix::new(&address[..length]).ok()?;
         socket.limit_waits(Some(GREETING_TIMEOUT))?;
+        let began = now();
         rustix::net::connect(&socket.descriptor, &address).ok()?;
         let greeting = socket.receive().filter(|it: &Greeting| it.version == VERSION)?;
+        let shares_clock = (began.0..=now().0).contains(&greeting.now);
         socket.limit_waits(None)?;
 
         rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
@@ -133,9 +134,7 @@ impl Link {
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
             shares_ids: greeting.user_namespace == user_namespace(),
             directories: Directories::default(),
-            answers: board
-                .filter(|_| greeting.time_namespace == time_namespace())
-                .and_then(Answers::new),
+            answers: board.filter(|_| shares_clock).and_then(Answers::new),
             is_broken: false,
         })
     }

@@ -6,6 +6,8 @@
 //! directory on the mount. The request that the kernel makes of this names the user, and proves that
 //! the user can reach that directory, through a mount that is writable.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shoal_proto::board::Proof;
 use shoal_proto::{Errno, Name, Timestamp};
@@ -33,8 +35,8 @@ pub struct Greeting {
     pub nonce: Nonce,
     /// The daemon's [`user_namespace`], in which the ids of a [`Stat`] are meant.
     pub user_namespace: Option<u64>,
-    /// The daemon's [`time_namespace`], by whose clock the board's leases end.
-    pub time_namespace: Option<u64>,
+    /// By the clock on which the board's leases end. A program in another time namespace has another.
+    pub now: Duration,
 }
 
 /// Paths are from the connection's directory.
@@ -103,9 +105,4 @@ pub struct Stat {
 /// Identifies this process's user namespace.
 pub fn user_namespace() -> Option<u64> {
     rustix::fs::stat(c"/proc/self/ns/user").ok().map(|stat| stat.st_ino)
-}
-
-/// Identifies this thread's time namespace.
-pub fn time_namespace() -> Option<u64> {
-    rustix::fs::stat(c"/proc/thread-self/ns/time").ok().map(|stat| stat.st_ino)
 }

@@ -49,7 +49,7 @@ impl Cache {
     }
 
     /// What `lstat` gives for the path of `names` from `dir`, if the cache has all of it and only
-    /// directories are on the way. The attributes are as last committed.
+    /// directories that `caller` may search are on the way. The attributes are as last committed.
     pub fn prove(
         &mut self,
         now: Time,
@@ -62,14 +62,13 @@ impl Cache {
         let (mut file, mut kind) = (dir, Kind::Directory);
         for name in names {
             let found = self.lookup(now, file, name).filter(|_| kind == Kind::Directory)?;
+            // A proof of the refusal would tell that the cache has the name, and where to watch it.
+            found.dir.access.check(kind, caller, Rights::EXECUTE).ok()?;
             let (shard, key) = self.locate(file, name);
             let keys = [key, LockKey::Subdirs(file), LockKey::Access(file)];
             self.publisher.as_ref()?.extend(&mut proof, shard, &keys);
-            let may_search = found.dir.access.check(kind, caller, Rights::EXECUTE);
-            match may_search.and(found.entry.ok_or(Errno::NotFound)) {
-                Ok(entry) => (file, kind) = (entry.file, entry.kind),
-                Err(errno) => return Some((Err(errno), proof)),
-            }
+            let Some(entry) = found.entry else { return Some((Err(Errno::NotFound), proof)) };
+            (file, kind) = (entry.file, entry.kind);
         }
         let attr = self.inode(now, file.shard(), file)?.answer(Intent::Stat)?.attr;
         self.publisher.as_ref()?.extend(&mut proof, file.shard(), &[LockKey::Inode(file)]);

@@ -14,8 +14,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use shoal_bypass::message::{
-    Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Reply, Request, VERSION, time_namespace,
-    user_namespace,
+    Greeting, Known, MESSAGE_BYTES, Nonce, OpenDirectory, Reply, Request, VERSION, user_namespace,
 };
 use shoal_proto::{Caller, Errno, FileId, HashMap, codec};
 use tokio::io::Interest;
@@ -157,7 +156,7 @@ impl Connection {
     async fn serve(&mut self, volume: &Volume) -> io::Result<()> {
         let charge = volume.users.get(self.peer()?).connections.charge(1);
         self.charge = Some(charge.ok_or(io::ErrorKind::QuotaExceeded)?);
-        let (mut guest, confinement) = self.admit(&volume.door).await?;
+        let (mut guest, confinement) = self.admit(volume).await?;
         self.confinement = Some(confinement);
         match volume.door.board.get() {
             Some(board) => self.send_with(&Reply::Done, board.as_fd())?,
@@ -169,12 +168,13 @@ impl Connection {
         ended
     }
 
-    async fn admit(&self, door: &Door) -> io::Result<(Guest, Confinement)> {
+    async fn admit(&self, volume: &Volume) -> io::Result<(Guest, Confinement)> {
+        let (door, now) = (&volume.door, volume.client().session().env().now().0);
         let (nonce, (voucher, vouched)) = (nonce()?, oneshot::channel());
         door.waiting.lock().insert(nonce, voucher);
         let admitted = async {
-            let (user_namespace, time_namespace) = (user_namespace(), time_namespace());
-            self.send(&Greeting { version: VERSION, nonce, user_namespace, time_namespace })?;
+            let user_namespace = user_namespace();
+            self.send(&Greeting { version: VERSION, nonce, user_namespace, now })?;
             tokio::select! {
                 biased;
                 guest = timeout(TIMEOUT, vouched) => guest?.map_err(io::Error::other),

@@ -22,7 +22,7 @@ use rustix::net::{
 };
 use rustix::thread::{Gid, Uid};
 use serde::de::DeserializeOwned;
-use shoal_bypass::message::{Greeting, OpenDirectory, Reply, Request, XATTR};
+use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
@@ -400,6 +400,30 @@ fn nobody_can_write_the_board_or_ask_from_a_directory_that_they_do_not_have_open
     };
     assert!(matches!(ask(&open_root), Reply::Declined));
     assert!(matches!(ask(&open_dir), Reply::Stat(_)));
+}
+
+#[test]
+fn a_refusal_does_not_tell_which_names_others_have_looked_up() {
+    let cluster = cluster!(mounts: 1);
+    let (root, dir) = (cluster.mount(0), users_directory(cluster.mount(0).join("dir"), 0o700));
+    fs::write(dir.join("file"), "text").unwrap();
+    let ask_as = |user| {
+        fs::metadata(dir.join("file")).unwrap();
+        as_user(user, || {
+            let intruder = Intruder::enter(&root).unwrap();
+            let request = Request::Stat { path: b"dir/file", from: None };
+            net::send(&intruder.0, &codec::encode(&request), SendFlags::NOSIGNAL).unwrap();
+            intruder.receive::<(Reply, Vec<Known>)>().unwrap()
+        })
+    };
+    eventually("the owner is given a proof", Duration::from_secs(60), || {
+        let refusal = ask_as(STRANGER);
+        assert!(
+            matches!(refusal, (Reply::Failed(_), ref known) if known.is_empty()),
+            "{refusal:?}"
+        );
+        ask_as(USER).1.len() == 1
+    });
 }
 
 #[test]

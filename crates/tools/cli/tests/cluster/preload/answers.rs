@@ -14,6 +14,8 @@ use libc::{AT_FDCWD, ENOENT};
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually};
 
+use crate::library::Counts;
+
 /// A file's size, or the error. `None` if the call was left to the kernel.
 pub fn size_at(at: RawFd, path: impl AsRef<Path>) -> Option<Result<i64, i32>> {
     let path = CString::new(path.as_ref().as_os_str().as_bytes()).unwrap();
@@ -112,6 +114,24 @@ fn a_paused_or_killed_daemon_leaves_no_stale_answer() {
     cluster.kill("mount0");
     fs::set_permissions(&there, Permissions::from_mode(0o600)).unwrap();
     assert_eq!(size(&here), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thread_that_answers_by_itself_has_its_leases_renewed() {
+    let cluster = with_a_file();
+    let (file, observer) = (cluster.mount(0).join("dir/file"), cluster.client().await);
+    learn(|| assert_eq!(size(&file), Some(Ok(4))));
+    // On a busy machine a renewal may come late.
+    for _ in 0..20 {
+        let (before, began) = (Counts::take(&observer).await, Instant::now());
+        while began.elapsed() < 3 * LEASE {
+            assert_eq!(size(&file), Some(Ok(4)));
+        }
+        if Counts::take(&observer).await.since(&before).0.keys().eq(["renew"]) {
+            return;
+        }
+    }
+    panic!("its leases keep lapsing");
 }
 
 #[test]
