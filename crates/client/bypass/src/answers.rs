@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::ptr;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, Statx};
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
@@ -36,8 +36,8 @@ pub struct Answers {
 /// Where a path begins: a mount's id, and a directory's inode number.
 type Start = (u64, u64);
 
-fn start(place: &Place) -> Start {
-    (place.start.stx_mnt_id, place.start.stx_ino)
+fn start(dir: &Statx) -> Start {
+    (dir.stx_mnt_id, dir.stx_ino)
 }
 
 pub fn now() -> Time {
@@ -57,10 +57,10 @@ impl Answers {
     }
 
     /// What `lstat` gives now, if that is known.
-    pub fn get(&mut self, place: &Place) -> Option<Outcome<Stat>> {
+    pub fn get(&mut self, dir: &Statx, path: &[u8]) -> Option<Outcome<Stat>> {
         // The daemon renews only the leases that it sees being used.
         let now = Some(now()).filter(|now| *now < self.last_asked + RENEWAL_NOTICE)?;
-        let Known { answer, proof, .. } = self.known.get(&(start(place), place.rest.into()))?;
+        let Known { answer, proof, .. } = self.known.get(&(start(dir), path.into()))?;
         // SAFETY: it is mapped for as long as we live, cannot shrink, and is a board whatever it holds.
         let answer = unsafe { &*self.board }.upholds(proof, now).then_some(*answer)?;
         if self.may_have_new_mounts() {
@@ -80,7 +80,7 @@ impl Answers {
             }
             let path = [&place.rest[..last], known.name.as_bytes()].concat();
             let bytes = path.len();
-            if self.known.insert((start(place), path), known).is_none() {
+            if self.known.insert((start(&place.start), path), known).is_none() {
                 self.path_bytes += bytes;
             }
         }

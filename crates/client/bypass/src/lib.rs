@@ -38,21 +38,19 @@ pub fn stat(path: &CStr, follows: bool) -> Option<Outcome<Status>> {
 /// As `fstatat(2)`.
 pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>> {
     let _inside = Inside::enter()?;
-    let (linked, place, from) = if at == libc::AT_FDCWD || path.to_bytes().starts_with(b"/") {
-        Place::of(path).map(|place| (place, place, None))?
-    } else {
-        let (mountpoint, place) = Place::of_descriptor(at, path)?;
-        (mountpoint, place, Some(OpenDirectory { descriptor: at, inode: place.start.stx_ino }))
-    };
-    let ask = |link: &mut Link| {
-        Some(match link.call(&place, &Request::Stat { path: place.rest, from })? {
+    let from_descriptor = at != libc::AT_FDCWD && !path.to_bytes().starts_with(b"/");
+    let place = if from_descriptor { Place::of_descriptor(at, path) } else { Place::of(path) }?;
+    let ask = || {
+        let open = OpenDirectory { descriptor: at, inode: place.start.stx_ino };
+        let request = Request::Stat { path: place.rest, from: from_descriptor.then_some(open) };
+        let linked = if from_descriptor { place.mountpoint()? } else { place };
+        let call = |link: &mut Link| link.shares_ids.then(|| link.call(&place, &request))?;
+        Some(match link::with(&linked, call)? {
             Ok(Reply::Stat(stat)) => Ok(stat),
             other => other.and(Err(Errno::IO)),
         })
     };
-    let find =
-        |link: &mut Link| link.shares_ids.then(|| link.known(&place).or_else(|| ask(link)))?;
-    match link::with(&linked, find)? {
+    match link::known(&place.start, place.rest).or_else(ask)? {
         // Only the kernel knows where it leads.
         Ok(stat) if follows && FileType::from_raw_mode(stat.mode.into()).is_symlink() => None,
         found => Some(found.map(|stat| Status::new(place.start, &stat))),

@@ -74,9 +74,11 @@ pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Opti
     let key = Key::current(&place.start)?;
     let run = |slots: &RefCell<Vec<(Key, Slot)>>| {
         let mut slots = slots.borrow_mut();
-        slots.retain(|(other, _)| other.thread == key.thread && other.user == key.user);
+        slots.retain(|(other, _)| other.has_owner_of(&key));
         let known = slots.iter().position(|(other, _)| *other == key).map(|at| slots.remove(at).1);
         let mut slot = known.filter(Slot::is_current).unwrap_or_else(|| {
+            // Links that the program has closed must not take the new one's descriptors for theirs.
+            slots.retain(|(_, slot)| slot.is_current());
             Link::connect(place, &key).map_or_else(|| Slot::Refused(places::second()), Slot::Linked)
         });
         let result = if let Slot::Linked(link) = &mut slot { call(link) } else { None };
@@ -90,7 +92,25 @@ pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Opti
     SLOTS.try_with(run).ok()?
 }
 
+/// What `lstat` gives for `path` from `start`, if no daemon need be asked.
+pub fn known(start: &Statx, path: &[u8]) -> Option<Outcome<Stat>> {
+    let key = Key::current(start)?;
+    let search = |slots: &RefCell<Vec<(Key, Slot)>>| {
+        slots.borrow_mut().iter_mut().rev().find_map(|(other, slot)| match slot {
+            Slot::Linked(link) if other.has_owner_of(&key) => {
+                link.answers.as_mut()?.get(start, path)
+            }
+            _ => None,
+        })
+    };
+    SLOTS.try_with(search).ok()?
+}
+
 impl Key {
+    fn has_owner_of(&self, other: &Self) -> bool {
+        self.thread == other.thread && self.user == other.user
+    }
+
     fn current(start: &Statx) -> Option<Self> {
         // SAFETY: these have no preconditions, and with an id that is invalid they only report.
         let (uid, gid) = unsafe { (libc::setfsuid(u32::MAX), libc::setfsgid(u32::MAX)) };
@@ -129,19 +149,15 @@ impl Link {
         let board = socket.receive_admission()?;
         // Another thread may have changed the working directory in between.
         Key::current(&places::look_at(place.lead)?).filter(|now| now == key)?;
+        let shares_ids = greeting.user_namespace == user_namespace();
         Some(Self {
             socket,
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
-            shares_ids: greeting.user_namespace == user_namespace(),
+            shares_ids,
             directories: Directories::default(),
-            answers: board.filter(|_| shares_clock).and_then(Answers::new),
+            answers: board.filter(|_| shares_clock && shares_ids).and_then(Answers::new),
             is_broken: false,
         })
-    }
-
-    /// What `lstat` gives, if the daemon need not be asked.
-    pub fn known(&mut self, place: &Place) -> Option<Outcome<Stat>> {
-        self.answers.as_mut()?.get(place)
     }
 
     /// `None` if the daemon has done nothing. If it dies with the request, that may have been

@@ -24,7 +24,13 @@ pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<Raw
         access => access != libc::O_ACCMODE,
     };
     let _inside = Inside::enter().filter(|_| is_plain)?;
-    let open_at = |place| link::with(&place, |link| open_on(link, &place, path, flags, mode));
+    let open_at = |place: Place| {
+        let may_miss = flags & libc::O_CREAT == 0;
+        match may_miss.then(|| link::known(&place.start, place.rest)).flatten() {
+            Some(Err(errno)) => Some(Err(errno)),
+            _ => link::with(&place, |link| open_on(link, &place, path, flags, mode)),
+        }
+    };
     // A create is worth having the kernel find its directory, wherever the path may lead.
     let by_parent = || (flags & libc::O_CREAT != 0).then(|| Place::of_parent(path)).flatten();
     Place::of(path).and_then(open_at).or_else(|| by_parent().and_then(open_at))
@@ -37,11 +43,6 @@ fn open_on(
     flags: c_int,
     mode: libc::mode_t,
 ) -> Option<Outcome<RawFd>> {
-    if flags & libc::O_CREAT == 0
-        && let Some(Err(errno)) = link.known(place)
-    {
-        return Some(Err(errno));
-    }
     // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
     let mode = if flags & libc::O_CREAT != 0 { mode as u16 & 0o7777 & !umask()? } else { 0 };
     let (dir, is_new) = match link.call(place, &Request::Open { path: place.rest, flags, mode })? {

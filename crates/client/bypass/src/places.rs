@@ -36,16 +36,19 @@ impl<'a> Place<'a> {
         })
     }
 
-    /// For a path from an open directory: a mount point of its file system, and the place itself.
-    pub fn of_descriptor(at: RawFd, path: &'a CStr) -> Option<(Self, Self)> {
-        let (rest, mounts) = (path.to_bytes(), mounts());
+    /// A path from an open directory. It has no `lead`, so no link can begin there.
+    pub fn of_descriptor(at: RawFd, path: &'a CStr) -> Option<Self> {
         let start = look_into(at).filter(is_directory)?;
-        let mountpoint =
-            mounts.iter().filter(|mount| mount.device == device(&start)).find_map(|mount| {
-                Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
-                    .filter(|place| device(&place.start) == device(&start))
-            })?;
-        Some((mountpoint, Self { start, ..mountpoint }))
+        Some(Self { lead: b"", start, rest: path.to_bytes() })
+    }
+
+    /// The same `rest`, from a mount point of the same file system.
+    pub fn mountpoint(&self) -> Option<Self> {
+        let (mounts, ours) = (mounts(), device(&self.start));
+        mounts.iter().filter(|mount| mount.device == ours).find_map(|mount| {
+            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), self.rest)
+                .filter(|place| device(&place.start) == ours)
+        })
     }
 
     /// Cuts before the last component.
