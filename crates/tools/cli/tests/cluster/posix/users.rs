@@ -187,6 +187,8 @@ async fn checking_permissions_in_a_split_directory_costs_no_request() {
     // A machine too busy to finish a round within a lease gets another.
     for round in 0..100 {
         let path = |number| dir.join(format!("{round}.{number}"));
+        // A lease that is nearly over would lapse before its renewal is back.
+        thread::sleep(LEASE);
         let began = Instant::now();
         File::create_new(path(FILES)).unwrap();
         let before = Counts::take(&observer).await;
