@@ -59,7 +59,7 @@ quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 # The tests that depend on the kernel, under one of Debian's in an emulator. Debian 12's own is 6.1.
 KERNEL ?= linux-image-amd64
 # The longest come first.
-KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping \
+KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends
 test-kernel: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
 	$(call install-packages,$(EMULATOR_PACKAGES))

@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
+pub use shoal_file_data::Sought;
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
@@ -76,6 +77,8 @@ struct Shared {
     options: Options,
     runtime: Handle,
     session_state: RwLock<Arc<SessionState>>,
+    /// Told whenever that is replaced.
+    renewed: tokio::sync::Notify,
     /// The states of sessions that have ended. Each lives on while a handle lies idle in it.
     former: Mutex<Vec<Weak<SessionState>>>,
     /// Held while a session is being opened. True once none may be.
@@ -111,6 +114,7 @@ impl Client {
             options,
             runtime,
             session_state: RwLock::new(session_state),
+            renewed: tokio::sync::Notify::new(),
             former: Mutex::default(),
             is_closed: tokio::sync::Mutex::new(false),
             reports: Reports::default(),
@@ -136,6 +140,17 @@ impl Client {
     /// The present session.
     pub fn session(&self) -> Session {
         self.current().session.clone()
+    }
+
+    /// Waits until some call has replaced the session `old`.
+    pub async fn session_after(&self, old: &Session) -> Session {
+        loop {
+            let (renewed, session) = (self.0.renewed.notified(), self.session());
+            if session.id() != old.id() {
+                return session;
+            }
+            renewed.await;
+        }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -189,6 +204,7 @@ impl Client {
                 new.with_cache(|cache, _| cache.begin_publishing(publisher));
             }
             former.push(Arc::downgrade(&std::mem::replace(&mut current, new)));
+            self.0.renewed.notify_waiters();
         }
         Ok(self.current())
     }

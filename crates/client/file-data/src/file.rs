@@ -2,6 +2,7 @@
 
 mod commit;
 mod read;
+mod seek;
 
 use std::ops::Range;
 
@@ -15,6 +16,7 @@ use crate::Data;
 use crate::batch::Batch;
 use crate::segments::{SegmentPage, Segments};
 use crate::streams::Streams;
+pub use seek::Sought;
 
 /// The most extents and holes in a commit, which has to fit in one frame and one log record.
 /// Writes more scattered than this are the only ones that commit before they are asked to.
@@ -122,11 +124,19 @@ impl FileData {
             *attr = Attr { links: attr.links, ..state.committed.attr.clone() };
         }
         attr.size = state.size();
+        // `tar` takes a file without blocks for one hole.
+        attr.stored = attr.stored.max(u64::from(!matches!(state.unflushed, Unflushed::None)));
     }
 
     /// The size, with this client's unflushed writes.
     pub fn size(&self) -> u64 {
         self.state.lock().size()
+    }
+
+    /// The committed version, if nothing lies over it.
+    pub fn clean_version(&self) -> Option<u64> {
+        let state = self.state.lock();
+        matches!(state.unflushed, Unflushed::None).then_some(state.committed.attr.version)
     }
 
     /// Whether [`commit`](Self::commit) has anything to do, or an error to report.

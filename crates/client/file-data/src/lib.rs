@@ -27,7 +27,7 @@ use shoal_proto::meta::Commit;
 use tokio::runtime::Handle;
 
 pub use cluster::Cluster;
-pub use file::{FileData, Link};
+pub use file::{FileData, Link, Sought};
 pub use segments::SegmentPage;
 pub use shoal_config::DataSettings as Settings;
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::{
     FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEmpty,
-    ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
+    ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
 };
 use shoal_proto::lock::FileLock;
 use shoal_proto::manager::Capacity;
@@ -146,6 +146,10 @@ replies! {
     ReplyEmpty: |reply, (): ()| reply.ok();
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes);
     ReplyWrite: |reply, count: u32| reply.written(count);
+    ReplyLseek: |reply, found: Option<u64>| match found {
+        Some(offset) => reply.offset(offset as i64),
+        None => reply.error(fuser::Errno::ENXIO),
+    };
     ReplyOpen: |reply, opened: Opened| reply.opened(opened.handle, opened.flags);
     ReplyAttr: |reply, inode: Inode| reply.attr(&inode.attr_for, &inode.attr);
     ReplyEntry: |reply, inode: Inode| {

@@ -11,9 +11,10 @@ use bytes::Bytes;
 use fuser::{
     AccessFlags, BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
 };
+use shoal_client::Sought;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind, Rights};
@@ -33,7 +34,6 @@ use crate::{Runtimes, locks, xattrs};
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // A symlink never changes, and its id is never another's.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
@@ -65,7 +65,9 @@ impl Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            volume.make(&walker.caller, (dir, name?), node?).await
+            volume
+                .enter(walker.thread, volume.make(&walker.caller, (dir, name?), node?).await?)
+                .await
         });
     }
 
@@ -100,7 +102,10 @@ impl Kernel {
             let open = volume.files.get(handle)?;
             match lock.mode {
                 LockMode::Unlocked => open.file.try_lock(lock).await,
-                _ => volume.unless_fenced(thread, open.lock(thread, lock, wait)).await,
+                _ => {
+                    volume.unless_fenced(thread, open.lock(thread, lock, wait)).await?;
+                    volume.after_lock(thread, handle).await
+                }
             }
         });
     }
@@ -113,14 +118,16 @@ fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32)
 
 impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let agreed = WANTED & config.capabilities();
+        let mut agreed = WANTED & config.capabilities();
+        let can_map_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+            && self.names.volume.kernel_cache.is_zero();
+        // Where writers are cached, the kernel must ask before each read.
+        agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, !can_map_direct);
         let refused = |what| io::Error::other(format!("the kernel refused {what}"));
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
-        let is_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
-            && self.names.volume.kernel_cache.is_zero();
-        self.names.volume.is_all_direct.get_or_init(|| is_direct);
+        self.names.volume.can_map_direct.get_or_init(|| can_map_direct);
         Ok(())
     }
 
@@ -132,12 +139,13 @@ impl Filesystem for Kernel {
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = convert::name(name);
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            volume.lookup(walker, (dir, name?)).await
+            volume.enter(walker.thread, volume.lookup(walker, (dir, name?)).await?).await
         });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, replies: u64) {
         self.names.volume.inodes.lock().forget(inode, replies);
+        self.names.volume.page_cache().forget(inode, replies);
     }
 
     fn getattr(
@@ -150,7 +158,14 @@ impl Filesystem for Kernel {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
             match open {
                 Some(handle) => volume.revalidate(&walker, handle).await,
-                None => volume.attributes(walker, inode).await,
+                None if volume.page_cache().is_probing(walker.thread) => {
+                    volume.answer_probe(inode).await
+                }
+                None => {
+                    let thread = walker.thread;
+                    let found = volume.attributes(walker, inode).await?;
+                    volume.send_size(thread, inode, found.attr.size).await.and(Ok(found))
+                }
             }
         });
     }
@@ -178,7 +193,17 @@ impl Filesystem for Kernel {
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            volume.set_attr(&walker.caller, inode, handle, set).await
+            let changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
+            if size.is_none() {
+                return volume
+                    .send_size(walker.thread, inode, changed.attr.size)
+                    .await
+                    .and(Ok(changed));
+            }
+            // A drop would never end: the kernel writes no page back during a truncation. It drops
+            // them itself afterwards.
+            volume.page_cache().with(inode, |cached| cached.send_size(changed.attr.size));
+            volume.after_change(inode).await.and(Ok(changed))
         });
     }
 
@@ -248,7 +273,8 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            volume.link(&walker.caller, volume.file(inode), volume.file(dir), &name?).await
+            let (file, dir) = (volume.file(inode), volume.file(dir));
+            volume.enter(walker.thread, volume.link(&walker.caller, file, dir, &name?).await?).await
         });
     }
 
@@ -305,13 +331,15 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            volume.create(&walker, volume.file(dir), &name?, permissions(mode), flags).await
+            let (entry, opened) =
+                volume.create(&walker, volume.file(dir), &name?, permissions(mode), flags).await?;
+            Ok((volume.enter(walker.thread, entry).await?, opened))
         });
     }
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -320,12 +348,13 @@ impl Filesystem for Kernel {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let thread = request.pid();
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match reader {
                 Some(_) => open.file.read(offset, size as usize).await,
                 // The page cache reads in nobody's name.
-                None => open.fetch_pages(offset, size).await,
+                None => open.fetch_pages(thread, offset, size).await,
             }
         });
     }
@@ -333,7 +362,7 @@ impl Filesystem for Kernel {
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         bytes: &[u8],
@@ -345,21 +374,22 @@ impl Filesystem for Kernel {
         let (bytes, thread) = (Bytes::copy_from_slice(bytes), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let written = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => open.write_back(offset, &bytes).await,
                 false => {
                     // The page cache writes through in nobody's name.
                     let write = open.write(offset, &bytes, flags.0, writer.is_some());
                     volume.unless_fenced(thread, write).await
                 }
-            }
+            };
+            volume.after_change(inode).await.and(written)
         });
     }
 
     fn fallocate(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u64,
@@ -369,13 +399,31 @@ impl Filesystem for Kernel {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await
+            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await?;
+            volume.after_change(inode).await
         });
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.names
-            .serve(reply, |volume| async move { volume.files.get(handle)?.file.sync().await });
+    fn lseek(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        from: i64,
+        whence: i32,
+        reply: ReplyLseek,
+    ) {
+        // The kernel does the other kinds itself.
+        let sought = if whence == libc::SEEK_HOLE { Sought::Hole } else { Sought::Data };
+        self.names.serve(reply, |volume| async move {
+            let Ok(from) = u64::try_from(from) else { return Ok(None) };
+            volume.files.get(handle)?.seek(from, sought).await
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, it: FileHandle, _: bool, reply: ReplyEmpty) {
+        let thread = request.pid();
+        self.names.serve(reply, |volume| async move { volume.sync(thread, it).await });
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {

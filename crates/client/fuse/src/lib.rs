@@ -1,18 +1,20 @@
 //! The mount: the kernel's requests, answered by a client.
 //!
-//! The kernel must ask before it uses anything that another client could change: a name, an attribute,
-//! or a page outside a mapping. So no shard's callback need reach it, which could deadlock
-//! (`journal/mount.md`), and the client's own cache, which locks keep coherent, answers instead.
+//! The kernel must ask before it uses anything that another client could change: a name or an attribute.
+//! A reader's pages are good until its next `open`, `stat`, `fsync` or lock, which ask too. So no shard's
+//! callback need reach the kernel, which could deadlock (`journal/mount.md`), and the client's own cache,
+//! which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
-//! `page_cache` corrects what the kernel keeps all the same, and `watchdog` makes that safe.
+//! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
 mod bypass;
+mod cached;
 mod caller;
 mod convert;
 mod dispatch;
@@ -49,6 +51,7 @@ use page_cache::PageCache;
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 use volume::Volume;
 pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
 
@@ -138,7 +141,10 @@ impl Mount {
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
-        volume.page_cache.get_or_init(|| PageCache { notifier: Some(session.notifier()), device });
+        volume.page_cache.get_or_init(|| PageCache::new(session.notifier(), device).into());
+        if let Err(error) = volume.page_cache().widen_readahead() {
+            tracing::info!(%error, "the kernel will read ahead in small pieces");
+        }
         Ok(Self { mountpoint, volume, names, session })
     }
 
@@ -149,6 +155,8 @@ impl Mount {
         volume.client.get_or_init(|| client);
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
+        let _evictions =
+            AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_evictions()));
         let (end, ended) = oneshot::channel();
         let (_, minor) = volume.page_cache().device;
         std::thread::Builder::new().name("mount".into()).spawn(move || {

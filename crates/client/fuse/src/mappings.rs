@@ -5,11 +5,12 @@
 //! their page was last fetched are left out of its writing back. A store into those very bytes came
 //! before the call returned, and counts as overwritten.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
-use fuser::INodeNo;
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_proto::{HashMap, SessionId};
@@ -30,22 +31,16 @@ pub struct Mapping {
     pub overtaken: Mutex<Overtaken>,
     /// The session before which the kernel had no page to store into.
     pub first_fetch: OnceLock<SessionId>,
-    /// What the file held when the kernel's pages and size were last made right.
-    pub validated: tokio::sync::Mutex<Option<Contents>>,
-    /// The thread that last opened it to write, or zero.
-    pub last_writer: AtomicU32,
+    /// Held for a drop of all pages.
+    pub dropping: tokio::sync::Mutex<()>,
+    /// Held while the kernel takes a new size from us. It comes before `dropping` and `turn`.
+    pub resizing: Arc<tokio::sync::Mutex<()>>,
+    /// The thread that opened each descriptor.
+    pub openers: Mutex<BTreeMap<FileHandle, u32>>,
+    /// A cached descriptor has lost its lock to an eviction, and must find no page.
+    pub has_lost_reader: AtomicBool,
     pub inode: INodeNo,
     all: Arc<Mutex<HashMap<INodeNo, Weak<Mapping>>>>,
-}
-
-/// Differs after any change of a file that a read-only descriptor must see, and that does not itself
-/// drop the pages under it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Contents {
-    pub version: u64,
-    pub size: u64,
-    /// See [`Overtaken::writes`].
-    pub writes: u64,
 }
 
 impl Mappings {
@@ -56,19 +51,27 @@ impl Mappings {
     pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
         let mut all = self.0.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (turn, overtaken, first_fetch, validated, last_writer) = Default::default();
             let mapping = Arc::new(Mapping {
-                turn,
-                overtaken,
-                first_fetch,
-                validated,
-                last_writer,
+                turn: RwLock::default(),
+                overtaken: Mutex::default(),
+                first_fetch: OnceLock::new(),
+                dropping: tokio::sync::Mutex::default(),
+                resizing: Arc::default(),
+                openers: Mutex::default(),
+                has_lost_reader: AtomicBool::default(),
                 inode,
                 all: self.0.clone(),
             });
             all.insert(inode, Arc::downgrade(&mapping));
             mapping
         })
+    }
+}
+
+impl Mapping {
+    /// Whether any descriptor may be using pages.
+    pub fn has_pages(&self) -> bool {
+        self.overtaken.lock().has_pages
     }
 }
 
@@ -85,29 +88,17 @@ impl Drop for Mapping {
 #[derive(Default)]
 pub struct Overtaken {
     has_pages: bool,
-    writes: u64,
     young: RangeSet<u64>,
     old: RangeSet<u64>,
 }
 
 impl Overtaken {
-    pub fn has_pages(&self) -> bool {
-        self.has_pages
+    /// For a descriptor that can reach the pages which earlier ones have left.
+    pub fn expect_pages(&mut self) {
+        self.has_pages = true;
     }
 
-    /// How many writes have gone through the pages. They may have left some wrong: an append lands
-    /// where we say, and a page may be dropped and fetched again before its write reaches us.
-    pub fn writes(&self) -> u64 {
-        self.writes
-    }
-
-    /// Once a write that the kernel has put in its pages can be read.
-    pub fn write_through(&mut self, range: Range<u64>) {
-        self.writes += 1;
-        self.fetch(range);
-    }
-
-    /// Before pages are read.
+    /// Before pages are read, or once a write that the kernel has put in them can be read.
     pub fn fetch(&mut self, range: Range<u64>) {
         self.has_pages = true;
         if !range.is_empty() {

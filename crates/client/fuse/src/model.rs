@@ -18,7 +18,6 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 use crate::inodes::Place;
 use crate::listing::OpenDirectory;
-use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::threads::{Aim, PathCall, Purpose, Threads};
 use crate::users::User;
@@ -66,8 +65,8 @@ impl ModelMount {
         let threads = Arc::new(ModelThreads::default());
         let volume = Volume::new(&Options::default(), threads.clone());
         volume.client.get_or_init(|| client);
-        volume.is_all_direct.get_or_init(|| true);
-        volume.page_cache.get_or_init(PageCache::default);
+        volume.can_map_direct.get_or_init(|| true);
+        volume.page_cache.get_or_init(Arc::default);
         let (last_thread, dentries, locks, renaming) = Default::default();
         Self { volume, caller, threads, last_thread, dentries, locks, renaming }
     }
@@ -227,6 +226,10 @@ impl ModelMount {
     /// One request's worth, as a `pread` that comes back short.
     pub async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
         let open = self.volume.files.get(file.handle)?;
+        if !open.file.has_writers() && offset + u64::from(len) > open.file.size() {
+            self.call(async |call| self.volume.revalidate(&call.walker(), file.handle).await)
+                .await?;
+        }
         open.file.read(offset, len.min(convert::IO_BYTES) as usize).await
     }
 

@@ -94,7 +94,8 @@ impl Volume {
     pub async fn stat(&self, walker: &Walker, inode: INodeNo) -> Result<Inode, Errno> {
         let file = self.file(inode);
         let stat = |file| async move {
-            Ok(self.uncapped(walker, inode, self.client().stat(&walker.caller, file).await?).await)
+            let attr = self.client().stat(&walker.caller, file).await?;
+            self.catch_up(walker.thread, inode, attr).await
         };
         Ok(match self.inquire(walker, inode, stat).await? {
             None => removed(file),

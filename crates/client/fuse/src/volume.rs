@@ -29,10 +29,10 @@ pub struct Volume {
     pub kernel_cache: Duration,
     /// The kernel checks permissions too.
     pub is_kernel_guard: bool,
-    /// Whether any descriptor may pass the page cache by. Set once the kernel has said what it can do.
-    pub is_all_direct: OnceLock<bool>,
+    /// Whether a direct descriptor can be mapped shared. Set once the kernel has said what it can do.
+    pub can_map_direct: OnceLock<bool>,
     /// Set once it is mounted.
-    pub page_cache: OnceLock<PageCache>,
+    pub page_cache: OnceLock<Arc<PageCache>>,
     pub threads: Arc<dyn Threads>,
     pub users: Users,
     pub callers: Callers,
@@ -54,7 +54,7 @@ impl Volume {
             client: OnceLock::new(),
             kernel_cache: options.kernel_cache,
             is_kernel_guard: options.is_kernel_guard(),
-            is_all_direct: OnceLock::new(),
+            can_map_direct: OnceLock::new(),
             page_cache: OnceLock::new(),
             threads,
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
@@ -76,7 +76,7 @@ impl Volume {
         self.client.get().expect("nothing is served without a client")
     }
 
-    pub fn page_cache(&self) -> &PageCache {
+    pub fn page_cache(&self) -> &Arc<PageCache> {
         self.page_cache.get().expect("nothing is served before it is mounted")
     }
 

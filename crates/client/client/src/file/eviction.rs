@@ -24,6 +24,11 @@ impl File {
         self.state.lock().binding.permit.session_state.session.id()
     }
 
+    /// Whether an eviction has cost it locks or writes, so that it only fails.
+    pub fn is_lost(&self) -> bool {
+        self.intact().is_err()
+    }
+
     /// Whether a lock that was taken through this handle has gone with an eviction, and its owner
     /// has not unlocked it since.
     pub fn holds_lost_lock(&self) -> bool {

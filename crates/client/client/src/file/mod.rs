@@ -14,10 +14,12 @@ mod reports;
 mod table;
 mod write_lock;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
@@ -110,6 +112,16 @@ impl File {
         self.bound().inode.data.size()
     }
 
+    /// The version that this handle's reads see at least, unless they may see unflushed writes too.
+    pub fn version(&self) -> Option<u64> {
+        self.bound().inode.data.clean_version()
+    }
+
+    /// Whether any of the session's handles has the file open to write.
+    pub fn has_writers(&self) -> bool {
+        self.bound().permit.session_state.files.writers(self.id()) > 0
+    }
+
     pub async fn stat(&self) -> Result<Attr, Errno> {
         self.client.stat(&self.bound().permit.caller, self.id()).await
     }
@@ -138,16 +150,37 @@ impl File {
             return Err(Errno::BadHandle);
         }
         let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
+        self.look_at(bytes, |binding| async move {
+            binding.inode.data.read(&binding.permit, offset, len).await
+        })
+        .await
+    }
+
+    /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
+    pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
+        let from = from.min(MAX_FILE_BYTES);
+        self.look_at(from..MAX_FILE_BYTES, |binding| async move {
+            binding.inode.data.seek(&binding.permit, from, sought).await
+        })
+        .await
+    }
+
+    /// A writer first has other clients commit what they have written of `bytes`.
+    async fn look_at<T, F: Future<Output = Result<T, Errno>>>(
+        &self,
+        bytes: Range<u64>,
+        look: impl Fn(Arc<Binding>) -> F,
+    ) -> Result<T, Errno> {
         loop {
             let binding = self.binding().await?;
-            let (data, link) = (&binding.inode.data, &binding.permit);
-            let read = async {
+            let found = async {
                 if self.is_writable() && !bytes.is_empty() {
-                    data.refresh(&link.flushed(bytes.clone()).await?.attr, None);
+                    let flushed = binding.permit.flushed(bytes.clone()).await?;
+                    binding.inode.data.refresh(&flushed.attr, None);
                 }
-                data.read(link, offset, len).await
+                look(binding.clone()).await
             };
-            match read.await {
+            match found.await {
                 Err(_) if binding.has_ended() => {}
                 result => return result,
             }

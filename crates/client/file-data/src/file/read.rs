@@ -73,7 +73,7 @@ impl FileData {
         Ok((view.1 != known).then_some(view))
     }
 
-    async fn view(&self, link: &impl Link, wanted: Range<u64>) -> Result<View, Errno> {
+    pub(super) async fn view(&self, link: &impl Link, wanted: Range<u64>) -> Result<View, Errno> {
         let _turn = self.turn.read().await;
         let (mut size, mut extents) = self.committed(link, &wanted).await?;
         if let Some(batch) = self.state.lock().visible() {

@@ -92,6 +92,12 @@ impl Volume {
             let proven = self.client().prove(&guest.caller, guest.dir, &names);
             let name = names.pop().expect("it was just pushed");
             let Some((answer, proof)) = proven else { continue };
+            // The `stat` that this answers will not reach us.
+            if let Ok(attr) = &answer
+                && self.drop_stale_pages(attr).await.is_err()
+            {
+                continue;
+            }
             let known = Known { name, answer: answer.map(|attr| stat(&attr)), proof };
             bytes += codec::encoded_len(&known);
             all.push(known);
@@ -142,7 +148,9 @@ impl Volume {
 
     async fn stat_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
         let (_, dir, name) = self.walk_to_parent(guest, path).await?;
-        Ok(Reply::Stat(stat(&self.client().stat_at(&guest.caller, dir, &name).await?)))
+        let attr = self.client().stat_at(&guest.caller, dir, &name).await?;
+        self.drop_stale_pages(&attr).await?;
+        Ok(Reply::Stat(stat(&attr)))
     }
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {

@@ -105,6 +105,34 @@ fn a_lost_lock_is_not_passed_over_by_taking_another() {
 }
 
 #[test]
+fn a_readers_pages_go_with_its_lock_and_with_its_mounts_unflushed_writes() {
+    let cluster = cluster!(mounts: 2);
+    let [locked, there] = on_both(&cluster, "locked");
+    let written = cluster.mount(0).join("written");
+    let first_byte = |file: &File| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, 0).map(|()| byte[0])
+    };
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        fs::write(&there, "old").unwrap();
+        fs::write(cluster.mount(1).join("written"), "old").unwrap();
+        let [holder, reader] = [&locked, &written].map(|path| File::open(path).unwrap());
+        fcntl(&holder, F_SETLK(&range(F_RDLCK, 0, 1))).unwrap();
+        assert_eq!(first_byte(&holder).unwrap(), b'o');
+        let writer = open(written.clone());
+        writer.write_all_at(b"new", 0).unwrap();
+        assert_eq!(first_byte(&reader).unwrap(), b'n');
+        await_eviction();
+
+        eventually("it forgets", Duration::from_secs(60), || first_byte(&reader).unwrap() == b'o');
+        assert_eq!(fs::read(&written).unwrap(), b"old");
+        eventually("it fails", Duration::from_secs(60), || first_byte(&holder).is_err());
+        assert_eq!(fs::read(&locked).unwrap(), b"old");
+        assert_eq!(errno(first_byte(&holder)), EIO);
+    });
+}
+
+#[test]
 fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_spared() {
     let cluster = cluster!(mounts: 2);
     let dir = cluster.mount(0);

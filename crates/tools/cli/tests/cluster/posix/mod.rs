@@ -3,10 +3,12 @@
 mod calls;
 mod coherence;
 mod eviction;
+mod holes;
 mod locks;
 mod page_cache;
 pub mod programs;
 mod queue;
+pub mod readers;
 pub mod suites;
 mod users;
 

@@ -17,23 +17,23 @@ use shoal_testkit::{TestCluster, cluster, eventually};
 
 use super::on_both;
 
-fn open(path: &Path) -> File {
+pub fn open(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
 }
 
-fn number_at(file: &File, offset: u64) -> u64 {
+pub fn number_at(file: &File, offset: u64) -> u64 {
     let mut found = [0; 8];
     file.read_exact_at(&mut found, offset).unwrap();
     u64::from_le_bytes(found)
 }
 
-fn punch(file: &File, offset: i64, len: i64) -> nix::Result<()> {
+pub fn punch(file: &File, offset: i64, len: i64) -> nix::Result<()> {
     let mode = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
     fallocate(file, mode, offset, len)
 }
 
 /// Does `work` while another thread repeats `chore`.
-fn beside(mut chore: impl FnMut() + Send, work: impl FnOnce() + Send) {
+pub fn beside(mut chore: impl FnMut() + Send, work: impl FnOnce() + Send) {
     let is_done = AtomicBool::new(false);
     thread::scope(|threads| {
         threads.spawn(|| {

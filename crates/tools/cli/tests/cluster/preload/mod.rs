@@ -19,7 +19,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, run};
 use tokio::task::spawn_blocking;
 
 use crate::library::{Counts, ROOT, reports};
-use crate::posix::{Launcher, programs, suites};
+use crate::posix::{Launcher, programs, readers, suites};
 
 /// Where cargo has put the libraries: beside this program.
 fn libraries() -> PathBuf {
@@ -277,4 +277,9 @@ fn hdf5_and_mpi_io_work() {
 #[test]
 fn git_tar_and_rsync_work() {
     programs::source_tree(&preloaded());
+}
+
+#[test]
+fn a_preloaded_stat_drops_a_readers_old_pages() {
+    readers::stat_drops_old_pages(&preloaded());
 }

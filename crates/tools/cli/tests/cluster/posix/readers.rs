@@ -1,0 +1,232 @@
+//! A descriptor that only reads is served from the kernel's pages, and never finds old ones.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use memmap2::Mmap;
+use nix::fcntl::FcntlArg::F_SETLK;
+use nix::fcntl::{OFlag, fcntl, openat};
+use nix::sys::stat::Mode;
+use procfs::KernelVersion;
+use shoal_testkit::{cluster, run};
+
+use super::locks::range;
+use super::page_cache::{beside, number_at};
+use super::{Launcher, on_both};
+
+const PAGE: usize = 4096;
+
+/// Leaves the size and the time of modification, so the kernel can see no change.
+fn overwrite(path: &Path, number: u64) {
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&number.to_le_bytes(), 0).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+}
+
+fn look_up(path: &Path) -> File {
+    File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
+}
+
+fn resident_pages(mapping: &Mmap) -> usize {
+    let mut pages = vec![0; mapping.len().div_ceil(PAGE)];
+    let start = mapping.as_ptr().cast_mut().cast();
+    // SAFETY: the range is mapped, and there is room for a byte about each page.
+    assert_eq!(unsafe { libc::mincore(start, mapping.len(), pages.as_mut_ptr()) }, 0);
+    pages.iter().filter(|page| *page & 1 == 1).count()
+}
+
+#[test]
+fn an_unchanged_files_pages_outlast_closes_opens_stats_and_locks() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [7; 100 * PAGE - 1]).unwrap();
+    fs::read(&here).unwrap();
+    let file = File::open(&here).unwrap();
+    // SAFETY: nobody changes the file.
+    let mapping = unsafe { Mmap::map(&file) }.unwrap();
+    assert_eq!(resident_pages(&mapping), 100);
+    File::options().write(true).open(&here).unwrap().metadata().unwrap();
+    file.lock_shared().and_then(|()| file.sync_all()).unwrap();
+    assert_eq!(resident_pages(&mapping), 100);
+}
+
+#[test]
+fn a_reader_of_cached_pages_needs_no_daemon() {
+    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    // The kernel knows the file by an earlier size.
+    for bytes in [PAGE, 100 * PAGE] {
+        fs::write(&there, vec![7; bytes]).unwrap();
+        fs::read(&here).unwrap();
+    }
+    let (file, (tell, told)) = (File::open(&here).unwrap(), mpsc::channel());
+    cluster.pause("mount0");
+    thread::spawn(move || tell.send(number_at(&file, 50 * PAGE as u64)));
+    let found = told.recv_timeout(Duration::from_secs(10));
+    cluster.resume("mount0");
+    assert_eq!(found, Ok(u64::from_le_bytes([7; 8])));
+}
+
+pub fn stat_drops_old_pages(launcher: &Launcher) {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [0; 2 * PAGE]).unwrap();
+    let reader = File::open(&here).unwrap();
+    for round in 0..10 {
+        overwrite(&there, round);
+        // A listing may bring the new attributes first.
+        if round % 2 == 0 {
+            fs::read_dir(cluster.mount(0)).unwrap().for_each(drop);
+        }
+        run(launcher.command("sh").args(["-c", r#"test -s "$0""#]).arg(&here));
+        assert_eq!(number_at(&reader, 0), round);
+    }
+}
+
+#[test]
+fn a_stat_by_another_process_drops_a_readers_old_pages() {
+    stat_drops_old_pages(&Launcher::default());
+}
+
+#[test]
+fn an_open_stat_sync_or_lock_drops_a_readers_old_pages() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [0; 2 * PAGE]).unwrap();
+    for round in 0..10 {
+        overwrite(&there, round);
+        assert_eq!(number_at(&File::open(&here).unwrap(), 0), round);
+    }
+    let reader = File::open(&here).unwrap();
+    let calls: [&(dyn Fn() + Sync); 5] = [
+        &|| drop(File::open(&here).unwrap()),
+        &|| _ = reader.metadata().unwrap(),
+        &|| reader.sync_all().unwrap(),
+        &|| reader.lock_shared().unwrap(),
+        &|| _ = fcntl(&reader, F_SETLK(&range(libc::F_RDLCK, 0, 1))).unwrap(),
+    ];
+    // The neighbour keeps reading pages in, and has the kernel discard replies.
+    let neighbour = || _ = (look_up(&here), number_at(&reader, 0));
+    beside(neighbour, || {
+        for (round, call) in (10..200).zip(calls.iter().cycle()) {
+            overwrite(&there, round);
+            call();
+            assert_eq!(number_at(&reader, 0), round);
+        }
+    });
+}
+
+#[test]
+fn a_reader_sees_its_mounts_changes_by_a_name_that_the_kernel_takes_for_another_file() {
+    let cluster = cluster!(mounts: 1);
+    let dir = File::open(cluster.mount(0)).unwrap();
+    let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
+    fs::write(&first, [0; 2 * PAGE]).and_then(|()| fs::hard_link(&first, &second)).unwrap();
+    dir.sync_all().unwrap();
+    let reader = File::open(&first).unwrap();
+    for round in 1..10_u64 {
+        assert_eq!(number_at(&reader, 0), round - 1);
+        // A thread that finds one file under two names in a row is shown two inodes.
+        let open = |name, flags| openat(&dir, name, flags, Mode::empty());
+        open("first", OFlag::O_PATH).unwrap();
+        let writer = File::from(open("second", OFlag::O_WRONLY).unwrap());
+        writer.write_all_at(&round.to_le_bytes(), 0).unwrap();
+        assert_eq!(number_at(&reader, 0), round);
+    }
+}
+
+#[test]
+fn sendfile_and_mappings_reach_the_end_that_another_mount_has_made() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [1]).unwrap();
+    let (follower, copy) = (File::open(&here).unwrap(), cluster.scratch("copy"));
+    for round in 1..50 {
+        follower.read_at(&mut [0; 50 * PAGE], 0).unwrap();
+        let (writer, end) = (File::options().write(true).open(&there).unwrap(), round * PAGE + 9);
+        writer.write_all_at(&[round as u8], end as u64 - 1).unwrap();
+        if round % 2 == 0 {
+            let (source, sink) = (File::open(&here).unwrap(), File::create(&copy).unwrap());
+            assert_eq!(rustix::fs::sendfile(&sink, &source, None, 1 << 20), Ok(end));
+        } else {
+            // SAFETY: the file does not change while it is mapped. This makes an `fstat`.
+            assert_eq!(unsafe { Mmap::map(&follower) }.unwrap().last(), Some(&(round as u8)));
+        }
+    }
+}
+
+/// Has threads read `path` through descriptors that they opened before `change` began, and that they
+/// `stat` now and then. No byte of the file is ever zero.
+fn assert_no_zeros(path: &Path, change: impl FnOnce(&AtomicU64) + Send) {
+    let (readers, least_size) = ([(); 3].map(|()| File::open(path).unwrap()), AtomicU64::new(0));
+    let follow = |reader: &File, stats: bool| {
+        let (mut found, least) = ([0; 1000], least_size.load(SeqCst));
+        let size = if stats { reader.metadata().unwrap().len() } else { least };
+        assert!(size >= least, "{size} bytes after {least}");
+        for start in [size.saturating_sub(10), size / 2, 9000] {
+            let count = reader.read_at(&mut found, start).unwrap();
+            assert!(!found[..count].contains(&0), "zeros after {start}");
+            assert!(!stats || count > 0 || start >= least, "the end at {start} after {least}");
+        }
+        // One that ends within the kernel's size does not ask.
+        let count = reader.read_at(&mut found[..1], size).unwrap();
+        assert!(count == 0 || found[0] != 0, "a zero at {size}");
+    };
+    let [first, second, third] = &readers;
+    let looker = || drop(look_up(path));
+    beside(looker, || {
+        beside(
+            || follow(first, true),
+            || {
+                beside(
+                    || follow(second, false),
+                    || beside(|| follow(third, false), || change(&least_size)),
+                )
+            },
+        );
+    });
+}
+
+#[test]
+fn followers_of_a_growing_file_find_no_zeros_at_its_end() {
+    let cluster = cluster!(mounts: 2);
+    for mount in 0..2 {
+        let name = mount.to_string();
+        fs::write(cluster.mount(1).join(&name), "!").unwrap();
+        assert_no_zeros(&cluster.mount(0).join(&name), |least_size| {
+            let mut log =
+                File::options().append(true).open(cluster.mount(mount).join(&name)).unwrap();
+            for round in 1..=1000 {
+                log.write_all(b"a record").unwrap();
+                least_size.store(1 + 8 * round, SeqCst);
+                thread::sleep(Duration::from_micros(500));
+            }
+        });
+    }
+}
+
+#[test]
+fn readers_of_a_file_that_is_cut_and_written_again_find_no_zeros() {
+    let cluster = cluster!(mounts: 2);
+    for mount in 0..2 {
+        let name = mount.to_string();
+        fs::write(cluster.mount(1).join(&name), "!").unwrap();
+        assert_no_zeros(&cluster.mount(0).join(&name), |_| {
+            for round in 0..300 {
+                let mut file = File::options();
+                let file = file.write(true).open(cluster.mount(mount).join(&name)).unwrap();
+                file.set_len(0).unwrap();
+                file.write_all_at(&vec![1; round * 7919 % 20_000], 0).unwrap();
+            }
+        });
+    }
+}

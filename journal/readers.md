@@ -1,0 +1,45 @@
+# Readers in the page cache
+
+**Problem.** Every `read` crossed into the daemon, and every `open` dropped the file's pages, also those that running programs had mapped.
+Against MooseFS the customer measured 10 times the time for 4 KiB reads, 117 times for repeated random ones, and 42 times for a mapping beside opens.
+We [had found](mount.md#decisions) that the page cache gains nothing, "since a coherent page cache asks for the attributes before each read anyway".
+That was true of a stronger promise than we make. A read-only descriptor is owed other clients' writes only as of its client's latest
+`open`, `stat`, `fsync` or lock, and each of those reaches the daemon.
+
+## Who drops a page, and when
+
+| Option | |
+|---|---|
+| Ask before each read (`FUSE_AUTO_INVAL_DATA`, no timeout) | What old kernels get. Measured [before](mount.md#decisions): 20,200 reads a second, against 21,000 direct. |
+| The same, with a timeout as long as the lease | Not built. The timeout starts when the kernel gets the reply, so a paused daemon plants a stale one. |
+| Drop pages when the shard recalls the inode's lock | Not built. The recall would wait for the kernel, and the kernel for a read that waits for another client's recall. |
+| Leave `FOPEN_KEEP_CACHE` out of an `open` that finds a new version | Not built. The kernel drops the pages some time after that reply, so a second `open` that is told to keep them can overtake it. And a `stat` has no such flag. |
+| **The daemon drops them itself, inside the call that must show the change** | Chosen. It has no timer and no callback. A paused daemon holds that call up, and nothing else. |
+
+`cached.rs` keeps, for each file that the kernel holds, the oldest version that a page may have come from, and the sizes that the kernel may believe.
+Writers stay direct, so promise 7 is untouched. So does a reader that opens beside a writer of its own mount: each write would have to drop its pages.
+
+## The size was the hard part
+
+With pages the kernel's own idea of the size matters, and we set that only by replies, which [it may discard](old-kernels.md#what-the-kernel-does).
+
+| What goes wrong | Why | So |
+|---|---|---|
+| Zeros at the end of a growing file | The kernel pads the last page, and shows the padding as data once the size rises | The padded page is dropped before a larger size is sent |
+| Zeros in a file that was cut | A short read should lower the size, but is ignored if any other reply has overtaken it | The size is lowered first, by a `stat` of the daemon's own, and then the read is answered |
+| Zeros in bytes that were just written | Having taken a new size, the kernel zeroes the last page from there on, at some later time | While a file has readers only that `stat` changes the size, as we see its end. A write waits for it before it drops its pages |
+| `sendfile` or a mapping stops short | They go by the kernel's size, and never ask | An `open` puts the size right, or else is direct |
+
+The first version watched each reader's lock for an eviction. That missed a reader of its own mount's unflushed writes, which went on
+showing them after they were dropped. One task for the mount now sees to both.
+
+## Listings
+
+`READDIRPLUS` was not built. Its attributes would be valid for no time, so the kernel would ask for each again, and it would make an inode for every name listed.
+A listing brings the attributes into the daemon's cache, under locks, and the `stat`s of `ls -l` are answered there.
+
+## Holes
+
+`SEEK_DATA` and `SEEK_HOLE` go by the extents that a read through the same descriptor would use, and fetch no bytes. One request passes over any run of
+empty segments. Two things are not in the extents: a mapping's stores, which are written back first, and the blocks of a file that has only unflushed writes.
+`tar -S` takes a file with no blocks for one hole, so `stat` now shows one.
