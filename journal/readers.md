@@ -17,7 +17,26 @@ That was true of a stronger promise than we make. A read-only descriptor is owed
 | **The daemon drops them itself, inside the call that must show the change** | Chosen. It has no timer and no callback. A paused daemon holds that call up, and nothing else. |
 
 `cached.rs` keeps, for each file that the kernel holds, the oldest version that a page may have come from, and the sizes that the kernel may believe.
-Writers stay direct, so promise 7 is untouched. So does a reader that opens beside a writer of its own mount: each write would have to drop its pages.
+Writers stay direct, so promise 7 is untouched.
+## Half of a write
+
+At first only a writer on the reader's own mount made it direct. `overlapping-writes` then failed, in its first run: three reads showed part of another client's write.
+Each had crossed from a page that the kernel held into one that it fetched from a newer version. The kernel copies the first page before it asks for the second,
+and nothing makes it begin a read again. So this cannot be prevented for a descriptor that is cached, and a descriptor is cached or not for life.
+The choice must be made well at the `open`. In that run's history, 186 read-only descriptors were opened on mounts:
+
+| A reader is direct if, at its `open` | Cached beside a later writer | |
+|---|---|---|
+| its own mount has a writer | up to 135 | The first version. |
+| the client gets no cache lock on the inode | not counted | One reader's `open` takes the writers' locks, and the next reader finds none. |
+| the file changed less than a lease ago | not counted | Whoever reads a file that has just been finished would lose the cache. |
+| any client has written, and not closed | 1 | What the shard's log knows. |
+| **any client has it open to write** | **0** | Chosen. The leader remembers such an `open` for a lease or two, or until its close, and the log from the first write. |
+
+Fetching the missing page from the old version was not built. It needs old extents and objects to be kept, and another thread's `stat` can still drop the pages in mid-read.
+What is left is a file that nobody seemed to be writing at the `open`, and that is then overwritten in place. A writer is also missed between the close of a *copy* of its descriptor and its next write.
+[The promises](../docs/use/semantics.md#the-page-cache) say so.
+`overlapping-writes` is unchanged and does not excuse it, so it would fail if one of its readers ever opened in a gap between all writers and then met such a pair of pages.
 
 ## The size was the hard part
 

@@ -385,6 +385,8 @@ pub struct Opened {
     /// Segment 0, which for a small file is all its bytes. Left out if it is large, or the file
     /// is opened only to write.
     pub head: Option<Segment>,
+    /// Another session seems to have it open to write, so it is not worth caching. Only a hint.
+    pub has_writers: bool,
 }
 
 /// The file, just after a commit.

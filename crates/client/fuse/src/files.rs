@@ -3,7 +3,7 @@
 //! A *direct* descriptor's reads and writes come to us as they are. A *cached* one's go through the
 //! kernel's pages, which stay across opens.
 //!
-//! From Linux 6.6 only a reader is cached, and only if nobody seems to be writing. Its reads ask us
+//! From Linux 6.6 only a reader is cached, and only if no client seems to be writing. Its reads ask us
 //! nothing until they come to the end of the file. Before 6.6 only a cached descriptor can be mapped
 //! shared, and an open does not tell whether it will be. So writers are cached too, and the kernel asks
 //! before every read.
@@ -201,8 +201,9 @@ impl Volume {
         let is_direct = flags & libc::O_DIRECT != 0
             || match self.can_map_direct.get() {
                 Some(true) => {
-                    // Direct reads are atomic, and let direct writes run side by side.
+                    // A cached read is put together from pages, which a write may leave of different ages.
                     file.has_writers()
+                        || file.had_other_writers()
                         || !is_sized
                         // Without a thread we could never correct a size.
                         || opener == 0
@@ -241,7 +242,7 @@ pub fn is_anothers(file: &File, caller: &Caller) -> bool {
 }
 
 impl OpenFile {
-    fn is_cached_reader(&self) -> bool {
+    pub fn is_cached_reader(&self) -> bool {
         !self.is_direct && !self.is_writable
     }
 

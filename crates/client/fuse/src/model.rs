@@ -226,7 +226,7 @@ impl ModelMount {
     /// One request's worth, as a `pread` that comes back short.
     pub async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
         let open = self.volume.files.get(file.handle)?;
-        if !open.file.has_writers() && offset + u64::from(len) > open.file.size() {
+        if open.is_cached_reader() && offset + u64::from(len) > open.file.size() {
             self.call(async |call| self.volume.revalidate(&call.walker(), file.handle).await)
                 .await?;
         }

@@ -27,6 +27,7 @@ use crate::collector::Collector;
 use crate::heat::Heat;
 use crate::listing::Listings;
 use crate::log::Log;
+use crate::openers::Openers;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
 use crate::query::QueryOp;
@@ -79,6 +80,7 @@ pub struct Leader {
     pub listings: Listings,
 
     pub heat: Heat,
+    pub openers: Openers,
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
@@ -119,6 +121,7 @@ impl Leader {
             doubts: BTreeSet::new(),
             deliveries: Deliveries::default(),
             listings: Listings::default(),
+            openers: Openers::default(),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
@@ -287,6 +290,7 @@ impl Turn<'_, '_> {
             self.log_housekeeping();
         }
         self.leader.heat.pass_time(now);
+        self.leader.openers.pass_time(now);
         self.leader.listings.pass_time(now);
         self.admit_bulk();
         for _ in 0..self.config.thresholds.wakes_per_turn {

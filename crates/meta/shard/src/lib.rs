@@ -12,7 +12,7 @@
 //! | `writers` | grants write locks, and gets others past unflushed writes |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
-//! | `collector`, `heat`, `atimes` | the leader's own housekeeping: space, splits, access times |
+//! | `collector`, `heat`, `atimes`, `openers` | the leader's own housekeeping: space, splits, access times, who may be about to write |
 
 mod atimes;
 mod change;
@@ -25,6 +25,7 @@ mod holdings;
 mod leader;
 mod listing;
 mod log;
+mod openers;
 mod participant;
 mod peer;
 mod query;

@@ -299,9 +299,13 @@ impl Turn<'_, '_> {
                 }
                 self.view().head(&inode, HEAD_BYTES)
             });
+            if rights.contains(Rights::WRITE) {
+                self.leader.openers.note_open(file, session);
+            }
             Opened {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
+                has_writers: self.is_open_to_other_writers(&inode, session),
             }
         });
         Ok(Node { attr, target, opened, passed_over })

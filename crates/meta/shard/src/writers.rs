@@ -46,6 +46,14 @@ impl Turn<'_, '_> {
         }
     }
 
+    /// Whether another session seems to have the file open to write, with or without a lock.
+    pub fn is_open_to_other_writers(&self, inode: &Inode, session: SessionId) -> bool {
+        let is_other = |it| it != session && !self.namespace.fences().has_ended(it);
+        inode.writers.others > 1
+            || self.leader.openers.has_other(inode.attr.file, session)
+            || self.view().writers(inode).into_iter().any(is_other)
+    }
+
     /// Waits until the store has what others have written to `bytes`. Returns the writers that
     /// `purpose` let it pass over.
     pub fn await_writes(
@@ -181,7 +189,10 @@ impl Turn<'_, '_> {
         for change in changes {
             match change {
                 WriterChange::Registered(file, session) => locks.add_writer(file, session),
-                WriterChange::Deregistered(file, session) => locks.remove_writer(file, session),
+                WriterChange::Deregistered(file, session) => {
+                    locks.remove_writer(file, session);
+                    self.leader.openers.note_close(file, session);
+                }
             }
         }
         if has_new_fences {

@@ -70,7 +70,8 @@ impl Fact {
 
     fn of_node(node: &Node) -> (LockKey, Self) {
         let mut node = node.clone();
-        node.opened.take_if(|opened| opened.capability.rights.contains(Rights::WRITE));
+        // No recall tells when the writers have gone.
+        node.opened.take_if(|it| it.capability.rights.contains(Rights::WRITE) || it.has_writers);
         (LockKey::Inode(node.attr.file), Self::Inode(Box::new(Inode(node))))
     }
 

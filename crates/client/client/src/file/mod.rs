@@ -44,6 +44,7 @@ pub struct File {
     flags: OpenFlags,
     attr: Attr,
     is_new: bool,
+    had_other_writers: bool,
     opened_in: SessionId,
     lock_budget: Option<Budget>,
     state: Mutex<State>,
@@ -78,8 +79,9 @@ impl Client {
         is_new: bool,
     ) -> Result<File, Errno> {
         let opened_in = session_state.session.id();
-        let binding =
-            Binding::new(session_state, caller.clone(), &attr, opened.ok_or(Errno::Io)?, is_new);
+        let opened = opened.ok_or(Errno::Io)?;
+        let had_other_writers = opened.has_writers;
+        let binding = Binding::new(session_state, caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
         let state = Mutex::new(State {
             binding: Arc::new(binding),
@@ -88,7 +90,16 @@ impl Client {
             pattern: Pattern::default(),
         });
         self.begin_reporting(attr.file);
-        Ok(File { client: self.clone(), flags, attr, is_new, opened_in, lock_budget: None, state })
+        Ok(File {
+            client: self.clone(),
+            flags,
+            attr,
+            is_new,
+            had_other_writers,
+            opened_in,
+            lock_budget: None,
+            state,
+        })
     }
 }
 
@@ -115,6 +126,11 @@ impl File {
     /// The version that this handle's reads see at least, unless they may see unflushed writes too.
     pub fn version(&self) -> Option<u64> {
         self.bound().inode.data.clean_version()
+    }
+
+    /// Whether another client seemed to have the file open to write when this was opened.
+    pub fn had_other_writers(&self) -> bool {
+        self.had_other_writers
     }
 
     /// Whether any of the session's handles has the file open to write.

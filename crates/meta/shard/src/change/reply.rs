@@ -67,6 +67,7 @@ impl Turn<'_, '_> {
                 let opened = open.map(|rights| Opened {
                     capability: self.config.capability_key.issue(asker.session, file, rights),
                     head: Some(Default::default()),
+                    has_writers: false,
                 });
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });
                 (Ok(Answer::Found(Found { dir: view, entry, node, siblings: Vec::new() })), locks)

@@ -96,6 +96,21 @@ fn only_a_files_sole_writer_may_cache_it() {
     assert_eq!([CREATOR, OTHER].map(|session| may_cache(&mut world, session)), [false, true]);
 }
 
+#[test]
+fn an_open_tells_for_a_while_of_a_writer_that_has_written_nothing() {
+    let has_writers = |world: &mut World, file| {
+        let open = world.ask_as(READER, inode(file, Intent::Open(Rights::READ)));
+        let Ok(Answer::Node(node)) = world.poll(&open).unwrap().result else { panic!() };
+        node.opened.unwrap().has_writers
+    };
+    let (mut world, file, _) = shared_file();
+    world.session = CREATOR;
+    world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
+    assert!(has_writers(&mut world, file));
+    world.pass(3 * LEASE);
+    assert!(!has_writers(&mut world, file));
+}
+
 /// A commit first lets its client's reads end, and may have to compact. Both need extents.
 #[test]
 fn a_leader_that_is_full_of_waiters_still_serves_the_writer_that_they_wait_for() {

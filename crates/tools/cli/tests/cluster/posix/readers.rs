@@ -18,7 +18,7 @@ use shoal_testkit::{cluster, run};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at};
-use super::{Launcher, on_both};
+use super::{Launcher, on_both, with_own_descriptors};
 
 const PAGE: usize = 4096;
 
@@ -74,6 +74,29 @@ fn a_reader_of_cached_pages_needs_no_daemon() {
     let found = told.recv_timeout(Duration::from_secs(10));
     cluster.resume("mount0");
     assert_eq!(found, Ok(u64::from_le_bytes([7; 8])));
+}
+
+#[test]
+fn a_reader_that_opens_beside_another_mounts_writer_never_reads_half_of_a_write() {
+    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        let mut writer = File::create(&there).unwrap();
+        writer.write_all(&[1; 200 * PAGE]).and_then(|()| writer.sync_all()).unwrap();
+        let (reader, mut found) = (File::open(&here).unwrap(), [0; 2]);
+        number_at(&reader, 100 * PAGE as u64);
+        writer
+            .write_all_at(&[2; 2], 101 * PAGE as u64 - 1)
+            .and_then(|()| writer.sync_all())
+            .unwrap();
+        // The daemon hears of the new version, and drops no page for that.
+        look_up(&here);
+        reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
+        assert_eq!(found[0], found[1]);
+    });
 }
 
 pub fn stat_drops_old_pages(launcher: &Launcher) {
