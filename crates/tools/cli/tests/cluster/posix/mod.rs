@@ -5,7 +5,7 @@ mod coherence;
 mod eviction;
 mod holes;
 mod locks;
-mod page_cache;
+pub mod page_cache;
 pub mod programs;
 mod queue;
 pub mod readers;

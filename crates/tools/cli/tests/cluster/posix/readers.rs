@@ -23,7 +23,7 @@ use super::{Launcher, on_both, with_own_descriptors};
 const PAGE: usize = 4096;
 
 /// Leaves the size and the time of modification, so the kernel can see no change.
-fn overwrite(path: &Path, number: u64) {
+pub fn overwrite(path: &Path, number: u64) {
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&number.to_le_bytes(), 0).unwrap();
     file.set_modified(SystemTime::UNIX_EPOCH).unwrap();

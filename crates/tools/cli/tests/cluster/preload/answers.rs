@@ -15,6 +15,8 @@ use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually};
 
 use crate::library::Counts;
+use crate::posix::page_cache::number_at;
+use crate::posix::readers::overwrite;
 
 /// A file's size, or the error. `None` if the call was left to the kernel.
 pub fn size_at(at: RawFd, path: impl AsRef<Path>) -> Option<Result<i64, i32>> {
@@ -151,4 +153,19 @@ fn the_names_of_a_listing_come_with_the_first_stat_of_one() {
         let (waits, is_in_time) = (long_listing.join().unwrap(), began.elapsed() < LEASE / 2);
         is_in_time && waits < NAMES / 10
     });
+}
+
+#[test]
+fn a_stat_that_came_along_with_anothers_leaves_a_reader_no_old_pages() {
+    let cluster = with_a_file();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("dir"));
+    fs::write(there.join("read"), [0; 8192]).unwrap();
+    let reader = File::open(here.join("read")).unwrap();
+    for round in 0..10 {
+        overwrite(&there.join("read"), round);
+        fs::read_dir(&here).unwrap().for_each(drop);
+        assert_eq!(size(here.join(round.to_string())), Some(Err(ENOENT)));
+        assert_eq!(size(here.join("read")), Some(Ok(8192)));
+        assert_eq!(number_at(&reader, 0), round);
+    }
 }
