@@ -5,7 +5,7 @@ use std::any::type_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shoal_config::{ClientConfig, NodeConfig, ServerKeys};
-use shoal_proto::data::{Fragment, Object};
+use shoal_proto::data::{Fragment, Member, Object};
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate};
 use shoal_proto::{codec, manager, meta, object, relay};
 
@@ -88,9 +88,12 @@ pub fn fragments(input: &[u8]) {
 
     if object.len <= 1 << 17 {
         let bytes = (0..object.len).map(|offset| (offset % 251) as u8).collect();
-        let fragments = (0..).zip(shoal_erasure::encode(&object, &bytes));
+        let members = vec![Member { file: object.id.file, len: 1 }; object.members.into()];
+        let fragments = (0..).zip(shoal_erasure::encode(&object, &bytes, &members));
         let spare = object.placement.fragments() - object.placement.needed;
         let last = fragments.skip(spare.into()).map(|(index, fragment)| (index, fragment.bytes));
-        assert!(shoal_erasure::decode(&object, &last.collect()).concat().starts_with(&bytes));
+        let mut pieces = shoal_erasure::decode(&object, &last.collect());
+        pieces.iter_mut().for_each(|piece| piece.truncate(object.piece_bytes() as usize));
+        assert!(pieces.concat().starts_with(&bytes));
     }
 }

@@ -1,11 +1,12 @@
 //! What a new client finds once the faults are over.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_client::Client;
-use shoal_proto::meta::{self, Query};
+use shoal_proto::meta::{self, Query, Row, Table};
 use shoal_proto::object::Depth;
-use shoal_proto::{Caller, Entry, FileId, Kind, ShardId, manager};
+use shoal_proto::{Caller, Entry, FileId, HashMap, Kind, ShardId, manager};
 use tokio::time::{Instant, sleep};
 
 use crate::Failure;
@@ -41,6 +42,7 @@ pub async fn audit(
             if objects.orphan_objects == 0 { Ok(()) } else { Err(format!("{objects:?}")) }
         };
         eventually(COLLECTION, orphans).await.map_err(Failure::Leftovers)?;
+        eventually(COLLECTION, || sparse_packs(client)).await.map_err(Failure::Leftovers)?;
         // The collector must have taken nothing else.
         read_everything(workload, job, host, client).await;
     }
@@ -90,6 +92,43 @@ async fn read_everything(workload: &Workload, job: Option<&Job>, host: Host, cli
 async fn fsck(client: &Client) -> Result<shoal_fsck::Findings, Failure> {
     let findings = shoal_fsck::check(&client.session(), Depth::Bytes, &drop).await;
     findings.map_err(|error| Failure::Damage(error.to_string()))
+}
+
+/// Fails if the files that are left in some pack are smaller than half of it.
+async fn sparse_packs(client: &Client) -> Result<(), String> {
+    let ask = async |shard, query| {
+        let outcome = client.session().query(shard, Caller::root(), Vec::new(), query).await;
+        outcome.result.map_err(|refusal| format!("shard {shard}: {refusal:?}"))
+    };
+    let (mut sizes, mut shares) = (BTreeMap::new(), Vec::new());
+    for shard in (0..client.map().shards.len() as u16).map(ShardId) {
+        for table in [Table::Inodes, Table::Objects] {
+            let mut next = Some(None);
+            while let Some(after) = next {
+                let meta::Answer::Rows { rows, next: more } =
+                    ask(shard, Query::Scan { table, after }).await?
+                else {
+                    return Err(format!("shard {shard} gave no rows"));
+                };
+                for row in rows {
+                    match row {
+                        Row::Inode(attr) => _ = sizes.insert(attr.file, attr.size),
+                        Row::Object(object) if object.is_pack() => shares.push(object),
+                        _ => {}
+                    }
+                }
+                next = more.map(Some);
+            }
+        }
+    }
+    let mut in_use = HashMap::<_, u64>::default();
+    for share in shares {
+        *in_use.entry(share.stored()).or_default() += sizes.get(&share.id.file).unwrap_or(&0);
+    }
+    match in_use.into_iter().find(|(pack, bytes)| 2 * bytes < pack.len.into()) {
+        Some((pack, bytes)) => Err(format!("only {bytes} bytes are in use of {pack:?}")),
+        None => Ok(()),
+    }
 }
 
 async fn unfinished_work(client: &Client) -> Result<(), String> {

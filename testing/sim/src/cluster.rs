@@ -11,7 +11,7 @@ use shoal_proto::map::Role;
 use shoal_rpc::Endpoint;
 use shoal_session::Managers;
 
-use crate::job::Job;
+use crate::job::{Habit, Job};
 use crate::server::{self, Drive, Strain};
 use crate::shared_files::SharedFiles;
 use crate::workload::{SMALL_BLOCK_BYTES, Workload};
@@ -46,8 +46,12 @@ impl Cluster {
         let mut world = World::new(seed);
         let rng = &mut world.rng.fork();
         let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
-        let counts =
-            [(Role::Manager, 3), (Role::Meta, rng.usize(3..=4)), (Role::Object, rng.usize(3..=6))];
+        let objects = if crate::PACK_SEEDS.contains(&seed) { 3..=11 } else { 3..=6 };
+        let counts = [
+            (Role::Manager, 3),
+            (Role::Meta, rng.usize(3..=4)),
+            (Role::Object, rng.usize(objects)),
+        ];
         for (role, count) in counts {
             for number in 0..count {
                 let host = world.add_host(format!("{role:?}{number}").to_lowercase());
@@ -69,7 +73,7 @@ impl Cluster {
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
             strain: match seed {
-                _ if crate::JOB_SEEDS.contains(&seed) => Some(Strain::draw_for_job(rng)),
+                _ if Habit::of(seed).is_some() => Some(Strain::draw_for_job(rng)),
                 _ if crate::SHARED_FILE_SEEDS.contains(&seed) => {
                     rng.bool().then(|| Strain::draw_for_job(rng))
                 }
@@ -82,9 +86,9 @@ impl Cluster {
     }
 
     /// Adds the clients of the main job, and starts none of them.
-    pub fn add_job(&mut self) -> Job {
+    pub fn add_job(&mut self, habit: Habit) -> Job {
         let rng = &mut self.world.rng.fork();
-        let job = Job::new(&mut self.world, rng, self.workload.clone());
+        let job = Job::new(&mut self.world, rng, self.workload.clone(), habit);
         tracing::info!(clients = job.hosts.len(), ranks = job.ranks(), ?self.strain, "the job");
         self.clients.extend(job.hosts.iter());
         self.job.insert(job).clone()

@@ -11,6 +11,7 @@ use shoal_proto::{Caller, Errno};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
+use crate::job::Habit;
 use crate::panics;
 use crate::user::User;
 use crate::world::Millis;
@@ -24,7 +25,7 @@ const PAUSE: Millis = 40_000;
 fn a_silent_death_in_mid_checkpoint_holds_no_close_up_for_five_seconds() {
     let story = |seed: u64| {
         let mut cluster = Cluster::boot(seed);
-        let job = cluster.add_job();
+        let job = cluster.add_job(Habit::PLAIN);
         cluster.world.run_for(15_000);
         job.hosts.iter().for_each(|host| cluster.start(*host));
         cluster.world.run_for(3000);

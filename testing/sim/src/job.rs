@@ -5,7 +5,7 @@ mod ledger;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -22,10 +22,41 @@ use crate::world::{Host, Millis, World};
 /// How the names of its directories begin. They are in the root, and no part of the model.
 pub const PREFIX: &str = "checkpoint-";
 
+/// What the job writes and deletes.
+#[derive(Clone)]
+pub struct Habit {
+    clients: RangeInclusive<usize>,
+    ranks_a_client: RangeInclusive<usize>,
+    /// The sizes of its files, in small blocks. Ranks take them in turn.
+    blocks: [usize; 5],
+    /// One file in so many outlives its checkpoint.
+    kept_one_in: usize,
+}
+
+impl Habit {
+    /// Most files live with their inodes. The others go to the object servers, as copies or in a code.
+    pub const PLAIN: Self =
+        Self { clients: 24..=40, ranks_a_client: 1..=4, blocks: [3, 1, 1, 33, 1], kept_one_in: 2 };
+    const PACKING: Self =
+        Self { clients: 10..=16, ranks_a_client: 4..=9, blocks: [4, 9, 5, 33, 12], kept_one_in: 4 };
+
+    /// `None` if the seed runs no job.
+    pub fn of(seed: u64) -> Option<Self> {
+        let packing = crate::PACK_SEEDS.contains(&seed).then_some(Self::PACKING);
+        packing.or(crate::JOB_SEEDS.contains(&seed).then_some(Self::PLAIN))
+    }
+
+    fn contents(&self, Rank { round, number }: Rank) -> Vec<u8> {
+        let length = self.blocks[number % 5] * SMALL_BLOCK_BYTES;
+        format!("{round:5}{number:5}").repeat(length / 10).into()
+    }
+}
+
 /// What the job's clients share.
 #[derive(Clone)]
 pub struct Job {
     pub hosts: Rc<[Host]>,
+    habit: Habit,
     ranks_a_client: usize,
     /// How many barriers have been released.
     released: watch::Sender<u32>,
@@ -44,11 +75,13 @@ struct Progress {
 
 impl Job {
     /// Adds the clients' hosts to the world, and starts nothing.
-    pub fn new(world: &mut World, rng: &mut Rng, workload: Workload) -> Self {
-        let hosts = (0..rng.usize(24..=40)).map(|number| world.add_host(format!("node{number}")));
+    pub fn new(world: &mut World, rng: &mut Rng, workload: Workload, habit: Habit) -> Self {
+        let hosts = (0..rng.usize(habit.clients.clone()))
+            .map(|number| world.add_host(format!("node{number}")));
         Self {
             hosts: hosts.collect(),
-            ranks_a_client: rng.usize(1..=4),
+            ranks_a_client: rng.usize(habit.ranks_a_client.clone()),
+            habit,
             released: watch::Sender::new(0),
             progress: Rc::default(),
             workload,
@@ -118,7 +151,11 @@ impl Job {
     async fn checkpoint(&self, client: &Client, node: usize, round: u32) {
         let own = |round| self.ranks_of(node).map(move |number| Rank { round, number });
         let writes = join_all(own(round).map(|rank| self.write(client, rank)));
-        let old = round.checked_sub(2).into_iter().flat_map(own).filter(|it| it.number % 2 == 0);
+        let old = round
+            .checked_sub(2)
+            .into_iter()
+            .flat_map(own)
+            .filter(|it| (it.number + 1) % self.habit.kept_one_in != 0);
         let deletions = join_all(old.map(|rank| self.delete(client, rank)));
         let lists = node == round as usize % self.hosts.len();
         let listing = OptionFuture::from(lists.then(|| self.list(client, round)));
@@ -143,7 +180,7 @@ impl Job {
             self.note(rank, Stage::Creating);
             let file = client.paths(&root).open(path(rank), flags).await?;
             self.note(rank, Stage::Created);
-            file.write(0, &contents(rank)).await?;
+            file.write(0, &self.habit.contents(rank)).await?;
             file.close().await?;
             self.note(rank, Stage::Closed);
             self.progress.borrow_mut().last_close = self.workload.now();
@@ -188,7 +225,12 @@ impl Job {
             file.close().await.map(|()| Some(bytes))
         };
         let Some(found) = self.call(client, "reading", rank, read).await else { return };
-        let verdict = self.progress.borrow().ledger.judge_read(rank, began, found.as_deref());
+        let verdict = self.progress.borrow().ledger.judge_read(
+            rank,
+            began,
+            found.as_deref(),
+            &self.habit.contents(rank),
+        );
         verdict.unwrap_or_else(|why| self.fail(format!("a read of {rank:?}: {why}")));
     }
 
@@ -229,10 +271,4 @@ fn directory(round: u32) -> String {
 
 fn path(rank: Rank) -> String {
     format!("{}/{}", directory(rank.round), rank.number)
-}
-
-/// Most live with their inodes. The others go to the object servers, as copies or in a code.
-fn contents(Rank { round, number }: Rank) -> Vec<u8> {
-    let length = [3, 1, 1, 33, 1][number % 5] * SMALL_BLOCK_BYTES;
-    format!("{round:5}{number:5}").repeat(length / 10).into()
 }

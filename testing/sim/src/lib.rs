@@ -55,6 +55,7 @@ pub use faults::Fault;
 use faults::Nemesis;
 use job::Job;
 use shoal_proto::marks::{self, Mark};
+use shoal_proto::timeouts::READER_GRACE;
 use shoal_shared_file::Tally;
 use world::Millis;
 
@@ -69,6 +70,9 @@ pub const JOB_SEEDS: Range<u64> = 3_000_000..4_000_000;
 pub const SHARED_FILE_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// From this one of those on, they take and end a lock where they would sync.
 pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
+/// In these the job has many ranks on each client, so that they share packs, and deletes most of what
+/// it wrote. Faults come a second time, while the object servers empty those packs.
+pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
 pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
@@ -181,7 +185,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let mut cluster = Cluster::boot(seed);
     // Evictions, replacements and collection take minutes, so only some runs wait for them.
     let is_patient = seed.is_multiple_of(4);
-    let job = JOB_SEEDS.contains(&seed).then(|| cluster.add_job());
+    let job = job::Habit::of(seed).map(|habit| cluster.add_job(habit));
     let shared_files = SHARED_FILE_SEEDS
         .contains(&seed)
         .then(|| cluster.add_shared_files(seed >= FIRST_SEED_TO_UNLOCK));
@@ -194,6 +198,11 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     } else {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         nemesis.run(&mut cluster, STORM);
+        if is_patient && PACK_SEEDS.contains(&seed) {
+            let first_sweep = boot + READER_GRACE.as_millis() as Millis;
+            cluster.world.run_for(first_sweep.saturating_sub(cluster.world.now()));
+            nemesis.run(&mut cluster, 2 * STORM);
+        }
         if let Some(files) = shared_files {
             shared = files.conclude(&mut cluster, &mut nemesis.blows);
         }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use parking_lot::Mutex;
 use shoal_sim::{
     FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    Fault, JOB_SEEDS, SHARED_FILE_SEEDS, Summary,
+    Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -15,6 +15,7 @@ static LOST_TABLES: LazyLock<Summary> =
 static STRAINED: LazyLock<Summary> =
     LazyLock::new(|| pass(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 30));
 static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS.start + 80));
+static PACKS: LazyLock<Summary> = LazyLock::new(|| pass(PACK_SEEDS.start..PACK_SEEDS.start + 40));
 static SHARED_FILES: LazyLock<Summary> =
     LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
 
@@ -58,6 +59,15 @@ fn checkpoints_survive_faults_while_directories_split_and_queues_fill() {
 }
 
 #[test]
+fn packs_survive_faults_while_they_are_written_and_emptied() {
+    let total = &*PACKS;
+    let runs_with =
+        |what| total.marks.iter().find(|(mark, _)| mark.0 == what).map(|(_, runs)| *runs);
+    assert!(runs_with("files shared a pack") >= Some(30), "it did too little: {total:?}");
+    assert!(runs_with("a file was moved out of a sparse pack") >= Some(5), "{total:?}");
+}
+
+#[test]
 fn work_goes_on_while_a_partial_fault_lasts() {
     let total = pass(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + 40);
     assert!(total.changes > 5000 && total.faults.len() == 4, "it did too little: {total:?}");
@@ -81,7 +91,7 @@ fn an_unlock_makes_writes_as_safe_as_a_sync_does() {
 #[test]
 fn these_seeds_reach_every_mark() {
     let mut total = Summary::default();
-    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &SHARED_FILES]
+    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES]
         .into_iter()
         .for_each(|family| total.add(family));
     assert_eq!(total.unreached_marks(), []);

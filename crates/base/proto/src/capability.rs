@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::data::ShareKey;
 use crate::{Errno, FileId, Rights, SessionId};
 
 /// What an open file descriptor is to the kernel: permission checked once, and good from then on,
@@ -11,6 +12,16 @@ pub struct Capability {
     pub file: FileId,
     pub rights: Rights,
     seal: [u8; 16],
+}
+
+impl Capability {
+    /// A key for this file's share of its session's pack of this `serial`. No other client can work
+    /// it out, since none knows the seal.
+    pub fn share_key(&self, serial: u64) -> ShareKey {
+        let secret = [&self.seal[..], &serial.to_le_bytes()].concat();
+        let key = blake3::derive_key("shoal: the key of a file's share of a pack", &secret);
+        ShareKey(*key.first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 /// Seals and checks capabilities. Every server has it, and no client.

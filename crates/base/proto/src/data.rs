@@ -16,6 +16,10 @@ pub const INLINE_BYTES: u64 = 64 << 10;
 pub const SMALL_COMMIT_BYTES: u64 = 8 << 10;
 /// How many bytes of a fragment one checksum covers, and so the least that a reader fetches.
 pub const BLOCK_BYTES: u32 = 16 << 10;
+/// The same in a pack, whose readers want only a little of it.
+const PACK_BLOCK_BYTES: u32 = 4 << 10;
+/// The most bytes of files in one pack.
+pub const MAX_PACK_BYTES: u32 = 2 << 20;
 /// The most bytes of one object on one server.
 pub const MAX_FRAGMENT_BYTES: u32 = 4 << 20;
 /// The largest file.
@@ -73,6 +77,30 @@ pub struct Object {
     pub id: ObjectId,
     pub len: u32,
     pub placement: Placement,
+    /// How many files share it, if it is a *pack*. Each of them knows the pack under an id with its
+    /// own file in it, so a shard keeps and condemns a file's share as it would a whole object.
+    pub members: u8,
+}
+
+/// One file's share of a pack. Every fragment of the pack ends in their list, its *manifest*.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub file: FileId,
+    pub len: u32,
+}
+
+impl Member {
+    pub const BYTES: u32 = 12;
+}
+
+/// Anybody may read a pack, so each share is encrypted with a key that only its file's extents have.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareKey(pub [u8; 16]);
+
+impl fmt::Debug for ShareKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ShareKey")
+    }
 }
 
 /// One server's share of an object, or a run of whole blocks of it.
@@ -100,24 +128,45 @@ impl Object {
     pub fn is_well_formed(&self) -> bool {
         (1..=self.placement.fragments()).contains(&self.placement.needed)
             && (1..=MAX_FRAGMENT_BYTES * u32::from(self.placement.needed)).contains(&self.len)
+            && (!self.is_pack() || self.len <= MAX_PACK_BYTES)
     }
 
-    /// The length of each fragment. The erasure code works on 64 bytes at a time.
+    pub fn is_pack(&self) -> bool {
+        self.members > 0
+    }
+
+    /// The object as its servers know it.
+    pub fn stored(self) -> Self {
+        let file = if self.is_pack() { FileId::NONE } else { self.id.file };
+        Self { id: ObjectId { file, ..self.id }, ..self }
+    }
+
+    /// The length of each fragment: a piece, and then any manifest.
     pub fn fragment_bytes(&self) -> u32 {
+        self.piece_bytes() + (u32::from(self.members) * Member::BYTES).next_multiple_of(64)
+    }
+
+    /// How much of the object each data fragment has. The erasure code works on 64 bytes at a time.
+    pub fn piece_bytes(&self) -> u32 {
         match self.placement.needed {
             1 => self.len,
             needed => self.len.div_ceil(needed.into()).next_multiple_of(64),
         }
     }
 
+    pub fn block_len(&self) -> u32 {
+        if self.is_pack() { PACK_BLOCK_BYTES } else { BLOCK_BYTES }
+    }
+
     /// How many blocks each fragment has. The last may be short.
     pub fn blocks(&self) -> u32 {
-        self.fragment_bytes().div_ceil(BLOCK_BYTES)
+        self.fragment_bytes().div_ceil(self.block_len())
     }
 
     /// Where these blocks lie in each fragment.
     pub fn block_bytes(&self, blocks: &Range<u32>) -> Range<usize> {
-        let at = |block: u32| block.saturating_mul(BLOCK_BYTES).min(self.fragment_bytes()) as usize;
+        let at =
+            |block: u32| block.saturating_mul(self.block_len()).min(self.fragment_bytes()) as usize;
         at(blocks.start)..at(blocks.end)
     }
 }
@@ -130,10 +179,11 @@ pub struct Extent {
 }
 
 /// Where an extent's bytes are: in the extent itself, or `len` of them from `skip` on in an object.
+/// There is a `key` just if that is a pack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Inline(Bytes),
-    Object { object: Object, skip: u32, len: u32 },
+    Object { object: Object, skip: u32, len: u32, key: Option<ShareKey> },
 }
 
 impl Extent {
@@ -167,8 +217,8 @@ impl Extent {
             Source::Inline(bytes) => {
                 Source::Inline(bytes.slice(head as usize..(head + len) as usize))
             }
-            &Source::Object { object, skip, .. } => {
-                Source::Object { object, skip: skip + head as u32, len: len as u32 }
+            &Source::Object { object, skip, key, .. } => {
+                Source::Object { object, skip: skip + head as u32, len: len as u32, key }
             }
         };
         Some(Self { offset: from, source })
@@ -185,8 +235,8 @@ pub struct Segment {
     pub extents: Vec<Extent>,
 }
 
-/// An object server's question "may I delete this?", answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// An object server's question "may I delete this?", answered. A pack has the least of its members'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     /// The file refers to it.
     Live,

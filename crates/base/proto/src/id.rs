@@ -59,6 +59,8 @@ impl ShardId {
 
 impl FileId {
     pub const ROOT: Self = Self(1);
+    /// No file has it. It stands in the id of a pack, which belongs to no one file.
+    pub const NONE: Self = Self(0);
     /// How many inodes one shard can ever name.
     pub const SERIALS: u64 = 1 << (63 - 2 * Self::SHARD_BITS);
     const SHARD_BITS: u32 = 10;

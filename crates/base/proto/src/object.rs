@@ -22,6 +22,7 @@ pub struct Part {
 impl Part {
     /// Every fragment that `object` should have.
     pub fn all(object: Object) -> impl Iterator<Item = Self> {
+        let object = object.stored();
         (0..object.placement.fragments()).map(move |index| Self { object, index })
     }
 
@@ -31,7 +32,9 @@ impl Part {
 
     /// Check one that a peer sent before using it.
     pub fn is_well_formed(&self) -> bool {
-        self.object.is_well_formed() && self.index < self.object.placement.fragments()
+        self.object.is_well_formed()
+            && self.object.is_pack() == (self.object.id.file == FileId::NONE)
+            && self.index < self.object.placement.fragments()
     }
 
     /// Fragments take the placement's positions in order, from a start that differs from object to
@@ -45,7 +48,7 @@ impl Part {
     }
 }
 
-/// A session shows a capability for the object's file; a server shows none.
+/// A session shows a capability for the object's file. A server needs none, nor does a pack.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// The fragment's bytes are the payload. Answered once they are synced. An object is stored
@@ -62,8 +65,8 @@ pub enum Request {
     /// From a server that catches up: lists the group. Refused until this one has the map of
     /// `epoch`, and so refuses the group's earlier puts, even those under way. Answer: `Parts`.
     Survey { group: PlacementGroupId, epoch: u64, after: Option<Cursor> },
-    /// From a server, on a shard's word. Refused if `epoch` is older than a group's.
-    /// Answer: `Done`.
+    /// From a server, on a shard's word. Refused if `epoch` is older than a group's. A pack has
+    /// lost only one member, and is judged instead. Answer: `Done`.
     Delete { epoch: u64, objects: Vec<Object> },
     /// From a server that would drop these, refused unless it is of this one's `epoch` for their
     /// group. Answer: `Parts`, those that this server does not have.

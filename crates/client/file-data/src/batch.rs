@@ -3,15 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_proto::data::{Extent, Layout};
+use shoal_proto::data::{Extent, Layout, SEGMENT_BYTES};
 use shoal_proto::meta::{Commit, CommitMode};
 use shoal_proto::{Capability, Errno};
+use shoal_session::Credit;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::dirty::Dirty;
-use crate::memory::Charge;
+use crate::dirty::{ChunkId, Dirty};
+use crate::memory::{Charge, Room};
+use crate::pack::{self, Fate};
 use crate::{Data, place};
 
 /// A commit may linger at its shard for one part in this many of the time that it has waited for its
@@ -37,8 +40,12 @@ struct State {
     /// Counts the log toward what all of the client's files hold unsent.
     charge: Option<Charge>,
     uploads: Vec<JoinHandle<()>>,
-    /// Once one pack is lost, the rest must never be committed.
+    /// Once one chunk is lost, the rest must never be committed.
     failed: Option<Errno>,
+    /// Some object may have been begun for it.
+    has_objects: bool,
+    /// What was granted for bytes that then stayed inline.
+    credit: Option<Credit>,
 }
 
 impl Batch {
@@ -95,20 +102,61 @@ impl Batch {
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let (data, began) = (&self.0.data, Instant::now());
         let logged = self.0.state.lock().dirty.logged_bytes();
-        if logged > data.inline_bytes() {
+        if self.may_join_a_pack(logged) {
+            Box::pin(self.offer_to_a_pack(logged)).await;
+        } else if logged > data.inline_bytes() {
             self.send().await;
         }
         self.settle().await;
         let mut state = self.0.state.lock();
         state.failed.map_or(Ok(()), Err)?;
-        let has_objects = state.dirty.has_packs();
         let mut commit = std::mem::take(&mut state.dirty).into_commit(self.0.mode);
-        if has_objects {
+        if state.has_objects {
             commit.abandon_below = data.next_serial();
             let linger_ms = began.elapsed().as_millis() / LINGER_SHARE;
             commit.linger_ms = linger_ms.min(LONGEST_LINGER_MS.into()) as u8;
         }
         Ok(commit)
+    }
+
+    /// For the commit that [`Self::finish`] made, if it has stood in line already.
+    pub fn take_credit(&self) -> Option<Credit> {
+        self.0.state.lock().credit.take()
+    }
+
+    /// Only one run in a file's first segment may, so that whoever empties the pack finds it there.
+    fn may_join_a_pack(&self, logged: usize) -> bool {
+        let (data, dirty) = (&self.0.data, &self.0.state.lock().dirty);
+        let must_stay_inline = || {
+            logged <= data.inline_bytes()
+                && (data.0.settings.inline_bytes.is_some()
+                    || !place::is_as_safe_as_a_shard(&data.0.objects.map()))
+        };
+        pack::SHARE_BYTES.contains(&logged)
+            && self.0.layout == Layout::default()
+            && dirty.ranges() == 1
+            && dirty.min_size() <= SEGMENT_BYTES
+            && !must_stay_inline()
+    }
+
+    /// Stores the log in a pack if one forms. Otherwise it stays inline, or is an object by itself.
+    async fn offer_to_a_pack(&self, logged: usize) {
+        let Shared { data, capability, state, .. } = &*self.0;
+        let room = match logged > data.inline_bytes() {
+            true => Some(data.0.memory.room_to_send(logged).await),
+            false => None,
+        };
+        let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
+        let (fate, credit) = data.offer(*capability, bytes.clone()).await;
+        state.lock().has_objects |= !matches!(fate, Fate::Alone);
+        match (fate, room) {
+            (Fate::Packed(stored), room) => {
+                state.lock().dirty.stored(chunk, stored);
+                room.into_iter().for_each(|room| data.0.memory.sent(room));
+            }
+            (_, Some(room)) => self.upload(&mut state.lock(), chunk, bytes, room, credit),
+            (_, None) => state.lock().credit = credit,
+        }
     }
 
     /// Waits for the uploads under way, however they end.
@@ -134,7 +182,7 @@ impl Batch {
         } else {
             place::object_bytes(&data.objects.map(), self.0.layout)
         };
-        if logged == 0 && state.dirty.has_packs() && !may_stay_inline {
+        if logged == 0 && state.dirty.has_chunks() && !may_stay_inline {
             state.dirty.reserve(limit);
         }
         let taken = bytes.len().min(limit.saturating_sub(logged));
@@ -156,15 +204,27 @@ impl Batch {
             return;
         }
         state.charge = None;
-        let Some((pack, bytes)) = state.dirty.seal() else { return };
+        let Some((chunk, bytes)) = state.dirty.seal() else { return };
+        self.upload(state, chunk, bytes, room, None);
+    }
+
+    fn upload(
+        &self,
+        state: &mut State,
+        chunk: ChunkId,
+        bytes: Bytes,
+        room: Room,
+        credit: Option<Credit>,
+    ) {
         let Self(batch) = self.clone();
+        state.has_objects = true;
         state.uploads.retain(|upload| !upload.is_finished());
         state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;
-            let stored = objects.put(batch.capability, batch.layout, bytes).await;
+            let stored = objects.put(batch.capability, batch.layout, bytes, credit).await;
             let mut state = batch.state.lock();
             match stored {
-                Ok(object) => state.dirty.stored(pack, object),
+                Ok(object) => state.dirty.stored(chunk, object.into()),
                 Err(errno) => state.failed = Some(errno),
             }
             batch.data.0.memory.sent(room);

@@ -1,14 +1,14 @@
 //! What a client has done to a file since its last commit. Nothing here does I/O.
 //!
-//! Written bytes go to the end of a **log**. A full log is sealed into a **pack**, which becomes
-//! one object however scattered its bytes are in the file. The commit names what is still visible
-//! of each pack, and carries what is left in the log inline.
+//! Written bytes go to the end of a **log**. A full log is sealed into a **chunk**, which becomes
+//! one object, or a share of a pack, however scattered its bytes are in the file. The commit names
+//! what is still visible of each chunk, and carries what has not been stored inline.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeMap;
-use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, Source};
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, Object, ShareKey, Source};
 use shoal_proto::meta::{Commit, CommitMode};
 
 #[derive(Debug, Default)]
@@ -18,11 +18,11 @@ pub struct Dirty {
     logged: RangeMap<u64, Shift>,
     /// All other changed ranges. Invariant: disjoint from `logged`.
     settled: RangeMap<u64, Settled>,
-    packs: Vec<Pack>,
+    chunks: Vec<Chunk>,
     min_size: u64,
 }
 
-/// Turns a file offset into a position in a log or pack. It is the same all along a range, so a
+/// Turns a file offset into a position in a log or chunk. It is the same all along a range, so a
 /// range can be cut anywhere, and neighbours that continue each other merge by themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Shift(u64);
@@ -30,16 +30,30 @@ struct Shift(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Settled {
     Hole,
-    Packed(PackId, Shift),
+    Sealed(ChunkId, Shift),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PackId(usize);
+pub struct ChunkId(usize);
 
 #[derive(Debug)]
-enum Pack {
-    Sending(Bytes),
-    Stored(Object),
+enum Chunk {
+    Unstored(Bytes),
+    Stored(Stored),
+}
+
+/// Where a chunk has gone: into `object`, from `skip` on.
+#[derive(Clone, Copy, Debug)]
+pub struct Stored {
+    pub object: Object,
+    pub skip: u32,
+    pub key: Option<ShareKey>,
+}
+
+impl From<Object> for Stored {
+    fn from(object: Object) -> Self {
+        Self { object, skip: 0, key: None }
+    }
 }
 
 impl Shift {
@@ -101,8 +115,8 @@ impl Dirty {
         self.logged.len() + self.settled.len()
     }
 
-    pub fn has_packs(&self) -> bool {
-        !self.packs.is_empty()
+    pub fn has_chunks(&self) -> bool {
+        !self.chunks.is_empty()
     }
 
     /// Makes room for a log of this length at once, so that it is not copied as it grows.
@@ -111,17 +125,17 @@ impl Dirty {
     }
 
     /// Empties the log. What was still visible of it, if anything, is to be stored as an object.
-    pub fn seal(&mut self) -> Option<(PackId, Bytes)> {
+    pub fn seal(&mut self) -> Option<(ChunkId, Bytes)> {
         let (bytes, ranges) = self.take_log();
-        let id = (!bytes.is_empty()).then_some(PackId(self.packs.len()))?;
-        self.settled.extend(ranges.into_iter().map(|(at, shift)| (at, Settled::Packed(id, shift))));
-        self.packs.push(Pack::Sending(bytes.clone()));
+        let id = (!bytes.is_empty()).then_some(ChunkId(self.chunks.len()))?;
+        self.settled.extend(ranges.into_iter().map(|(at, shift)| (at, Settled::Sealed(id, shift))));
+        self.chunks.push(Chunk::Unstored(bytes.clone()));
         Some((id, bytes))
     }
 
-    /// Frees a pack's bytes: from now on they are read from `object`.
-    pub fn stored(&mut self, pack: PackId, object: Object) {
-        self.packs[pack.0] = Pack::Stored(object);
+    /// Frees a chunk's bytes: from now on they are read from where they are `stored`.
+    pub fn stored(&mut self, chunk: ChunkId, stored: Stored) {
+        self.chunks[chunk.0] = Chunk::Stored(stored);
     }
 
     /// The extents within `wanted` of a file that had `committed` there.
@@ -134,10 +148,10 @@ impl Dirty {
             let bytes = Bytes::copy_from_slice(&self.log[shift.apply(&clip(found))]);
             Extent { offset: clip(found).start, source: Source::Inline(bytes) }
         });
-        let packed = (self.settled.overlapping(wanted))
+        let sealed = (self.settled.overlapping(wanted))
             .filter_map(|(found, &settled)| self.extent(&clip(found), settled));
 
-        let mut extents: Vec<_> = logged.chain(packed).collect();
+        let mut extents: Vec<_> = logged.chain(sealed).collect();
         let unchanged = |old: &Extent| self.unchanged(old.offset..old.end());
         for old in &committed {
             extents.extend(unchanged(old).iter().filter_map(|at| old.clip(at.start, at.end)));
@@ -146,22 +160,18 @@ impl Dirty {
         extents
     }
 
-    /// # Panics
-    /// If a pack is not yet stored.
     pub fn into_commit(mut self, mode: CommitMode) -> Commit {
-        let stored = self.packs.iter().all(|pack| matches!(pack, Pack::Stored(_)));
-        assert!(stored, "a commit may name only objects that are synced");
         let (log, logged) = self.take_log();
         let inline = logged.into_iter().map(|(range, shift)| Extent {
             offset: range.start,
             source: Source::Inline(log.slice(shift.apply(&range))),
         });
-        let packed = self.settled.iter().filter_map(|(range, &what)| self.extent(range, what));
+        let sealed = self.settled.iter().filter_map(|(range, &what)| self.extent(range, what));
         let holes = self.settled.iter().filter(|(_, what)| **what == Settled::Hole);
         Commit {
             mode,
             holes: holes.map(|(range, _)| range.clone()).collect(),
-            extents: inline.chain(packed).collect(),
+            extents: inline.chain(sealed).collect(),
             min_size: self.min_size,
             ..Commit::default()
         }
@@ -190,12 +200,13 @@ impl Dirty {
     }
 
     fn extent(&self, range: &Range<u64>, settled: Settled) -> Option<Extent> {
-        let Settled::Packed(pack, shift) = settled else { return None };
+        let Settled::Sealed(chunk, shift) = settled else { return None };
         let within = shift.apply(range);
-        let source = match &self.packs[pack.0] {
-            Pack::Sending(bytes) => Source::Inline(bytes.slice(within)),
-            &Pack::Stored(object) => {
-                Source::Object { object, skip: within.start as u32, len: within.len() as u32 }
+        let source = match &self.chunks[chunk.0] {
+            Chunk::Unstored(bytes) => Source::Inline(bytes.slice(within)),
+            &Chunk::Stored(Stored { object, skip, key }) => {
+                let (skip, len) = (skip + within.start as u32, within.len() as u32);
+                Source::Object { object, skip, len, key }
             }
         };
         Some(Extent { offset: range.start, source })

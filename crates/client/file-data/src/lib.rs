@@ -1,8 +1,8 @@
 //! A client's side of file data. `docs/design/data.md` has the design.
 //!
 //! [`FileData`] is one file's bytes as one client sees them. Its writes collect in a `batch`,
-//! which packs them into immutable objects; `objects` stores those where `place` says, and goes
-//! around servers that `health` doubts. One commit then makes them all visible. Reads look up
+//! which makes immutable objects of them, or a share of a `pack`; `objects` stores those where `place`
+//! says, and goes around servers that `health` doubts. One commit then makes them all visible. Reads look up
 //! `segments`, and the `reader` fetches what they point to, ahead of time for `streams`.
 //!
 //! Locks, leases and the way to the metadata servers belong to the caller: see [`Link`].
@@ -15,6 +15,7 @@ mod file;
 mod health;
 mod memory;
 mod objects;
+mod pack;
 mod place;
 mod reader;
 mod segments;
@@ -33,6 +34,7 @@ pub use shoal_config::DataSettings as Settings;
 
 use memory::Memory;
 use objects::Objects;
+use pack::Packer;
 use reader::Reader;
 
 /// What all the files of one session share. It holds no memory and opens no connection until a
@@ -44,6 +46,7 @@ struct Shared {
     settings: Settings,
     memory: Memory,
     objects: Arc<Objects>,
+    packer: Packer,
     reader: Reader,
     pool: Handle,
 }
@@ -55,7 +58,14 @@ impl Data {
         let objects = Arc::new(Objects::new(Box::new(cluster)));
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
-        Self(Arc::new(Shared { settings, memory, objects, reader, pool }))
+        Self(Arc::new(Shared {
+            settings,
+            memory,
+            objects,
+            packer: Packer::default(),
+            reader,
+            pool,
+        }))
     }
 
     /// Above the serial of every object that the session has begun to store.

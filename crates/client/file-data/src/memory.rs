@@ -13,11 +13,11 @@ const LEAST_WINDOW_BYTES: usize = 24 << 20;
 /// An upload that takes longer than this has mostly stood in a queue.
 const PROMPT: Duration = Duration::from_millis(400);
 
-/// Half of the limit is for logs that are still filling, and half for packs on their way out.
+/// Half of the limit is for logs that are still filling, and half for chunks on their way out.
 pub struct Memory {
     half: usize,
     logged: Arc<AtomicUsize>,
-    /// The part of `window` that no pack takes up.
+    /// The part of `window` that no chunk takes up.
     room: Arc<Semaphore>,
     /// How much may be on its way. It grows while uploads are prompt, and shrinks while they are
     /// not. More than keeps the disks busy would only make a commit wait longer, and be more to
@@ -25,7 +25,7 @@ pub struct Memory {
     window: Mutex<usize>,
 }
 
-/// One pack's share of the window.
+/// One chunk's share of the window.
 pub struct Room {
     permit: OwnedSemaphorePermit,
     taken: Instant,

@@ -4,9 +4,8 @@
 //! six data fragments, and one of 1 MiB or more has eight. Each further object goes to the next group,
 //! so that a large file is on every server.
 //!
-//! Small objects keep to the same servers until they add up to a full one. So the files of a node's
-//! ranks share connections, packets and syncs as if they were one object, while each is still read,
-//! repaired and deleted by itself.
+//! Small objects keep to the same servers until they add up to a full one. So they share connections,
+//! packets and syncs.
 
 use shoal_proto::data::{
     BLOCK_BYTES, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, PlacementGroupId,
@@ -25,7 +24,7 @@ const MOST_DATA_FRAGMENTS: usize = 8;
 const ENOUGH_DATA_FRAGMENTS: usize = 6;
 const LARGE_FRAGMENT_BYTES: usize = 128 << 10;
 /// A smaller object is copied, so that one request reads it. A code would save only a few pages.
-const LEAST_CODED_BYTES: usize = 32 << 10;
+pub const LEAST_CODED_BYTES: usize = 32 << 10;
 /// How many lost disks the three replicas of a shard survive.
 const LOSSES_OF_A_SHARD: usize = 2;
 /// How many groups are tried for one that can take the whole code, before a narrower one will do.
@@ -82,7 +81,11 @@ pub enum Unplaceable {
 /// The most bytes that a commit should carry itself. Where an object would survive fewer losses
 /// than the shard does, that is as many as the shard takes.
 pub fn inline_bytes(map: &ClusterMap) -> usize {
-    (if parity(map) < LOSSES_OF_A_SHARD { INLINE_BYTES } else { SMALL_COMMIT_BYTES }) as usize
+    (if is_as_safe_as_a_shard(map) { SMALL_COMMIT_BYTES } else { INLINE_BYTES }) as usize
+}
+
+pub fn is_as_safe_as_a_shard(map: &ClusterMap) -> bool {
+    parity(map) >= LOSSES_OF_A_SHARD
 }
 
 /// How many bytes of a file make a full object.

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::objects::Objects;
+use crate::pack;
 
 /// How many ranges of objects one read fetches at a time.
 const FETCHES_AT_ONCE: usize = 32;
@@ -95,11 +96,16 @@ impl Reader {
         for extent in extents {
             match extent.source {
                 Source::Inline(ref bytes) => pieces.push((extent.offset, bytes.clone())),
-                Source::Object { object, skip, len } => {
+                Source::Object { object, skip, len, key } => {
                     let (_, around) =
                         fetched.range(..=(object.id, skip)).next_back().ok_or(Errno::Io)?;
                     let mut offset = extent.offset;
-                    for piece in around.slice(skip..skip.saturating_add(len)) {
+                    for mut piece in around.slice(skip..skip.saturating_add(len)) {
+                        if let Some(key) = key {
+                            let mut plain = BytesMut::from(&piece[..]);
+                            pack::crypt(key, skip + (offset - extent.offset) as u32, &mut plain);
+                            piece = plain.freeze();
+                        }
                         let next = offset + piece.len() as u64;
                         pieces.push((std::mem::replace(&mut offset, next), piece));
                     }
@@ -118,7 +124,7 @@ impl Reader {
         let mut wanted: HashMap<ObjectId, u32> = HashMap::default();
         let (mut ahead, now) = (self.ahead.lock(), Instant::now());
         for extent in extents {
-            let Source::Object { object, len, .. } = extent.source else { continue };
+            let Source::Object { object, len, key: None, .. } = extent.source else { continue };
             let wanted = wanted.entry(object.id).or_default();
             *wanted = wanted.saturating_add(len);
             if *wanted < object.len / 4 || ahead.contains_key(&object.id) {
@@ -202,7 +208,7 @@ impl Fetched {
 /// The ranges of objects to fetch for `extents`, with near ones joined.
 fn wanted_ranges(extents: &[Extent]) -> Vec<(Object, Range<u32>)> {
     let ranges = extents.iter().filter_map(|extent| match extent.source {
-        Source::Object { object, skip, len } => Some((object, skip..skip.saturating_add(len))),
+        Source::Object { object, skip, len, .. } => Some((object, skip..skip.saturating_add(len))),
         Source::Inline(_) => None,
     });
     let mut ranges: Vec<_> = ranges.collect();

@@ -12,7 +12,7 @@ use shoal_proto::data::{
 };
 use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
-use shoal_proto::{Errno, SessionId};
+use shoal_proto::{Errno, SessionId, codec};
 use shoal_state_machine::Store;
 
 use crate::segment::{Draft, Root, Totals};
@@ -31,14 +31,14 @@ const THIN_SHARE: u64 = 4;
 /// A longer segment takes no more inline bytes: they are coming faster than they are compacted.
 const INLINING_BYTES: u64 = 2 * SCATTERED_BYTES;
 /// The most extents and holes in a commit. Clients stop well short of it.
-const MOST_RANGES: usize = 1 << 17;
-/// The most that a segment can grow by for one range: an extent of the longest encoding, and
-/// another that it cuts in two.
-const RANGE_BYTES: u64 = 2 * 62;
+const MOST_RANGES: usize = 100_000;
+/// The longest encoding of an extent that is not inline. For each range a segment grows by at most its
+/// extent, and by another that it cuts in two.
+const EXTENT_BYTES: u64 = 80;
 /// A segment has to fit in a frame, or no reader could be sent it. Compaction may use the second
 /// limit, so that a segment which has reached the first can still shrink.
 const MOST_BYTES: (u64, u64) = (16 << 20, 18 << 20);
-const _: () = assert!(MOST_RANGES as u64 * RANGE_BYTES + INLINE_BYTES <= MOST_BYTES.0);
+const _: () = assert!(MOST_RANGES as u64 * 2 * EXTENT_BYTES + INLINE_BYTES <= MOST_BYTES.0);
 /// With more dropped ranges than this in an inode, further holes wait until some are reclaimed.
 const MOST_DROPPED_RANGES: usize = 1024;
 
@@ -74,8 +74,10 @@ fn is_more_scattered(before: Totals, after: Totals) -> bool {
 pub fn is_well_formed(commit: &Commit) -> bool {
     let is_within_its_object = |extent: &Extent| match extent.source {
         Source::Inline(_) => true,
-        Source::Object { object, skip, len } => {
-            object.is_well_formed() && skip.checked_add(len).is_some_and(|end| end <= object.len)
+        Source::Object { object, skip, len, key } => {
+            object.is_well_formed()
+                && object.is_pack() == key.is_some()
+                && skip.checked_add(len).is_some_and(|end| end <= object.len)
         }
     };
     commit.extents.len() + commit.holes.len() <= MOST_RANGES
@@ -137,11 +139,13 @@ pub fn fits_its_segments(view: View<'_>, inode: &Inode, commit: &Commit) -> bool
     }
     let index = |offset: u64| offset / SEGMENT_BYTES;
     let laid = (commit.extents.iter()).flat_map(|extent| {
-        index(extent.offset)..=index(extent.offset.saturating_add(extent.bytes()))
+        let bytes = codec::encoded_len(extent) as u64 - inline_bytes(extent);
+        let indexes = index(extent.offset)..=index(extent.offset.saturating_add(extent.bytes()));
+        indexes.map(move |index| (index, bytes))
     });
     let mut growth = BTreeMap::new();
-    for index in laid.chain(commit.holes.iter().map(|hole| index(hole.start))) {
-        *growth.entry(index).or_insert(INLINE_BYTES) += RANGE_BYTES;
+    for (index, bytes) in laid.chain(commit.holes.iter().map(|hole| (index(hole.start), 0))) {
+        *growth.entry(index).or_insert(INLINE_BYTES) += bytes + EXTENT_BYTES;
     }
     let is_compaction = matches!(commit.mode, CommitMode::Compact { .. });
     let limit = if is_compaction { MOST_BYTES.1 } else { MOST_BYTES.0 };
@@ -228,7 +232,9 @@ impl<'a> Editor<'a> {
                 bytes => {
                     OBJECTS.put(store, &id, &(object, bytes));
                     // The count includes dropped segments that are yet to be reclaimed.
-                    let (in_use, len) = (bytes.min(inode.attr.size), u64::from(object.len));
+                    let in_use = bytes.min(inode.attr.size);
+                    // Of a pack the file had only a share, which is known no better than this.
+                    let len = if object.is_pack() { before } else { object.len.into() };
                     if len > INLINE_BYTES && in_use * THIN_SHARE < len {
                         thinned.insert(id);
                     }

@@ -5,6 +5,9 @@
 //! plain copies. The code works column by column: any run of blocks of one fragment can be rebuilt
 //! from the same run of any `k` others.
 //!
+//! Behind its piece or parity each fragment of a pack has the pack's manifest, outside the code. So
+//! whoever holds any one of them can tell which shards to ask about it.
+//!
 //! Every function here takes an object that [is well formed](Object::is_well_formed).
 
 mod servers;
@@ -12,10 +15,11 @@ mod servers;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use reed_solomon_simd::ReedSolomonEncoder;
 pub use servers::{Failure, Server, Servers};
-use shoal_proto::data::{BLOCK_BYTES, Fragment, Object};
+use shoal_proto::FileId;
+use shoal_proto::data::{Fragment, Member, Object};
 use twox_hash::XxHash3_64;
 
 /// Bytes that are not what the writer wrote.
@@ -24,13 +28,33 @@ use twox_hash::XxHash3_64;
 pub struct Corrupt;
 
 /// All the fragments of `object`, whose content is `bytes`, in order of index.
-pub fn encode(object: &Object, bytes: &Bytes) -> Vec<Fragment> {
+pub fn encode(object: &Object, bytes: &Bytes, members: &[Member]) -> Vec<Fragment> {
     assert_eq!(bytes.len(), object.len as usize, "{object:?} has another length");
+    assert_eq!(members.len(), object.members.into(), "{object:?} has other members");
     let needed = usize::from(object.placement.needed);
-    let len = object.fragment_bytes() as usize;
+    let len = object.piece_bytes() as usize;
     let mut pieces: Vec<_> = (0..needed).map(|index| padded(bytes, index * len, len)).collect();
     pieces.extend(parity(object, &pieces));
-    (0..).zip(pieces).map(|(index, piece)| seal(object, index, 0, piece)).collect()
+    let mut manifest = Vec::new();
+    for member in members {
+        manifest.put_u64_le(member.file.0);
+        manifest.put_u32_le(member.len);
+    }
+    manifest.resize(object.fragment_bytes() as usize - len, 0);
+    let fragment = |(index, piece)| seal(object, index, 0, joined(piece, &manifest));
+    (0..).zip(pieces).map(fragment).collect()
+}
+
+/// The blocks of each of a pack's fragments that have its manifest.
+pub fn manifest_blocks(pack: &Object) -> Range<u32> {
+    pack.piece_bytes() / pack.block_len()..pack.blocks()
+}
+
+/// Reads the [`manifest_blocks`] of any fragment, once they have passed [`verify`].
+pub fn members(pack: &Object, blocks: &Fragment) -> Vec<Member> {
+    let mut manifest = &blocks.bytes[(pack.piece_bytes() % pack.block_len()) as usize..];
+    let member = |_| Member { file: FileId(manifest.get_u64_le()), len: manifest.get_u32_le() };
+    (0..pack.members).map(member).collect()
 }
 
 /// Checks that `fragment` is exactly these `blocks` of fragment `index` of `object`.
@@ -59,10 +83,14 @@ pub fn rebuild(
     if usize::from(index) >= pieces.len() {
         pieces.extend(parity(object, &pieces));
     }
-    seal(object, index, blocks.start, pieces.swap_remove(index.into()))
+    let other = others.values().next().expect("an object needs a fragment");
+    let coded = (object.piece_bytes() as usize).saturating_sub(object.block_bytes(blocks).start);
+    let (mut piece, manifest) = (pieces.swap_remove(index.into()), other.get(coded..));
+    piece.truncate(coded);
+    seal(object, index, blocks.start, joined(piece, manifest.unwrap_or_default()))
 }
 
-/// The same blocks of all the data fragments. `known` is as for [`rebuild`].
+/// The same blocks of all the data fragments, with noise in place of a manifest. `known` is as for [`rebuild`].
 pub fn decode(object: &Object, known: &BTreeMap<u8, Bytes>) -> Vec<Bytes> {
     let needed = object.placement.needed;
     assert!(known.len() >= needed.into(), "too few fragments of {object:?}");
@@ -106,6 +134,10 @@ fn padded(bytes: &Bytes, start: usize, len: usize) -> Bytes {
     piece.into()
 }
 
+fn joined(piece: Bytes, manifest: &[u8]) -> Bytes {
+    if manifest.is_empty() { piece } else { [&piece, manifest].concat().into() }
+}
+
 fn seal(object: &Object, index: u8, first_block: u32, bytes: Bytes) -> Fragment {
     Fragment { sums: sums(object, index, first_block, &bytes).collect(), bytes }
 }
@@ -116,14 +148,14 @@ fn sums(object: &Object, index: u8, first_block: u32, bytes: &[u8]) -> impl Iter
     let address = [object.id.file.0, object.id.session.0, object.id.serial, index.into()];
     let seed = XxHash3_64::oneshot(address.map(u64::to_le_bytes).as_flattened());
     (u64::from(first_block)..)
-        .zip(bytes.chunks(BLOCK_BYTES as usize))
+        .zip(bytes.chunks(object.block_len() as usize))
         .map(move |(block, bytes)| XxHash3_64::oneshot_with_seed(seed.wrapping_add(block), bytes))
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::data::{ObjectId, Placement, PlacementGroupId};
-    use shoal_proto::{FileId, SessionId};
+    use shoal_proto::SessionId;
+    use shoal_proto::data::{BLOCK_BYTES, ObjectId, Placement, PlacementGroupId};
 
     use super::*;
 
@@ -132,14 +164,14 @@ mod tests {
         let placement =
             Placement { group: PlacementGroupId(0), positions: (1 << fragments) - 1, needed };
         let bytes = (0..len).map(|at| XxHash3_64::oneshot(&at.to_le_bytes()) as u8).collect();
-        (Object { id, len, placement }, bytes)
+        (Object { id, len, placement, members: 0 }, bytes)
     }
 
     #[test]
     fn the_data_fragments_are_the_object_in_order() {
         for (len, needed) in [(1, 1), (1, 8), (65, 2), (300_001, 8), (1 << 20, 4)] {
             let (object, bytes) = sample(len, needed, needed + 2);
-            let fragments = encode(&object, &bytes);
+            let fragments = encode(&object, &bytes, &[]);
             let joined = fragments.iter().flat_map(|fragment| fragment.bytes.clone());
             assert!(joined.take(len as usize).eq(bytes));
         }
@@ -149,7 +181,7 @@ mod tests {
     fn any_two_lost_fragments_are_rebuilt_whole_or_in_part() {
         for (needed, count) in [(1, 3), (4, 6), (7, 9), (8, 10)] {
             let (object, bytes) = sample(300_001, needed, count);
-            let fragments = encode(&object, &bytes);
+            let fragments = encode(&object, &bytes, &[]);
             for (lost, also_lost) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
                 for blocks in [0..object.blocks(), 1..2, 2..object.blocks()] {
                     let cut = |index: u8| {
@@ -166,9 +198,29 @@ mod tests {
     }
 
     #[test]
+    fn every_fragment_of_a_pack_has_its_manifest_and_so_has_one_that_is_rebuilt() {
+        let listed = Vec::from_iter((1..=21).map(|nth| Member { file: FileId(nth), len: 4095 }));
+        for (needed, count) in [(1, 3), (3, 5), (6, 8)] {
+            let (object, bytes) = sample(21 * 4095, needed, count);
+            let pack = Object { members: 21, ..object }.stored();
+            let (fragments, tail) = (encode(&pack, &bytes, &listed), manifest_blocks(&pack));
+            for lost in 0..count {
+                let others = |blocks| {
+                    let all = (0..).zip(&fragments).filter(|(index, _)| *index != lost);
+                    all.map(|(index, it)| (index, it.bytes.slice(pack.block_bytes(blocks))))
+                        .collect()
+                };
+                let all = 0..pack.blocks();
+                assert_eq!(rebuild(&pack, lost, &all, &others(&all)), fragments[usize::from(lost)]);
+                assert_eq!(members(&pack, &rebuild(&pack, lost, &tail, &others(&tail))), listed);
+            }
+        }
+    }
+
+    #[test]
     fn flipped_short_and_misplaced_bytes_are_caught() {
         let (object, bytes) = sample(2 * BLOCK_BYTES, 1, 2);
-        let whole = encode(&object, &bytes).remove(0);
+        let whole = encode(&object, &bytes, &[]).remove(0);
         assert_eq!(verify(&object, 0, &(0..2), &whole), Ok(()));
 
         let mut flipped = whole.bytes.to_vec();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_proto::data::Fragment;
+use shoal_proto::data::{Fragment, Member, Object};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, NodeId};
@@ -36,6 +36,26 @@ impl Servers {
 
     pub fn at<'a>(&'a self, map: &'a ClusterMap, id: NodeId) -> Server<'a> {
         Server { servers: self, map, id }
+    }
+
+    /// A pack's manifest, from whoever has a fragment of it. Empty if nothing is left of the pack
+    /// but, at most, one damaged fragment.
+    pub async fn members(&self, map: &ClusterMap, pack: Object) -> Result<Vec<Member>, Failure> {
+        let mut failures = Vec::new();
+        for part in Part::all(pack) {
+            for holder in map.groups.holders(part) {
+                let get = self.at(map, holder).get(None, part, crate::manifest_blocks(&pack));
+                match if map.is_up(holder) { get.await } else { Err(Refusal::Unsure.into()) } {
+                    Ok(blocks) => return Ok(crate::members(&pack, &blocks)),
+                    Err(Failure::Refused(Refusal::Missing)) => {}
+                    Err(failure) => failures.push(failure),
+                }
+            }
+        }
+        match &failures[..] {
+            [] | [Failure::Refused(Refusal::Corrupt)] => Ok(Vec::new()),
+            [failure, ..] => Err(failure.clone()),
+        }
     }
 }
 

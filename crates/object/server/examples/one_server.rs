@@ -130,7 +130,7 @@ fn part(number: u64, len: u32) -> Part {
     let placement =
         Placement { group: PlacementGroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
     let id = ObjectId { file, session: SESSION, serial: number };
-    Part { object: Object { id, len, placement }, index: 0 }
+    Part { object: Object { id, len, placement, members: 0 }, index: 0 }
 }
 
 /// Killed when dropped.
@@ -198,7 +198,7 @@ impl Load {
 
     async fn put(&self, server: &Remote<Request, Reply>, number: u64) -> anyhow::Result<()> {
         let (part, capability) = self.part(number);
-        let sums = shoal_erasure::encode(&part.object, &self.contents).remove(0).sums;
+        let sums = shoal_erasure::encode(&part.object, &self.contents, &[]).remove(0).sums;
         let put = Request::Put { capability, epoch: 1, part, sums };
         ensure!(server.call(&put, self.contents.clone()).await?.0? == Answer::Done);
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! What a file once referred to, the shard lists as garbage, and one server *sweeps*. What was never
 //! committed only its holders know of, so each has its own fragments *judged*. Judging also catches
-//! whatever a sweep missed.
+//! whatever a sweep missed. A pack is never swept, only judged: see [`crate::packs`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,10 +12,11 @@ use shoal_proto::data::{Object, ObjectId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, PAGE_ITEMS, Query};
 use shoal_proto::object::{Cursor, Part, Request};
-use shoal_proto::{Caller, NodeId, ShardId};
+use shoal_proto::{Caller, FileId, HashMap, NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
+use crate::packs::Packs;
 use crate::server::Server;
 use crate::store::keys_of;
 
@@ -26,7 +27,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session) {
-    let collector = Collector { server, session };
+    let collector = Collector { server, session, packs: Packs::new(server, session) };
     // Rounds are never cut short, or the doubts that one had taken would be forgotten.
     let judging = async {
         while !session.is_ended() {
@@ -48,9 +49,34 @@ pub async fn ask(session: &Session, shard: ShardId, query: Query) -> Option<Answ
     timeout(TIMEOUT, outcome).await.ok()?.result.ok()
 }
 
+/// The verdicts of those shards that answer.
+pub async fn judge(
+    session: &Session,
+    objects: impl IntoIterator<Item = ObjectId>,
+) -> HashMap<ObjectId, Verdict> {
+    let mut by_shard = BTreeMap::<ShardId, Vec<ObjectId>>::new();
+    for object in objects {
+        by_shard.entry(object.file.shard()).or_default().push(object);
+    }
+    // A manifest is its writer's word, and may name any shard.
+    by_shard.retain(|shard, _| usize::from(shard.0) < session.map().shards.len());
+    let judged = by_shard.into_iter().map(async |(shard, objects)| {
+        let mut verdicts = Vec::new();
+        for page in objects.chunks(PAGE_ITEMS) {
+            match ask(session, shard, Query::Judge(page.to_vec())).await {
+                Some(Answer::Verdicts(said)) if said.len() == page.len() => verdicts.extend(said),
+                _ => break,
+            }
+        }
+        objects.into_iter().zip(verdicts)
+    });
+    join_all(judged).await.into_iter().flatten().collect()
+}
+
 struct Collector<'a> {
     server: &'a Server,
     session: &'a Session,
+    packs: Packs<'a>,
 }
 
 impl Collector<'_> {
@@ -74,9 +100,12 @@ impl Collector<'_> {
         // An object that cannot be rebuilt is no loss unless a file refers to it. Most are what a
         // writer had got halfway with.
         let stuck = duties.lock().stuck();
-        for (fragment, verdict) in self.verdicts(stuck.into_iter().map(Cursor::from)).await {
+        let (packs, own): (Vec<_>, Vec<_>) = stuck.into_iter().partition(|it| it.object.is_pack());
+        let said = judge(self.session, own.iter().map(|part| part.object.id)).await;
+        let own = own.into_iter().map(|part| (part, said.get(&part.object.id).copied()));
+        for (part, verdict) in own.chain(self.packs.judge(packs).await) {
             if matches!(verdict, Some(Verdict::Dead | Verdict::Pending)) {
-                duties.lock().forget(fragment);
+                duties.lock().forget(part.into());
             }
         }
     }
@@ -95,30 +124,13 @@ impl Collector<'_> {
         }
     }
 
-    /// Every one of `fragments`, with its shard's verdict if that gave one.
-    async fn verdicts(
-        &self,
-        fragments: impl IntoIterator<Item = Cursor>,
-    ) -> Vec<(Cursor, Option<Verdict>)> {
-        let mut by_shard = BTreeMap::<ShardId, Vec<Cursor>>::new();
-        for fragment in fragments {
-            by_shard.entry(fragment.object.file.shard()).or_default().push(fragment);
-        }
-        let judged = by_shard.into_iter().map(async |(shard, fragments)| {
-            let mut verdicts = Vec::new();
-            for page in fragments.chunks(PAGE_ITEMS) {
-                let judge = Query::Judge(page.iter().map(|fragment| fragment.object).collect());
-                match ask(self.session, shard, judge).await {
-                    Some(Answer::Verdicts(said)) if said.len() == page.len() => {
-                        verdicts.extend(said.into_iter().map(Some));
-                    }
-                    _ => break,
-                }
-            }
-            verdicts.resize(fragments.len(), None);
-            fragments.into_iter().zip(verdicts)
-        });
-        join_all(judged).await.into_iter().flatten().collect()
+    /// Every one of `fragments` that is still here, with its verdict if it got one.
+    async fn verdicts(&self, fragments: BTreeSet<Cursor>) -> Vec<(Cursor, Option<Verdict>)> {
+        let (packs, own): (Vec<_>, Vec<_>) =
+            fragments.into_iter().partition(|fragment| fragment.object.file == FileId::NONE);
+        let said = judge(self.session, own.iter().map(|fragment| fragment.object)).await;
+        let own = own.into_iter().map(|fragment| (fragment, said.get(&fragment.object).copied()));
+        own.chain(self.packs.review(packs).await).collect()
     }
 
     async fn sweep(&self) {
@@ -141,7 +153,8 @@ impl Collector<'_> {
     /// its fragments judged when it returns.
     async fn delete(&self, map: &ClusterMap, garbage: Vec<Object>) -> Vec<ObjectId> {
         let mut by_holder = BTreeMap::<NodeId, Vec<Object>>::new();
-        for part in garbage.iter().flat_map(|&object| Part::all(object)) {
+        let stored = BTreeMap::from_iter(garbage.iter().map(|it| (it.stored().id, *it)));
+        for part in stored.into_values().flat_map(Part::all) {
             for holder in map.groups.holders(part).filter(|&holder| map.is_up(holder)) {
                 by_holder.entry(holder).or_default().push(part.object);
             }
@@ -152,6 +165,6 @@ impl Collector<'_> {
             if matches!(deleted, Ok(Ok(()))) { Vec::new() } else { objects }
         });
         let left: BTreeSet<_> = join_all(failures).await.iter().flatten().map(|o| o.id).collect();
-        garbage.into_iter().map(|object| object.id).filter(|id| !left.contains(id)).collect()
+        garbage.iter().filter(|it| !left.contains(&it.stored().id)).map(|it| it.id).collect()
     }
 }

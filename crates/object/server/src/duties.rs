@@ -275,6 +275,7 @@ mod tests {
             id: ObjectId { file: FileId(7), session: SessionId(3), serial: 1 },
             len: 1,
             placement: Placement { group: GROUP, positions: 1, needed: 1 },
+            members: 0,
         },
         index: 0,
     };

@@ -9,6 +9,7 @@ mod disk;
 mod duties;
 mod handover;
 mod pace;
+mod packs;
 mod repair;
 mod scrub;
 mod server;
@@ -31,9 +32,10 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
+use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::manager::{Orders, Report, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
-use shoal_session::{Edition, Gossip, Options, Reporter, Session};
+use shoal_session::{Edition, Gossip, Options, Recalls, Reporter, Session};
 use store::Store;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -164,10 +166,21 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
     loop {
         sleep(endpoint.env().jitter(SESSION_PAUSE)).await;
         match Session::open(endpoint, options.clone()).await {
-            Ok((session, _recalls)) => {
-                tokio::join!(biased; collect::run(server, &session), audit::run(server, &session));
+            Ok((session, recalls)) => {
+                let (collect, audit) =
+                    (collect::run(server, &session), audit::run(server, &session));
+                tokio::join!(biased; collect, audit, give_locks_back(&session, recalls));
             }
             Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
+        }
+    }
+}
+
+/// A server caches nothing, but a file that it opens comes with a lock all the same.
+async fn give_locks_back(session: &Session, mut recalls: Recalls) {
+    while let Some((shard, recall)) = recalls.next().await {
+        if let Recall::CacheLocks(locks) = recall {
+            session.release(shard, Releases::CacheLocks(locks));
         }
     }
 }

@@ -76,7 +76,7 @@ impl Server {
     }
 
     /// Reads some blocks, and has the fragment mended if they are bad.
-    async fn read(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
+    pub async fn read(&self, part: Part, blocks: Range<u32>) -> Result<Fragment, Refusal> {
         let read = self.store.get(part, blocks).await;
         if read == Err(Refusal::Corrupt) {
             self.duties.lock().want(part);
@@ -135,6 +135,7 @@ impl Server {
     fn check(&self, from: Identity, request: &Request) -> Result<(), Refusal> {
         let is_server = matches!(from, Identity::Server(_));
         let may = |shown: &Option<Capability>, part: &Part, rights| match (from, shown) {
+            (Identity::Session(_), _) if part.object.is_pack() => true,
             (Identity::Session(session), Some(shown)) => {
                 shown.file == part.object.id.file && self.key.check(session, shown, rights).is_ok()
             }
@@ -215,14 +216,18 @@ impl Server {
     }
 
     async fn delete(&self, epoch: u64, objects: Vec<Object>) -> Reply {
-        let fragments = || objects.iter().flat_map(|&object| Part::all(object)).map(Cursor::from);
+        let fragments = |are_packs| {
+            let objects = objects.iter().filter(move |object| object.is_pack() == are_packs);
+            objects.flat_map(|&object| Part::all(object)).map(Cursor::from)
+        };
         let admit = || {
             let mut duties = self.duties.lock();
             objects.iter().try_for_each(|object| duties.admit(object.placement.group, epoch))?;
-            fragments().for_each(|fragment| duties.forget(fragment));
+            fragments(false).for_each(|fragment| duties.forget(fragment));
+            duties.doubt(fragments(true));
             Ok(())
         };
-        self.store.delete(fragments().collect(), admit).await.map(|()| Answer::Done)
+        self.store.delete(fragments(false).collect(), admit).await.map(|()| Answer::Done)
     }
 
     /// Two servers with different maps might each take the other for the owner, and both drop

@@ -224,6 +224,13 @@ impl Store {
         Ok(index.find(&stored, part).is_some())
     }
 
+    /// Those of these fragments that are here, sound or not.
+    pub async fn find(&self, fragments: Vec<Cursor>) -> Result<Vec<Part>, Refusal> {
+        let (index, stored) = self.look_up(fragments.clone()).await?;
+        let found = fragments.into_iter().filter_map(|key| index.get(&stored, key));
+        Ok(found.map(|entry| entry.record.part).collect())
+    }
+
     /// Sorts parts into those that are here and not known to be damaged, and the rest.
     pub async fn sort_out(&self, parts: Vec<Part>) -> Result<(Vec<Part>, Vec<Part>), Refusal> {
         let (index, stored) = self.look_up(parts.iter().map(|&it| it.into()).collect()).await?;

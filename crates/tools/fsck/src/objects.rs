@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use shoal_erasure::{Failure, Servers};
 use shoal_proto::data::{Object, ObjectId, Verdict};
@@ -21,6 +22,7 @@ use crate::shards::Shards;
 use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
 
 const INSPECTED_AT_ONCE: usize = 1024;
+const MANIFESTS_AT_ONCE: usize = 64;
 
 /// The objects, and their fragments.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -46,16 +48,14 @@ pub struct Objects {
 
 impl Objects {
     /// Counts a live object that lacked a fragment at the first look.
-    fn count_suspect(&mut self, file: FileId, tally: &Tally) {
+    fn count_suspect(&mut self, files: impl Iterator<Item = FileId>, tally: &Tally) {
         if tally.is_whole() {
             self.mended_objects += 1;
         } else if tally.is_readable() {
             self.degraded_objects += 1;
         } else {
             self.missing_objects += 1;
-            if self.damaged_files.len() < EXAMPLES {
-                self.damaged_files.insert(file);
-            }
+            self.damaged_files.extend(files.take(EXAMPLES - self.damaged_files.len()));
         }
     }
 }
@@ -64,6 +64,8 @@ impl Objects {
 struct Tally {
     object: Object,
     found: u16,
+    /// The ids under which files refer to it: one, unless it is a pack.
+    references: Vec<ObjectId>,
 }
 
 impl Tally {
@@ -86,10 +88,11 @@ pub async fn check(
     progress: Progress<'_>,
 ) -> Result<Objects, Error> {
     let shards = Shards::of(session, progress).await;
-    let mut referred = HashMap::default();
+    let mut referred = HashMap::<_, Tally>::default();
     let refer = |row| {
         if let Row::Object(object) = row {
-            referred.insert(object.id, Tally { object, found: 0 });
+            let tally = Tally { object: object.stored(), found: 0, references: Vec::new() };
+            referred.entry(tally.object.id).or_insert(tally).references.push(object.id);
         }
     };
     shards.scan(Table::Objects, refer).await?;
@@ -116,11 +119,21 @@ pub async fn check(
     }
 
     let (suspects, unreferred) = (search.referred.take(), search.unreferred.take());
-    let verdicts = shards.judge(suspects.keys().chain(unreferred.keys()).copied()).await?;
-    for (id, tally) in suspects.iter().filter(|(id, _)| verdicts[id] == Verdict::Live) {
-        objects.count_suspect(id.file, tally);
+    let map = latest_map(session).await;
+    let claims =
+        stream::iter(unreferred.into_values()).map(|(_, it)| search.claims(&map, it.object));
+    let claims: Vec<_> = claims.buffered(MANIFESTS_AT_ONCE).collect().await;
+    let references = suspects.values().map(|tally| &tally.references);
+    let verdicts = shards.judge(references.chain(&claims).flatten().copied()).await?;
+    for tally in suspects.values() {
+        let live = || tally.references.iter().filter(|id| verdicts[id] == Verdict::Live);
+        if live().next().is_some() {
+            objects.count_suspect(live().map(|id| id.file), tally);
+        }
     }
-    for verdict in unreferred.keys().map(|id| verdicts[id]) {
+    for ids in &claims {
+        // A pack whose manifest cannot be read must be kept for now.
+        let verdict = ids.iter().map(|id| verdicts[id]).min().unwrap_or(Verdict::Pending);
         objects.orphan_objects += u64::from(verdict != Verdict::Live);
         objects.pending_objects += u64::from(verdict == Verdict::Pending);
     }
@@ -138,6 +151,17 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// The ids under which files might refer to a stored object.
+    async fn claims(&self, map: &ClusterMap, object: Object) -> Vec<ObjectId> {
+        if !object.is_pack() {
+            return vec![object.id];
+        }
+        let members = self.servers.members(map, object).await.unwrap_or_default().into_iter();
+        let files =
+            members.map(|it| it.file).filter(|it| usize::from(it.shard().0) < map.shards.len());
+        files.map(|file| ObjectId { file, ..object.id }).collect()
+    }
+
     /// A server that has failed once is not waited for again.
     async fn ask(
         &self,

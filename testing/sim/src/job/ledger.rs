@@ -58,11 +58,12 @@ impl Ledger {
         rank: Rank,
         began: Moment,
         found: Option<&[u8]>,
+        written: &[u8],
     ) -> Result<(), String> {
         self.find_moment(began, [(rank, found.is_some())])?;
         match found {
             Some([]) if self.when(rank, Stage::Closed) <= began => Err("closed, and empty".into()),
-            Some(bytes @ [_, ..]) if *bytes != super::contents(rank) => {
+            Some(bytes @ [_, ..]) if bytes != written => {
                 Err(format!("{} bytes, which are not those of its one write", bytes.len()))
             }
             _ => Ok(()),
@@ -114,7 +115,7 @@ impl Ledger {
 mod tests {
     use super::Stage::*;
     use super::*;
-    use crate::job::contents;
+    use crate::job::Habit;
 
     const FIRST: Rank = Rank { round: 0, number: 0 };
     const SECOND: Rank = Rank { round: 0, number: 1 };
@@ -133,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_file_is_whole_once_closed_and_gone_once_unlinked() {
-        let (mut ledger, whole) = (Ledger::default(), contents(FIRST));
+        let (mut ledger, whole) = (Ledger::default(), Habit::PLAIN.contents(FIRST));
         let findings = [None, Some(&[][..]), Some(&whole[..]), Some(&whole[1..])];
         for (stage, are_right) in [
             (Creating, [true, true, true, false]),
@@ -143,7 +144,8 @@ mod tests {
             (Unlinked, [true, false, false, false]),
         ] {
             ledger.note(FIRST, stage);
-            let verdicts = findings.map(|it| ledger.judge_read(FIRST, ledger.now(), it).is_ok());
+            let verdicts =
+                findings.map(|it| ledger.judge_read(FIRST, ledger.now(), it, &whole).is_ok());
             assert_eq!(verdicts, are_right, "{stage:?}");
         }
     }

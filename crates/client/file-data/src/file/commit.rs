@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use shoal_proto::data::Extent;
+use shoal_proto::data::{Extent, ObjectId};
 use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
+use shoal_session::Credit;
 
 use super::{FileData, Link, Unflushed};
 use crate::batch::Batch;
@@ -42,11 +43,18 @@ impl FileData {
         Ok(Some(attr))
     }
 
+    /// Writes the file's share of a pack again elsewhere, so that the pack can be deleted. It does
+    /// nothing if the file no longer refers to it, and fails with `EAGAIN` if a writer comes between.
+    pub async fn move_out_of(&self, link: &impl Link, pack: ObjectId) -> Result<(), Errno> {
+        let _turn = self.turn.write().await;
+        self.compact(link, &Scattered { segment: 0, thin: vec![pack] }, u64::MAX).await
+    }
+
     /// Commits a batch, or else gives up its objects so that their space comes back.
     async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
             Ok(mut commit) => {
-                let result = self.insist(link, &mut commit).await;
+                let result = self.insist(link, &mut commit, batch.take_credit()).await;
                 (commit.abandon_below > 0, result)
             }
             Err(errno) => (true, Err(errno)),
@@ -63,10 +71,15 @@ impl FileData {
     }
 
     /// Commits, making room for as long as other writers crowd the same segments.
-    async fn insist(&self, link: &impl Link, commit: &mut Commit) -> Result<Committed, Errno> {
+    async fn insist(
+        &self,
+        link: &impl Link,
+        commit: &mut Commit,
+        mut credit: Option<Credit>,
+    ) -> Result<Committed, Errno> {
         let mut crowded_version = None;
         loop {
-            match self.commit_on_credit(link, commit).await {
+            match self.commit_on_credit(link, commit, credit.take()).await {
                 Err(Errno::Busy) => {}
                 result => return result,
             }
@@ -89,10 +102,11 @@ impl FileData {
         &self,
         link: &impl Link,
         commit: &Commit,
+        credit: Option<Credit>,
     ) -> Result<Committed, Errno> {
-        let _credit = match commit.inline_bytes() {
-            0 => None,
-            bytes => self.data.0.objects.await_credit(bytes).await,
+        let _credit = match (credit, commit.inline_bytes()) {
+            (credit @ Some(_), _) | (credit, 0) => credit,
+            (None, bytes) => self.data.0.objects.await_credit(bytes).await,
         };
         link.commit(commit.clone()).await
     }

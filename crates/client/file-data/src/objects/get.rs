@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use shoal_erasure::Failure;
-use shoal_proto::data::{BLOCK_BYTES, Object};
+use shoal_proto::data::Object;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::timeouts::READ_TIMEOUT;
@@ -52,16 +52,17 @@ impl Objects {
         if !object.is_well_formed() || range.is_empty() || range.end > object.len {
             return Err(Errno::Io);
         }
-        let rows = Row::covering(object, &range);
+        let rows = Row::covering(object.stored(), &range);
         let fetched = try_join_all(rows.iter().map(|row| self.get_row(capability, row))).await?;
         let pieces = rows.iter().zip(fetched).flat_map(|(row, pieces)| {
-            let start = |index| u32::from(index) * object.fragment_bytes();
-            let starts = row.wanted.clone().map(move |index| start(index) + row.first_byte());
-            starts.zip(pieces)
+            let start = |index| u32::from(index) * object.piece_bytes();
+            let spans =
+                row.wanted.clone().map(move |it| start(it) + row.first_byte()..start(it + 1));
+            spans.zip(pieces)
         });
-        let clip = |(start, piece): (u32, Bytes)| {
-            let within = |at: u32| (at.saturating_sub(start) as usize).min(piece.len());
-            piece.slice(within(range.start)..within(range.end))
+        let clip = |(span, piece): (Range<u32>, Bytes)| {
+            let within = |at: u32| (at.saturating_sub(span.start) as usize).min(piece.len());
+            piece.slice(within(range.start)..within(range.end.min(span.end)))
         };
         Ok(pieces.map(clip).collect())
     }
@@ -199,14 +200,14 @@ impl Objects {
 impl Row {
     /// At most three rows: the end of a fragment, whole fragments, and the start of one.
     fn covering(object: Object, range: &Range<u32>) -> Vec<Self> {
-        let len = object.fragment_bytes();
+        let (len, block) = (object.piece_bytes(), object.block_len());
         let mut rows: Vec<Self> = Vec::new();
         for index in (range.start / len) as u8..range.end.div_ceil(len) as u8 {
             let start = u32::from(index) * len;
             let (from, to) = (range.start.saturating_sub(start), len.min(range.end - start));
             // The last fragment's padding is worth fetching, to keep a whole object in one row.
             let to = if range.end == object.len { len } else { to };
-            let blocks = from / BLOCK_BYTES..to.div_ceil(BLOCK_BYTES);
+            let blocks = from / block..to.div_ceil(block);
             match rows.last_mut() {
                 Some(row) if row.blocks == blocks => row.wanted.end = index + 1,
                 _ => rows.push(Self { object, wanted: index..index + 1, blocks }),
@@ -217,12 +218,12 @@ impl Row {
 
     /// About how many bytes it takes to fetch.
     fn bytes(&self) -> u64 {
-        let bytes = self.wanted.len() as u64 * self.blocks.len() as u64 * u64::from(BLOCK_BYTES);
+        let bytes = self.wanted.len() as u64 * self.object.block_bytes(&self.blocks).len() as u64;
         bytes.min(self.object.len.into())
     }
 
     fn first_byte(&self) -> u32 {
-        self.blocks.start * BLOCK_BYTES
+        self.blocks.start * self.object.block_len()
     }
 
     fn needed(&self) -> usize {

@@ -8,16 +8,25 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shoal_erasure::Failure;
-use shoal_proto::data::{Layout, Object, ObjectId};
+use shoal_proto::data::{Layout, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Capability, Errno, NodeId};
+use shoal_proto::{Capability, Errno, FileId, NodeId};
+use shoal_session::Credit;
 use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::Condition;
 use crate::place::{self, Plan, Unplaceable, Wish};
+
+/// What one attempt is to store.
+struct Draft<'a> {
+    serial: u64,
+    capability: Option<Capability>,
+    bytes: Bytes,
+    members: &'a [Member],
+}
 
 /// Why an attempt was given up.
 #[derive(Debug)]
@@ -27,23 +36,33 @@ enum Trouble {
 }
 
 impl Objects {
-    /// Returns once the object is synced on enough servers.
+    /// Returns once the object is synced on enough servers. Any `credit` is for the first attempt.
     pub async fn put(
         &self,
         capability: Capability,
         layout: Layout,
         bytes: Bytes,
+        mut credit: Option<Credit>,
     ) -> Result<Object, Errno> {
         let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
         let (mut backoff, mut was_refused) = (BACKOFF, false);
         let mut effort = Effort::begin();
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
-            let credit = effort.await_credit(&*self.cluster, len as u64).await;
+            let credit = match credit.take() {
+                None => effort.await_credit(&*self.cluster, len as u64).await,
+                granted => granted,
+            };
             let map = self.map();
+            let draft = || Draft {
+                serial: self.take_serial(),
+                capability: Some(capability),
+                bytes: bytes.clone(),
+                members: &[],
+            };
             let wish = Wish { file, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
-                Ok(plan) => match self.attempt(&map, wish, plan, capability, &bytes).await {
+                Ok(plan) => match self.attempt(&map, wish, plan, draft()).await {
                     Ok(object) => return Ok(object),
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
                         tracing::warn!(%file, %server, "an object server denied a write");
@@ -72,6 +91,22 @@ impl Objects {
             turn.skip();
             self.await_change(&map, &mut backoff).await;
         }
+    }
+
+    /// Makes only one attempt. After trouble each file is better off by itself: a small one can do
+    /// without object servers.
+    pub async fn put_pack(&self, serial: u64, bytes: Bytes, members: &[Member]) -> Option<Object> {
+        let (map, layout, len) = (self.map(), Layout::default(), bytes.len());
+        let (session, turn) = (self.cluster.session(), self.turn.lock().take(&map, layout, len));
+        let wish = Wish { file: FileId::NONE, layout, len, session, turn, was_refused: false };
+        let (plan, draft) =
+            (self.plan(&map, wish).ok()?, Draft { serial, capability: None, bytes, members });
+        let stored = self.attempt(&map, wish, plan, draft).await;
+        stored.inspect_err(|trouble| tracing::debug!(?trouble, "giving up a pack")).ok()
+    }
+
+    pub fn take_serial(&self) -> u64 {
+        self.next_serial.fetch_add(1, Relaxed)
     }
 
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
@@ -116,17 +151,21 @@ impl Objects {
         map: &ClusterMap,
         wish: Wish,
         plan: Plan,
-        capability: Capability,
-        bytes: &Bytes,
+        Draft { serial, capability, bytes, members }: Draft<'_>,
     ) -> Result<Object, Trouble> {
-        let serial = self.next_serial.fetch_add(1, Relaxed);
         let id = ObjectId { file: wish.file, session: wish.session, serial };
-        let object = Object { id, len: bytes.len() as u32, placement: plan.placement };
-        let capability = Some(capability);
+        let object = Object {
+            id,
+            len: bytes.len() as u32,
+            placement: plan.placement,
+            members: members.len() as u8,
+        };
         let is_skipped = |part: &Part| plan.skipped >> part.position() & 1 == 1;
 
         let (mut silent, mut puts) = (Vec::new(), FuturesUnordered::new());
-        for (part, fragment) in Part::all(object).zip(shoal_erasure::encode(&object, bytes)) {
+        for (part, fragment) in
+            Part::all(object).zip(shoal_erasure::encode(&object, &bytes, members))
+        {
             if !is_skipped(&part) {
                 let server = map.groups.owner(part).expect("the placement is from this map");
                 let len = fragment.bytes.len() as u64;

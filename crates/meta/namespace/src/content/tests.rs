@@ -76,7 +76,12 @@ impl Model {
                 odd if odd % 2 == 1 => Source::Inline((0..len).map(|_| random.u8(..)).collect()),
                 skip => {
                     objects.insert(id);
-                    Source::Object { object: Object { id, len: 4096, placement }, skip, len }
+                    Source::Object {
+                        object: Object { id, len: 4096, placement, members: 0 },
+                        skip,
+                        len,
+                        key: None,
+                    }
                 }
             };
             let extent = Extent { offset, source };

@@ -27,12 +27,14 @@ pub fn object(capability: Capability, serial: u64) -> Object {
         id,
         len: 1000,
         placement: Placement { group: PlacementGroupId(0), positions: 0b111, needed: 1 },
+        members: 0,
     }
 }
 
 /// Commits `len` bytes of an object at `offset`.
 fn write(capability: Capability, object: Object, offset: u64, len: u32) -> Change {
-    let extents = vec![Extent { offset, source: Source::Object { object, skip: 0, len } }];
+    let extents =
+        vec![Extent { offset, source: Source::Object { object, skip: 0, len, key: None } }];
     let abandon_below = object.id.serial + 1;
     creators(capability, Commit { extents, abandon_below, ..Commit::default() })
 }

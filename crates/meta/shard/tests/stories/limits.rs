@@ -19,7 +19,7 @@ pub fn commit(capability: Capability, holes: Vec<Range<u64>>, extents: Vec<Exten
 }
 
 pub fn extent(object: Object, offset: u64, len: u32) -> Extent {
-    Extent { offset, source: Source::Object { object, skip: 0, len } }
+    Extent { offset, source: Source::Object { object, skip: 0, len, key: None } }
 }
 
 /// One rank's small records, of a file where those of all ranks alternate.

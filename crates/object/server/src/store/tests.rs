@@ -21,11 +21,12 @@ fn sample(serial: u64, len: u32) -> (Part, Fragment) {
         id,
         len,
         placement: Placement { group: PlacementGroupId(0), positions: 1, needed: 1 },
+        members: 0,
     };
     let words =
         (0..u64::from(len).div_ceil(8)).map(|at| xxh3_64(&(at << 20 | serial).to_le_bytes()));
     let bytes = Bytes::from_iter(words.flat_map(u64::to_le_bytes).take(len as usize));
-    (Part { object, index: 0 }, shoal_erasure::encode(&object, &bytes).remove(0))
+    (Part { object, index: 0 }, shoal_erasure::encode(&object, &bytes, &[]).remove(0))
 }
 
 /// One run of a server, from its start to its crash.

@@ -103,6 +103,9 @@ impl Spread {
                 Source::Object { object, .. } => {
                     objects.insert(object);
                     match (object.placement.needed, object.placement.fragments()) {
+                        (data, all) if object.is_pack() => {
+                            format!("{data}+{} in a pack", all.saturating_sub(data))
+                        }
                         (1, copies) => format!("{copies} copies"),
                         (data, all) => format!("{data}+{}", all.saturating_sub(data)),
                     }

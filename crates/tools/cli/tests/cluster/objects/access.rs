@@ -30,7 +30,7 @@ fn refusal<T>(result: Result<T, Failure>) -> Option<Refusal> {
 fn new_part(session: &Session, file: FileId) -> Part {
     let id = ObjectId { file, session: session.id(), serial: 1 << 40 };
     let placement = Placement { group: PlacementGroupId(0), positions: 1, needed: 1 };
-    Part { object: Object { id, len: 100, placement }, index: 0 }
+    Part { object: Object { id, len: 100, placement, members: 0 }, index: 0 }
 }
 
 #[test]

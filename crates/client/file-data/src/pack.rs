@@ -1,0 +1,149 @@
+//! Puts the small files that a session closes together into one coded object, a *pack*.
+//!
+//! No file waits for others. They wait for credit, and the first to get it takes along those that
+//! have queued behind it. So packs form just when many sessions have data at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use aes::Aes128;
+use bytes::Bytes;
+use ctr::Ctr64BE;
+use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use parking_lot::Mutex;
+use shoal_proto::data::{MAX_PACK_BYTES, Member, Object, ObjectId, ShareKey};
+use shoal_proto::{Capability, mark};
+use shoal_session::Credit;
+use tokio::sync::oneshot;
+
+use crate::Data;
+use crate::dirty::Stored;
+use crate::objects::Objects;
+use crate::place::LEAST_CODED_BYTES;
+
+/// Less costs the shard no more than an extent does, and more fills fragments by itself.
+pub const SHARE_BYTES: RangeInclusive<usize> = 2 << 10..=1 << 20;
+
+/// What became of bytes that were offered to a pack.
+pub enum Fate {
+    Packed(Stored),
+    /// Too little had queued with them.
+    Alone,
+    /// Their pack met trouble. What is stored of it stays until their file abandons it.
+    GivenUp,
+}
+
+/// The shares that wait for credit.
+#[derive(Default)]
+pub struct Packer(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    last: Ticket,
+    shares: BTreeMap<Ticket, Share>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket(u64);
+
+struct Share {
+    capability: Capability,
+    bytes: Bytes,
+    stored: oneshot::Sender<Stored>,
+}
+
+/// Takes a share out of the queue when its writer stops waiting.
+struct Place<'a>(&'a Packer, Ticket);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().shares.remove(&self.1);
+    }
+}
+
+impl Queue {
+    fn push(&mut self, share: Share) -> Ticket {
+        self.last.0 += 1;
+        self.shares.insert(self.last, share);
+        self.last
+    }
+
+    /// Takes `first` and as many others as fit in a pack, or only `first` if they are too few for one.
+    /// Takes nothing if `first` is in a pack already.
+    fn take(&mut self, first: Ticket) -> Vec<Share> {
+        let Some(first) = self.shares.remove(&first) else { return Vec::new() };
+        let (mut bytes, mut files) = (first.bytes.len(), BTreeSet::from([first.capability.file]));
+        for share in self.shares.values().take(usize::from(u8::MAX) - 1) {
+            // A share's id is its file and the pack's serial, so a file can have only one.
+            if bytes + share.bytes.len() > MAX_PACK_BYTES as usize
+                || !files.insert(share.capability.file)
+            {
+                break;
+            }
+            bytes += share.bytes.len();
+        }
+        let others = if bytes < LEAST_CODED_BYTES { 0 } else { files.len() - 1 };
+        let others = std::iter::from_fn(|| self.shares.pop_first()).take(others);
+        [first].into_iter().chain(others.map(|(_, share)| share)).collect()
+    }
+}
+
+impl Data {
+    /// Also returns the credit for these bytes, if they have been granted any.
+    pub(crate) async fn offer(
+        &self,
+        capability: Capability,
+        bytes: Bytes,
+    ) -> (Fate, Option<Credit>) {
+        let (packer, len) = (&self.0.packer, bytes.len() as u64);
+        let (stored, mut outcome) = oneshot::channel();
+        let place = Place(packer, packer.0.lock().push(Share { capability, bytes, stored }));
+        let fate = |outcome: Result<_, _>| outcome.map_or(Fate::GivenUp, Fate::Packed);
+        let credit = tokio::select! {
+            biased;
+            outcome = &mut outcome => return (fate(outcome), None),
+            credit = self.0.objects.await_credit(len) => credit,
+        };
+        let shares = packer.0.lock().take(place.1);
+        match shares.len() {
+            0 => {}
+            1 => return (Fate::Alone, credit),
+            _ => {
+                let objects = self.0.objects.clone();
+                self.0.pool.spawn(async move { store(&objects, shares).await });
+            }
+        }
+        (fate(outcome.await), credit)
+    }
+}
+
+/// Tells each share where it lies, or else drops them all.
+async fn store(objects: &Objects, shares: Vec<Share>) {
+    let serial = objects.take_serial();
+    let mut bytes = Vec::with_capacity(shares.iter().map(|share| share.bytes.len()).sum());
+    let (mut members, mut places) = (Vec::new(), Vec::new());
+    for share in &shares {
+        let (skip, key) = (bytes.len(), share.capability.share_key(serial));
+        bytes.extend_from_slice(&share.bytes);
+        crypt(key, skip as u32, &mut bytes[skip..]);
+        members.push(Member { file: share.capability.file, len: share.bytes.len() as u32 });
+        places.push((skip as u32, Some(key)));
+    }
+    let Some(pack) = objects.put_pack(serial, bytes.into(), &members).await else {
+        mark!("a pack was given up");
+        return;
+    };
+    mark!("files shared a pack");
+    for (share, (skip, key)) in shares.into_iter().zip(places) {
+        let object = Object { id: ObjectId { file: share.capability.file, ..pack.id }, ..pack };
+        _ = share.stored.send(Stored { object, skip, key });
+    }
+}
+
+/// Encrypts or decrypts bytes that lie from `skip` on in a pack. A key serves one pack only, so it
+/// needs no nonce.
+pub fn crypt(key: ShareKey, skip: u32, bytes: &mut [u8]) {
+    let mut cipher = Ctr64BE::<Aes128>::new(&key.0.into(), &Default::default());
+    cipher.seek(skip);
+    cipher.apply_keystream(bytes);
+}
