@@ -37,6 +37,11 @@ pub trait Calls {
     async fn write(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> Result<(), Errno>;
     async fn close(&self, file: Self::File) -> Result<(), Errno>;
 
+    /// To be awaited before making so many bytes to write.
+    async fn await_turn(&self, bytes: u64) {
+        crate::generator::await_turn(bytes).await;
+    }
+
     /// Opens a file, uses it and closes it. The result is the first error.
     async fn with_file(
         &self,

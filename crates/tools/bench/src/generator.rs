@@ -5,6 +5,25 @@ use std::{fmt, fs};
 
 use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::task::yield_now;
+
+/// How many bytes a worker's ranks may make and copy before it looks at its sockets again.
+const TURN_BYTES: u64 = 1 << 20;
+
+/// A worker's one thread stands in for hundreds of nodes. Without turns, one node's replies would lie
+/// in its socket while the others fill their buffers, and that time would count toward its creates.
+pub(crate) async fn await_turn(bytes: u64) {
+    static MADE: Mutex<u64> = Mutex::const_new(0);
+    if bytes > 0 {
+        let mut made = MADE.lock().await;
+        if *made >= TURN_BYTES {
+            *made = 0;
+            yield_now().await;
+        }
+        *made += bytes.min(TURN_BYTES);
+    }
+}
 
 /// What the worker processes used over some stretch. If the busiest one's time comes near the
 /// stretch's length, the result is the generator's and not the servers'.

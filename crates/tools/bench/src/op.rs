@@ -152,6 +152,7 @@ impl Op {
             seen.opened = Some(Instant::now());
             seen.ino = Some(calls.inode_number(file).await?);
             let Some((seed, offsets)) = written else { return seen.digest(calls, file).await };
+            calls.await_turn(offsets.end - offsets.start).await;
             for (offset, chunk) in pattern::chunks(seed, offsets) {
                 calls.write(file, offset, &chunk).await?;
             }

@@ -36,6 +36,9 @@ fn errno(error: io::Error) -> Errno {
 impl Calls for Mount {
     type File = File;
 
+    /// Each rank has a thread of its own.
+    async fn await_turn(&self, _: u64) {}
+
     async fn mkdir(&self, path: &str) -> Result<(), Errno> {
         DirBuilder::new().mode(DIRECTORY_MODE.into()).create(self.at(path)).map_err(errno)
     }
