@@ -17,7 +17,7 @@ use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use shoal_proto::{NodeId, SessionId, Time};
 use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
 use smallvec::SmallVec;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -37,15 +37,17 @@ pub struct Shared {
     pub id: SessionId,
     pub endpoint: Endpoint,
     pub managers: Managers,
-    pub map: watch::Sender<Arc<ClusterMap>>,
+    pub map: Mutex<Arc<ClusterMap>>,
     pub ended: CancellationToken,
     /// Told when a call becomes due sooner than the keeper thinks.
     pub rescheduled: Notify,
     /// Set when a relay answers that a heartbeat keeps the session from eviction.
     pub is_vouched_for: AtomicBool,
-    pub lease: watch::Sender<SessionLease>,
+    pub lease: Mutex<SessionLease>,
     pub sent: AtomicU64,
-    relinked: Notify,
+    /// Told of a new connection, map or lease. It wakes its waiters in order, where a `watch` would
+    /// draw lots, and a simulation would then not replay.
+    changed: Notify,
     /// Dropped when the session ends, and with it every connection, waiter and recall to come.
     retrier: Mutex<Option<Retrier<Connections>>>,
 }
@@ -77,13 +79,13 @@ impl Shared {
             id,
             endpoint,
             managers,
-            map: watch::Sender::new(map.clone()),
+            map: Mutex::new(map.clone()),
             ended: CancellationToken::new(),
             rescheduled: Notify::new(),
             is_vouched_for: false.into(),
-            lease: watch::Sender::new(SessionLease::new(now)),
+            lease: Mutex::new(SessionLease::new(now)),
             sent: 0.into(),
-            relinked: Notify::new(),
+            changed: Notify::new(),
             retrier: Mutex::new(None),
         });
         let (notices, noticed) = mpsc::channel(QUEUED_NOTICES);
@@ -119,19 +121,30 @@ impl Shared {
     }
 
     pub async fn connected(&self) {
+        self.until(|| self.with(|retrier, _| retrier.is_connected()) != Some(false)).await;
+    }
+
+    /// Waits for something to hold of the connections, the map or the lease.
+    pub async fn until(&self, holds: impl Fn() -> bool) {
         loop {
-            let relinked = self.relinked.notified();
-            if self.with(|retrier, _| retrier.is_connected()) != Some(false) {
+            let changed = self.changed.notified();
+            if holds() {
                 return;
             }
-            relinked.await;
+            changed.await;
         }
     }
 
+    pub fn renew_lease(&self, sent: Time) {
+        self.lease.lock().renew(sent);
+        self.changed.notify_waiters();
+    }
+
     pub fn update_map(&self, update: &MapUpdate) {
-        let known = self.map.borrow().clone();
+        let known = self.map.lock().clone();
         let Some(map) = update.apply(Some(&known)).map(Arc::new) else { return };
-        self.with(|retrier, _| retrier.learn_map(&map).then(|| self.map.send_replace(map)));
+        self.with(|retrier, _| retrier.learn_map(&map).then(|| *self.map.lock() = map));
+        self.changed.notify_waiters();
     }
 
     /// Tells the retrier of a connection, unless it has hung up on it and perhaps dialled again.
@@ -141,7 +154,7 @@ impl Shared {
                 tell(retrier, now);
             }
         });
-        self.relinked.notify_waiters();
+        self.changed.notify_waiters();
     }
 
     async fn attend(
@@ -195,7 +208,7 @@ impl Shared {
                 self.is_vouched_for.store(true, Relaxed);
                 self.with(|retrier, now| retrier.hear_answer(now, server));
                 let sent = Time(sent).min(self.endpoint.env().now());
-                self.lease.send_modify(|lease| lease.renew(sent));
+                self.renew_lease(sent);
             }
             FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
                 self.with(|retrier, now| {

@@ -71,9 +71,9 @@ async fn tell_managers(shared: &Shared, managers: &Managers) {
     match managers.round(&Request::KeepAlive).await {
         Ok(answer) => {
             if answer == Answer::Done {
-                shared.lease.send_modify(|lease| lease.renew(sent));
+                shared.renew_lease(sent);
             }
-            let known = shared.map.borrow().epoch;
+            let known = shared.map.lock().epoch;
             if let Ok(Answer::Update(update)) = managers.round(&Request::Map { known }).await {
                 shared.update_map(&update);
             }

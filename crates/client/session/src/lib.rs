@@ -42,7 +42,7 @@ use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 pub use suspicion::Waits;
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 pub use uplink::Uplink;
@@ -281,25 +281,18 @@ impl Session {
 
     /// It may be a heartbeat period old.
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.0.shared.map.borrow().clone()
-    }
-
-    pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
-        self.0.shared.map.subscribe()
+        self.0.shared.map.lock().clone()
     }
 
     /// A map of at least this epoch or, after about a second, the latest that could be had.
     pub async fn refresh_map(&self, epoch: u64) -> Arc<ClusterMap> {
-        let ((polls, mut pauses), mut maps) = (MAP_POLLS, self.watch_map());
+        let ((polls, mut pauses), is_recent) = (MAP_POLLS, || self.map().epoch >= epoch);
         for _ in 0..polls {
             let asking = self.0.refreshing.try_lock();
-            if asking.is_ok() && maps.borrow().epoch < epoch {
+            if asking.is_ok() && !is_recent() {
                 self.0.shared.with(|retrier, now| retrier.send_heartbeat(now));
             }
-            if timeout(pauses.next(self.env()), maps.wait_for(|map| map.epoch >= epoch))
-                .await
-                .is_ok()
-            {
+            if timeout(pauses.next(self.env()), self.0.shared.until(is_recent)).await.is_ok() {
                 break;
             }
         }
@@ -317,16 +310,15 @@ impl Session {
 
     /// Whether it has been vouched for so lately that it cannot have been evicted for its silence.
     pub fn has_lease(&self) -> bool {
-        self.0.shared.lease.borrow().holds(self.env().now())
+        self.0.shared.lease.lock().holds(self.env().now())
     }
 
     /// Waits for [`Self::has_lease`], as long as a call would for its answer.
     pub async fn await_lease(&self) -> Result<(), Refusal> {
-        let mut lease = self.0.shared.lease.subscribe();
         tokio::select! {
             biased;
             () = self.ended() => Err(Refusal::Evicted),
-            _ = lease.wait_for(|lease| lease.holds(self.env().now())) => Ok(()),
+            () = self.0.shared.until(|| self.has_lease()) => Ok(()),
             () = sleep(CALL_TIMEOUT) => Err(Errno::TimedOut.into()),
         }
     }

@@ -35,7 +35,7 @@ use shoal_proto::group::Incarnation;
 use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::manager::{Orders, Report, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
-use shoal_session::{Edition, Gossip, Options, Recalls, Reporter, Session};
+use shoal_session::{Edition, Gossip, Notice, Notices, Options, Reporter, Session};
 use store::Store;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -166,10 +166,10 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
     loop {
         sleep(endpoint.env().jitter(SESSION_PAUSE)).await;
         match Session::open(endpoint, options.clone()).await {
-            Ok((session, recalls)) => {
+            Ok((session, notices)) => {
                 let (collect, audit) =
                     (collect::run(server, &session), audit::run(server, &session));
-                tokio::join!(biased; collect, audit, give_locks_back(&session, recalls));
+                tokio::join!(biased; collect, audit, give_locks_back(&session, notices));
             }
             Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
         }
@@ -177,9 +177,9 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
 }
 
 /// A server caches nothing, but a file that it opens comes with a lock all the same.
-async fn give_locks_back(session: &Session, mut recalls: Recalls) {
-    while let Some((shard, recall)) = recalls.next().await {
-        if let Recall::CacheLocks(locks) = recall {
+async fn give_locks_back(session: &Session, mut notices: Notices) {
+    while let Some(notice) = notices.next().await {
+        if let Notice::Recall(shard, Recall::CacheLocks(locks)) = notice {
             session.release(shard, Releases::CacheLocks(locks));
         }
     }
