@@ -100,6 +100,22 @@ impl Record {
         self.offset..self.offset + Self::bytes(&self.part)
     }
 
+    /// A loss of power may undo part of a deletion. What comes back is judged and deleted again, but
+    /// that takes a label and, of a pack, the manifest and its checksums. None of those is all zeros.
+    fn is_punched(&self, file: &dyn File) -> bool {
+        let (object, span) = (self.part.object, self.span());
+        let mut needed = vec![span.start];
+        if object.is_pack() {
+            let manifest = object.block_bytes(&shoal_erasure::manifest_blocks(&object));
+            needed.push(span.start + LABEL_BYTES + SUM_BYTES * u64::from(object.blocks()) - 1);
+            needed
+                .extend((span.end - manifest.len() as u64..span.end).step_by(PAGE_BYTES as usize));
+            needed.push(span.end - 1);
+        }
+        let mut pages = needed.into_iter().map(|byte| byte - byte % PAGE_BYTES);
+        pages.any(|page| file.next_data(page).is_ok_and(|data| data != Some(page)))
+    }
+
     /// Adds the record's bytes to `pieces`, without copying the fragment.
     pub fn encode(&self, log_file: LogFileId, fragment: Fragment, pieces: &mut Vec<Bytes>) {
         static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
@@ -151,10 +167,7 @@ pub fn recover(disk: &dyn Disk, log_file: LogFileId) -> io::Result<Vec<Record>> 
     let file = &*log_file.open(disk)?;
     let size = file.size()?;
     if let Some(listed) = read_contents(file, log_file, size) {
-        let is_punched = |record: &Record| {
-            file.next_data(record.offset).is_ok_and(|data| data != Some(record.offset))
-        };
-        return Ok(listed.into_iter().filter(|record| !is_punched(record)).collect());
+        return Ok(listed.into_iter().filter(|record| !record.is_punched(file)).collect());
     }
     let (records, debris) = search(file, log_file, size)?;
     // A process that was killed may have left its last batch in the page cache alone.
@@ -191,7 +204,8 @@ fn search(
         let record = Record { part, offset };
         next = record.span().end;
         // A loss of power may have kept a label of the last batch and lost what follows it.
-        if offset + TAIL_BYTES < size || record.read(file, &(0..part.object.blocks())).is_ok() {
+        let is_synced = offset + TAIL_BYTES < size && !record.is_punched(file);
+        if is_synced || record.read(file, &(0..part.object.blocks())).is_ok() {
             records.push(record);
         } else {
             debris.push(record.span());

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{FutureExt, select_biased};
 use parking_lot::Mutex;
-use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
+use shoal_proto::data::{Member, Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::{FileId, SessionId};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
@@ -144,6 +144,31 @@ async fn batches_are_in_flight_together_and_power_lost_among_them_tears_no_fragm
     }
     assert_eq!(most_at_once, 4 * BATCHES_AT_ONCE);
     assert!(unacknowledged_survivors > 0, "power was never lost between a write and its sync");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_pack_that_a_loss_of_power_brings_back_has_its_manifest() {
+    let (Part { object, .. }, Fragment { bytes, .. }) = sample(0, 30_000);
+    let part = Part { object: Object { members: 2, ..object }.stored(), index: 0 };
+    let members = [1, 2].map(|file| Member { file: FileId(file), len: 15_000 });
+    let fragment = shoal_erasure::encode(&part.object, &bytes, &members).remove(0);
+    let mut returns = 0;
+    for seed in 0..200 {
+        let (disk, mut rng) = (MemoryDisk::new(1 << 30), fastrand::Rng::with_seed(seed));
+        run(&disk, async |store| {
+            store.put(part, fragment.clone()).await.unwrap();
+            put(store, 1, 100).await.unwrap();
+        })
+        .await;
+        run(&disk, async |store| store.delete(vec![part.into()], || Ok(())).await.unwrap()).await;
+        disk.lose_power(|| rng.u8(..4) == 0);
+        let blocks = shoal_erasure::manifest_blocks(&part.object);
+        match run(&disk, async |store| store.get(part, blocks).await).await {
+            Ok(_) => returns += 1,
+            Err(refusal) => assert_eq!(refusal, Refusal::Missing, "seed {seed}"),
+        }
+    }
+    assert!(returns > 0);
 }
 
 #[tokio::test(start_paused = true)]
