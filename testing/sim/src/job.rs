@@ -31,14 +31,25 @@ pub struct Habit {
     blocks: [usize; 5],
     /// One file in so many outlives its checkpoint.
     kept_one_in: usize,
+    most_rounds: u32,
 }
 
 impl Habit {
     /// Most files live with their inodes. The others go to the object servers, as copies or in a code.
-    pub const PLAIN: Self =
-        Self { clients: 24..=40, ranks_a_client: 1..=4, blocks: [3, 1, 1, 33, 1], kept_one_in: 2 };
-    const PACKING: Self =
-        Self { clients: 10..=16, ranks_a_client: 4..=9, blocks: [4, 9, 5, 33, 12], kept_one_in: 4 };
+    pub const PLAIN: Self = Self {
+        clients: 24..=40,
+        ranks_a_client: 1..=4,
+        blocks: [3, 1, 1, 33, 1],
+        kept_one_in: 2,
+        most_rounds: u32::MAX,
+    };
+    const PACKING: Self = Self {
+        clients: 10..=16,
+        ranks_a_client: 4..=9,
+        blocks: [4, 9, 5, 33, 12],
+        kept_one_in: 4,
+        most_rounds: 16,
+    };
 
     /// `None` if the seed runs no job.
     pub fn of(seed: u64) -> Option<Self> {
@@ -94,7 +105,7 @@ impl Job {
 
     /// Begins a checkpoint. Clients that are stalled in an earlier one miss it.
     pub fn release(&self) {
-        self.released.send_modify(|released| *released += 1);
+        self.released.send_modify(|released| *released = self.habit.most_rounds.min(*released + 1));
     }
 
     /// A client that is not at the barrier, if there is one.

@@ -38,24 +38,23 @@ impl Servers {
         Server { servers: self, map, id }
     }
 
-    /// A pack's manifest, from whoever has a fragment of it. Empty if nothing is left of the pack
-    /// but, at most, one damaged fragment.
+    /// A pack's manifest, from whoever has a fragment of it. Empty if all that is left of the pack
+    /// is a damaged fragment, or too few of them to read it by.
     pub async fn members(&self, map: &ClusterMap, pack: Object) -> Result<Vec<Member>, Failure> {
-        let mut failures = Vec::new();
+        let (mut damaged, mut doubt) = (0, None);
         for part in Part::all(pack) {
             for holder in map.groups.holders(part) {
                 let get = self.at(map, holder).get(None, part, crate::manifest_blocks(&pack));
                 match if map.is_up(holder) { get.await } else { Err(Refusal::Unsure.into()) } {
                     Ok(blocks) => return Ok(crate::members(&pack, &blocks)),
                     Err(Failure::Refused(Refusal::Missing)) => {}
-                    Err(failure) => failures.push(failure),
+                    Err(Failure::Refused(Refusal::Corrupt)) => damaged += 1,
+                    Err(failure) => doubt = Some(failure),
                 }
             }
         }
-        match &failures[..] {
-            [] | [Failure::Refused(Refusal::Corrupt)] => Ok(Vec::new()),
-            [failure, ..] => Err(failure.clone()),
-        }
+        let may_be_read = damaged >= usize::from(pack.placement.needed).max(2);
+        doubt.or(may_be_read.then(|| Refusal::Corrupt.into())).map_or(Ok(Vec::new()), Err)
     }
 }
 

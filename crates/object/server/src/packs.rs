@@ -143,7 +143,8 @@ impl<'a> Packs<'a> {
         }
         let map = self.server.map().filter(|map| map.groups.get(part.group()).is_some())?;
         let left = deadline.checked_duration_since(Instant::now())?;
-        timeout(left, self.server.peers.members(&map, pack)).await.ok()?.ok()
+        let fetched = timeout(left, self.server.peers.members(&map, pack)).await.ok()?;
+        fetched.inspect_err(|error| tracing::debug!(?pack, %error, "no manifest for now")).ok()
     }
 
     /// Whether the files no longer need these shares, or soon will not.

@@ -2,6 +2,7 @@
 
 mod faults;
 mod model;
+mod packs;
 mod reading;
 mod servers;
 mod shard;

@@ -23,6 +23,8 @@ pub struct Servers {
     guest: Endpoint,
     keys: ServerKeys,
     sessions: Cell<u64>,
+    /// How long the clients that start from now on stand in line for credit.
+    pub line: Duration,
     pub map: watch::Sender<Arc<ClusterMap>>,
     servers: Vec<(Arc<Server>, JoinHandle<()>)>,
 }
@@ -48,6 +50,7 @@ pub struct Disk {
 
 struct Session {
     id: SessionId,
+    line: Duration,
     endpoint: Endpoint,
     map: watch::Receiver<Arc<ClusterMap>>,
 }
@@ -82,6 +85,7 @@ impl Servers {
             guest,
             keys,
             sessions: Cell::new(1),
+            line: Duration::ZERO,
             map: watch::Sender::new(Arc::new(map)),
             servers,
         }
@@ -91,7 +95,7 @@ impl Servers {
         let id = SessionId(self.sessions.replace(self.sessions.get() + 1));
         let endpoint = self.guest.with_session(id, self.keys.session_secret(id));
         Data::new(
-            Session { id, endpoint, map: self.map.subscribe() },
+            Session { id, line: self.line, endpoint, map: self.map.subscribe() },
             settings,
             tokio::runtime::Handle::current(),
         )
@@ -199,7 +203,12 @@ impl Cluster for Session {
     }
 
     fn await_credit(&self, _: u64) -> BoxFuture<'_, Option<shoal_session::Credit>> {
-        Box::pin(async { None })
+        Box::pin(async {
+            if !self.line.is_zero() {
+                sleep(self.line).await;
+            }
+            None
+        })
     }
 
     fn suspect_congestion(&self) {}

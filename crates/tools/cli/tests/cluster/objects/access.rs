@@ -43,7 +43,8 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
         let (map, part) = (session.map(), new_part(&session, file));
         let pools = [&session, &stranger].map(|session| Servers::new(session.endpoint()));
         let [mine, theirs] = pools.each_ref().map(|it| it.at(&map, map.groups.list[0].owners[0]));
-        let fragment = shoal_erasure::encode(&part.object, &pattern::bytes(1, 0..100)).remove(0);
+        let fragment =
+            shoal_erasure::encode(&part.object, &pattern::bytes(1, 0..100), &[]).remove(0);
         let (write, read) = (Rights::WRITE, Rights::READ);
         let denied = Some(Refusal::Denied);
 
@@ -68,7 +69,8 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
         assert_eq!(refusal(mine.get(own, part, 0..u32::MAX).await), invalid);
         assert_eq!(refusal(mine.get(own, Part { index: 9, ..part }, 0..1).await), invalid);
 
-        let changed = shoal_erasure::encode(&part.object, &pattern::bytes(2, 0..100)).remove(0);
+        let changed =
+            shoal_erasure::encode(&part.object, &pattern::bytes(2, 0..100), &[]).remove(0);
         mine.put(own, part, changed).await.unwrap();
         assert_eq!(theirs.get(foreign, part, 0..1).await.unwrap(), fragment, "it was changed");
     });
@@ -88,7 +90,7 @@ fn a_put_from_before_a_restart_is_refused_and_a_restarted_server_claims_nothing_
 
     cluster.restart(&map.nodes[&neighbour].name);
     cluster.wait_until_healthy();
-    let fragment = shoal_erasure::encode(&part.object, &pattern::bytes(1, 0..100)).remove(0);
+    let fragment = shoal_erasure::encode(&part.object, &pattern::bytes(1, 0..100), &[]).remove(0);
     let put = user.runtime.block_on(pool.at(&map, owner).put(shown, part, fragment));
     assert!(matches!(refusal(put), Some(Refusal::Stale { .. })));
 

@@ -1,0 +1,82 @@
+//! Files that wait for credit together.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_proto::data::Extent;
+
+use super::*;
+
+fn busy_servers(count: u32) -> Servers {
+    let mut servers = Servers::start(count);
+    servers.line = Duration::from_millis(5);
+    servers
+}
+
+/// One client saves a file of each size at once. File `n` has the bytes of seed `n`.
+async fn save_together(servers: &Servers, sizes: &[usize]) -> Vec<Shard> {
+    let client = servers.client(Settings::default());
+    let save = async |(id, &len)| {
+        let shard = Shard::new(id);
+        Handle::of(&client, &shard).save(0, &noise(id, len)).await;
+        shard
+    };
+    join_all((1..).zip(sizes).map(save)).await
+}
+
+async fn assert_all_hold(servers: &Servers, shards: &[Shard], sizes: &[usize]) {
+    for ((id, shard), &len) in (1..).zip(shards).zip(sizes) {
+        Handle::open(servers, shard).assert_holds(&noise(id, len)).await;
+    }
+}
+
+fn is_inline(shard: &Shard) -> bool {
+    shard.file().extents.values().all(Extent::is_inline)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_s_files_make_one_object_and_each_is_read_for_little_more_than_its_size() {
+    for len in [4 * KIB, 16 * KIB, 68 * KIB] {
+        let (servers, sizes) = (busy_servers(12), [len; 21]);
+        let shards = save_together(&servers, &sizes).await;
+        assert!(servers.disks().map(|disk| disk.fragments.len()).sum::<usize>() <= 10, "{len}");
+        assert!(servers.bytes_written() * 100 <= 21 * len * 138, "{len}");
+        assert_all_hold(&servers, &shards, &sizes).await;
+        assert!(servers.bytes_read() <= 21 * (len + 6 * KIB), "{len}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shares_of_any_size_read_back_without_any_two_servers() {
+    for seed in 0..20 {
+        let (servers, mut rng) = (busy_servers(12), fastrand::Rng::with_seed(seed));
+        let sizes = Vec::from_iter((0..40).map(|_| 2 * KIB + rng.usize(..100 * KIB)));
+        let shards = save_together(&servers, &sizes).await;
+        assert!(shards.iter().filter(|shard| shard.objects()[0].is_pack()).count() >= 39);
+        (0..2).for_each(|_| servers.kill(rng.usize(..12)));
+        assert_all_hold(&servers, &shards, &sizes).await;
+        let (part, whole) = (777..sizes[0] - 5, noise(1, sizes[0]));
+        let read = Handle::open(&servers, &shards[0]).read(part.start, part.len()).await;
+        assert!(read.unwrap() == whole[part]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_files_stay_inline_if_they_are_few_or_need_not_wait_or_would_be_less_safe() {
+    for (servers, files) in [(busy_servers(12), 7), (Servers::start(12), 21), (busy_servers(5), 21)]
+    {
+        let shards = save_together(&servers, &vec![4 * KIB; files]).await;
+        assert!(shards.iter().all(is_inline) && servers.bytes_written() == 0);
+        assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below == 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_pack_has_met_trouble_each_file_goes_by_itself_and_abandons_the_pack() {
+    let (servers, sizes) = (busy_servers(12), [4 * KIB, 40 * KIB, 50 * KIB]);
+    (0..5).for_each(|server| servers.kill(server));
+    let shards = save_together(&servers, &sizes).await;
+    assert!(is_inline(&shards[0]) && !shards[1].objects()[0].is_pack());
+    assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below > 1));
+    assert_all_hold(&servers, &shards, &sizes).await;
+}

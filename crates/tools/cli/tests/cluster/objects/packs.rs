@@ -1,0 +1,81 @@
+//! Files that a client closes together, and that share one object.
+
+use std::collections::{BTreeMap, HashSet};
+
+use futures_util::future::try_join_all;
+use shoal_erasure::Servers;
+use shoal_proto::object::{Depth, Part, Request};
+use shoal_proto::timeouts::READER_GRACE;
+use shoal_testkit::cluster;
+
+use super::*;
+
+const FILES: u64 = 20;
+const FILE_BYTES: u64 = 50_000;
+
+/// Writes the files, and closes them while the session has to ask for credit.
+fn write_together(cluster: &TestCluster) {
+    let user = User::of(cluster);
+    let files = Vec::from_iter((0..FILES).map(|it| user.begin(it, it, FILE_BYTES).unwrap()));
+    // So that no grant comes before the last file has queued.
+    let metadata_servers = cluster.names(Role::Meta);
+    metadata_servers.iter().for_each(|server| cluster.pause(server));
+    user.client.session().suspect_congestion();
+    user.runtime.block_on(async {
+        let mut closes = Box::pin(try_join_all(files.into_iter().map(File::close)));
+        assert!(futures_util::poll!(&mut closes).is_pending());
+        metadata_servers.iter().for_each(|server| cluster.resume(server));
+        closes.await.unwrap();
+    });
+    assert_eq!(cluster.json("fsck")["objects"], 1);
+}
+
+#[test]
+fn a_pack_shows_nobody_a_file_s_bytes_and_is_read_and_rebuilt_without_two_servers() {
+    let cluster = cluster!(object: 7);
+    write_together(&cluster);
+    let stranger = User::of(&cluster);
+    let (session, mut stolen) = (stranger.client.session(), Vec::new());
+    let (map, servers) = (session.map(), Servers::new(session.endpoint()));
+    let mut holders = BTreeMap::<u8, &str>::new();
+    stranger.runtime.block_on(async {
+        for &id in map.groups.servers.keys() {
+            let inventory = Request::Inventory { after: None, depth: Depth::Index };
+            for part @ Part { object, index } in
+                servers.at(&map, id).list(&inventory).await.unwrap().0
+            {
+                let fragment = servers.at(&map, id).get(None, part, 0..object.blocks()).await;
+                stolen.extend_from_slice(&fragment.unwrap().bytes);
+                holders.insert(index, &map.nodes[&id].name);
+            }
+        }
+    });
+    let words = HashSet::<u64>::from_iter(
+        (0..FILES).flat_map(|seed| (0..FILE_BYTES / 8).map(move |at| pattern::word(seed, at))),
+    );
+    let is_a_file_s = |bytes: &[u8]| words.contains(&u64::from_le_bytes(bytes.try_into().unwrap()));
+    assert!(stolen.len() as u64 > FILES * FILE_BYTES && !stolen.windows(8).any(is_a_file_s));
+
+    let lost = [holders[&0], holders[&1]];
+    lost.iter().for_each(|server| cluster.kill(server));
+    (0..FILES).for_each(|it| stranger.check(it, it, FILE_BYTES).unwrap());
+    for server in lost {
+        cluster.wipe(server);
+        cluster.restart(server);
+    }
+    assert_whole_once_healthy(&cluster);
+}
+
+#[test]
+fn a_pack_s_space_comes_back_when_most_of_its_files_are_deleted_and_the_rest_stay_as_they_were() {
+    let cluster = cluster!(object: 7);
+    write_together(&cluster);
+    let (user, before) = (User::of(&cluster), all_used_bytes(&cluster));
+    let stat = || user.runtime.block_on(user.client.paths(&user.caller).stat("/0")).unwrap();
+    let written = stat();
+    (3..FILES).for_each(|number| user.unlink(number));
+    eventually("emptied", 2 * READER_GRACE + TIMEOUT, || all_used_bytes(&cluster) < before / 3);
+    assert_eq!((stat().modified, stat().changed), (written.modified, written.changed));
+    (0..3).for_each(|it| User::of(&cluster).check(it, it, FILE_BYTES).unwrap());
+    assert_whole_once_healthy(&cluster);
+}
