@@ -409,13 +409,7 @@ impl Writer<'_> {
         }
         attr.version += u64::from(alters);
 
-        let key = (file, session);
-        if commit.abandon_below > 0
-            && (!inode.has_extras || ABANDONED.get(self.store, &key) < Some(commit.abandon_below))
-        {
-            ABANDONED.put(self.store, &key, &commit.abandon_below);
-            inode.has_extras = true;
-        }
+        self.abandon(&mut inode, session, commit.abandon_below);
         let scattered = self.edit_content(&mut inode, |editor| {
             for hole in commit.holes {
                 editor.punch(hole.start..hole.end.min(old_size));
@@ -429,6 +423,20 @@ impl Writer<'_> {
         }
         INODES.put(self.store, &file, &inode);
         Committed { attr: inode.attr, scattered }
+    }
+
+    fn abandon(&mut self, inode: &mut Inode, session: SessionId, below: u64) {
+        if below == 0 {
+            return;
+        }
+        let key = (inode.attr.file, session);
+        let (first, known) = inode.abandoned.get_or_insert((session, below));
+        if *first == session {
+            *known = below.max(*known);
+        } else if ABANDONED.get(self.store, &key) < Some(below) {
+            ABANDONED.put(self.store, &key, &below);
+            inode.has_extras = true;
+        }
     }
 
     fn register(&mut self, writer @ Registration { file, session, .. }: Registration) {

@@ -127,7 +127,7 @@ pub fn check(
     // The collector may already have deleted an object that was given up or overwritten.
     let is_live = |id| inode.has_extras && OBJECTS.get(view.0, &id).is_some();
     let is_spent =
-        |id| inode.has_extras && (view.is_abandoned(id) || GARBAGE.get(view.0, &id).is_some());
+        |id| view.is_abandoned(inode, id) || inode.has_extras && GARBAGE.get(view.0, &id).is_some();
     let is_safe = |&id: &ObjectId| is_live(id) || id.session == session && !is_spent(id);
     objects.iter().all(is_safe).then_some(()).ok_or(Errno::Stale.into())
 }

@@ -28,6 +28,8 @@ pub struct Inode {
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are first written, and deleted, without searching for any.
     pub(crate) has_extras: bool,
+    /// What the first session to abandon objects would have in `ABANDONED`. Most files have no other.
+    pub(crate) abandoned: Option<(SessionId, u64)>,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
     /// whose rows may still be stored. `attr.stored` counts their bytes until they are reclaimed.
     pub(crate) dropped: RangeMap<u64, u64>,
@@ -126,6 +128,7 @@ impl Inode {
             writers: Writers::default(),
             reserved_links: 0,
             has_extras: false,
+            abandoned: None,
             dropped: RangeMap::new(),
         }
     }

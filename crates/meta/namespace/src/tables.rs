@@ -44,7 +44,7 @@ pub const PAGES: Table<(FileId, u64), Vec<Extent>> = Table::bulk(b'p');
 pub const BACKLOGS: Table<FileId, Backlog> = Table::new(b'b');
 /// Each object that extents refer to, and how many of its bytes they do.
 pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
-/// The serial below which a session may commit no more objects to a file.
+/// The serial below which a session may commit no more objects to a file, unless the inode has it.
 pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 /// Objects that extents once referred to, until they are deleted.
 pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');

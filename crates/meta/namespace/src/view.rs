@@ -97,8 +97,7 @@ impl View<'_> {
         } else if GARBAGE.get(self.0, &id).is_some() {
             Verdict::Pending
         } else if fences.has_settled(id.session)
-            || self.is_abandoned(id)
-            || self.inode(id.file).is_none()
+            || self.inode(id.file).is_none_or(|inode| self.is_abandoned(&inode, id))
         {
             Verdict::Dead
         } else {
@@ -106,8 +105,12 @@ impl View<'_> {
         }
     }
 
-    pub(crate) fn is_abandoned(self, id: ObjectId) -> bool {
-        ABANDONED.get(self.0, &(id.file, id.session)).is_some_and(|below| id.serial < below)
+    pub(crate) fn is_abandoned(self, inode: &Inode, id: ObjectId) -> bool {
+        let below = inode.abandoned.and_then(|(first, below)| match first == id.session {
+            true => Some(below),
+            false => ABANDONED.get(self.0, &(id.file, id.session)),
+        });
+        below.is_some_and(|below| id.serial < below)
     }
 
     pub fn decision(self, txn: TxnId) -> Option<Decision> {
