@@ -39,7 +39,7 @@ impl Servers {
     }
 
     /// A pack's manifest, from whoever has a fragment of it. Empty if all that is left of the pack
-    /// is a damaged fragment, or too few of them to read it by.
+    /// is damaged fragments, and too few to read it by.
     pub async fn members(&self, map: &ClusterMap, pack: Object) -> Result<Vec<Member>, Failure> {
         let (mut damaged, mut doubt) = (0, None);
         for part in Part::all(pack) {
@@ -53,7 +53,7 @@ impl Servers {
                 }
             }
         }
-        let may_be_read = damaged >= usize::from(pack.placement.needed).max(2);
+        let may_be_read = damaged >= pack.placement.needed;
         doubt.or(may_be_read.then(|| Refusal::Corrupt.into())).map_or(Ok(Vec::new()), Err)
     }
 }

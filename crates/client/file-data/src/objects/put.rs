@@ -99,8 +99,10 @@ impl Objects {
         let (map, layout, len) = (self.map(), Layout::default(), bytes.len());
         let (session, turn) = (self.cluster.session(), self.turn.lock().take(&map, layout, len));
         let wish = Wish { file: FileId::NONE, layout, len, session, turn, was_refused: false };
-        let (plan, draft) =
-            (self.plan(&map, wish).ok()?, Draft { serial, capability: None, bytes, members });
+        // Copies would save nothing. And a last copy whose manifest had rotted would be taken for
+        // garbage, with all the files that could still be read from it.
+        let plan = self.plan(&map, wish).ok().filter(|plan| plan.placement.needed > 1)?;
+        let draft = Draft { serial, capability: None, bytes, members };
         let stored = self.attempt(&map, wish, plan, draft).await;
         stored.inspect_err(|trouble| tracing::debug!(?trouble, "giving up a pack")).ok()
     }

@@ -80,3 +80,11 @@ async fn after_a_pack_has_met_trouble_each_file_goes_by_itself_and_abandons_the_
     assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below > 1));
     assert_all_hold(&servers, &shards, &sizes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn too_few_servers_for_a_code_get_no_packs() {
+    let (servers, sizes) = (busy_servers(2), [100 * KIB; 5]);
+    let shards = save_together(&servers, &sizes).await;
+    assert!(shards.iter().all(|shard| !shard.objects()[0].is_pack()));
+    assert_all_hold(&servers, &shards, &sizes).await;
+}
