@@ -32,10 +32,9 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
-use shoal_proto::lock::{Recall, Releases};
 use shoal_proto::manager::{Orders, Report, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
-use shoal_session::{Edition, Gossip, Notice, Notices, Options, Reporter, Session};
+use shoal_session::{Edition, Gossip, Options, Reporter, Session};
 use store::Store;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -166,21 +165,10 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
     loop {
         sleep(endpoint.env().jitter(SESSION_PAUSE)).await;
         match Session::open(endpoint, options.clone()).await {
-            Ok((session, notices)) => {
-                let (collect, audit) =
-                    (collect::run(server, &session), audit::run(server, &session));
-                tokio::join!(biased; collect, audit, give_locks_back(&session, notices));
+            Ok((session, _recalls)) => {
+                tokio::join!(biased; collect::run(server, &session), audit::run(server, &session));
             }
             Err(error) => tracing::debug!(%error, "no session, so nothing is collected for now"),
-        }
-    }
-}
-
-/// A server caches nothing, but a file that it opens comes with a lock all the same.
-async fn give_locks_back(session: &Session, mut notices: Notices) {
-    while let Some(notice) = notices.next().await {
-        if let Notice::Recall(shard, Recall::CacheLocks(locks)) = notice {
-            session.release(shard, Releases::CacheLocks(locks));
         }
     }
 }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use shoal_file_data::{Data, FileData, Link, SegmentPage, Settings};
 use shoal_proto::data::{Member, ObjectId, Verdict};
 use shoal_proto::lock::FencingToken;
-use shoal_proto::meta::{Answer, Change, Commit, Committed, Intent, Node, Query, Refusal};
+use shoal_proto::meta::{Answer, Change, Commit, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
 use shoal_proto::{Caller, Capability, Errno, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
@@ -159,16 +159,14 @@ impl<'a> Packs<'a> {
         moved.await.iter().all(Result::is_ok)
     }
 
+    /// The server seals its own capability. Were it to open the file, it would be at the mercy of the
+    /// file's mode wherever root is squashed.
     async fn move_out(&self, share: ObjectId) -> Result<(), Errno> {
-        let (session, file) = (self.session, share.file);
-        let open = Query::Inode { file, intent: Intent::Open(Rights::WRITE), silent: Vec::new() };
-        let opened = answer(session.query(file.shard(), Caller::root(), Vec::new(), open).await)?;
-        let Answer::Node(Node { attr, opened: Some(opened), .. }) = opened else {
-            return Err(Errno::Io);
-        };
+        let capability = self.server.key.issue(self.session.id(), share.file, Rights::WRITE);
+        let link = Survivor { session: self.session, capability };
+        let attr = link.segments(0, 0).await?.attr;
         // A file without a name goes by itself.
         if attr.links > 0 {
-            let link = Opened { session, capability: opened.capability };
             FileData::new(&self.data, &attr, None).move_out_of(&link, share).await?;
             mark!("a file was moved out of a sparse pack");
         }
@@ -176,13 +174,13 @@ impl<'a> Packs<'a> {
     }
 }
 
-/// A file that the server has opened in order to compact it, which takes no write lock.
-struct Opened<'a> {
+/// The way to a file that is to be compacted, which takes no lock.
+struct Survivor<'a> {
     session: &'a Session,
     capability: Capability,
 }
 
-impl Link for Opened<'_> {
+impl Link for Survivor<'_> {
     fn capability(&self) -> Capability {
         self.capability
     }

@@ -74,6 +74,12 @@ fn a_pack_s_space_comes_back_when_most_of_its_files_are_deleted_and_the_rest_sta
     let stat = || user.runtime.block_on(user.client.paths(&user.caller).stat("/0")).unwrap();
     let written = stat();
     (3..FILES).for_each(|number| user.unlink(number));
+    // The object servers need nobody's permission.
+    for node in cluster.local().nodes().iter().filter(|node| node.role == Role::Meta) {
+        let config = NodeConfig { squash_root: true, ..NodeConfig::load(&node.config).unwrap() };
+        config.save(&node.config).unwrap();
+        cluster.restart(&node.name);
+    }
     eventually("emptied", 2 * READER_GRACE + TIMEOUT, || all_used_bytes(&cluster) < before / 3);
     assert_eq!((stat().modified, stat().changed), (written.modified, written.changed));
     (0..3).for_each(|it| User::of(&cluster).check(it, it, FILE_BYTES).unwrap());
