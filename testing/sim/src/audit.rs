@@ -95,7 +95,7 @@ async fn fsck(client: &Client) -> Result<shoal_fsck::Findings, Failure> {
 }
 
 /// Fails if the files that are left in some pack are smaller than half of it.
-async fn sparse_packs(client: &Client) -> Result<(), String> {
+pub async fn sparse_packs(client: &Client) -> Result<(), String> {
     let ask = async |shard, query| {
         let outcome = client.session().query(shard, Caller::root(), Vec::new(), query).await;
         outcome.result.map_err(|refusal| format!("shard {shard}: {refusal:?}"))

@@ -43,7 +43,7 @@ impl Habit {
         kept_one_in: 2,
         most_rounds: u32::MAX,
     };
-    const PACKING: Self = Self {
+    pub const PACKING: Self = Self {
         clients: 10..=16,
         ranks_a_client: 4..=9,
         blocks: [4, 9, 5, 33, 12],

@@ -26,6 +26,8 @@ mod model;
 mod neighbours;
 #[cfg(test)]
 mod outages;
+#[cfg(test)]
+mod packs;
 mod panics;
 mod partial;
 #[cfg(test)]
