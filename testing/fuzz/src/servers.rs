@@ -47,7 +47,7 @@ pub fn port(input: &[u8]) {
     let [door, shape, input @ ..] = input else { return };
     simulate(async |server| {
         let listener = server.listen(address(SERVER)).expect("the port is free");
-        let relay = Relay::start(&server, &listener, Arc::new(NoShards), 1 << 20);
+        let relay = Relay::start(&server, &listener, Arc::new(NoShards), 1 << 20, 0);
         relay.dispatch(ShardId(0), [Outbound::Leading(Term(1))]);
         let keys = server.server_keys().expect("it is a server");
         let session = |id| server.with_session(SessionId(id), keys.session_secret(SessionId(id)));

@@ -275,3 +275,50 @@ fn a_file_that_every_node_goes_on_reading_costs_its_shards_a_few_requests_for_ea
         assert!(renewals.iter().all(|count| *count <= 5 * SECONDS * relays), "{renewals:?}");
     });
 }
+
+#[test]
+fn a_file_that_every_node_reads_at_a_barrier_costs_a_few_requests_for_each_relay() {
+    tell(MANY_NODES, |job| {
+        job.prepare(async |paths| {
+            paths.mkdir("/case", 0o755).await.unwrap();
+            write(paths, "/case/namelist", 1).await;
+        });
+        job.run(async |paths, _| {
+            assert_eq!(paths.stat("/case/absent").await.err(), Some(Errno::NotFound));
+            assert_eq!(read(paths, "/case/namelist").await, [1]);
+        });
+        // Three names, of which one may have its inode elsewhere.
+        let questions = job.total(&["lookup", "getattr", "open"]);
+        let relays = job.cluster.hosts_of(Some(Role::Meta)).len() as u64;
+        assert!(questions <= 4 * 12 * relays, "{questions}");
+
+        // Each has its own lock on what it shared.
+        job.prepare(async |paths| write(paths, "/case/namelist", 2).await);
+        job.run(async |paths, _| assert_eq!(read(paths, "/case/namelist").await, [2]));
+    });
+}
+
+#[test]
+fn each_that_shares_an_open_can_use_the_file() {
+    tell(100, |job| {
+        job.prepare(async |paths| write(paths, "/table", 0).await);
+        job.run(async |paths, rank| {
+            let file = paths.open("/table", OpenFlags::WRITE).await.unwrap();
+            if rank % RANKS_A_NODE == 0 {
+                file.write(rank / RANKS_A_NODE, &[7]).await.unwrap();
+            }
+            file.close().await.unwrap();
+        });
+        job.prepare(async |paths| assert_eq!(read(paths, "/table").await, [7; 100]));
+    });
+}
+
+async fn write(paths: Paths<'_>, path: &str, byte: u8) {
+    let file = paths.open(path, OpenFlags::WRITE.create(0o644)).await.unwrap();
+    file.write(0, &[byte]).await.unwrap();
+    file.close().await.unwrap();
+}
+
+async fn read(paths: Paths<'_>, path: &str) -> Vec<u8> {
+    paths.open(path, OpenFlags::READ).await.unwrap().read(0, 4096).await.unwrap().to_vec()
+}

@@ -43,6 +43,7 @@ impl Strain {
     pub fn draw_for_job(rng: &mut Rng) -> Self {
         let shipped = Thresholds::SHIPPED;
         let thresholds = Thresholds {
+            lone_askers: 0,
             lock_room: [30, 1200, shipped.lock_room][rng.usize(..3)],
             crowd: 4,
             split_additions: [2, 16, shipped.split_additions][rng.usize(..3)],

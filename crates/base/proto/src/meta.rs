@@ -39,6 +39,7 @@ pub enum FromShard {
 /// Every copy of a request is the same to the byte, so a shard may act on whichever comes first.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
+    /// Comes first, so that a relay can compare the rest.
     pub seq: RequestSeq,
     pub caller: Caller,
     /// Locks that the client has dropped. Dropping those that its own change conflicts with
@@ -65,6 +66,49 @@ pub struct Reply {
     pub result: Result<Answer, Refusal>,
     /// Absent if the lease is not renewed.
     pub grant: Option<Grant>,
+}
+
+/// A request that is the same as another but for its `seq`, and reaches the shard along with that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rider {
+    pub session: SessionId,
+    pub seq: RequestSeq,
+}
+
+/// All in which a rider's reply differs from the one that it shares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub rider: Rider,
+    pub grant: Option<Grant>,
+    pub capability: Option<Capability>,
+}
+
+impl Request {
+    /// Whether it may be a [`Rider`], or take some along.
+    pub fn may_share(&self) -> bool {
+        self.released.is_empty()
+            && matches!(self.body, Body::Query(Query::Lookup { .. } | Query::Inode { .. }))
+    }
+}
+
+impl Reply {
+    /// The capability that comes with the answer to a request that may be shared.
+    pub fn capability(&mut self) -> Option<&mut Capability> {
+        let (Answer::Node(node) | Answer::Found(Found { node: Some(node), .. })) =
+            self.result.as_mut().ok()?
+        else {
+            return None;
+        };
+        Some(&mut node.opened.as_mut()?.capability)
+    }
+
+    /// Makes it the rider's.
+    pub fn readdress(&mut self, Share { rider, grant, capability }: Share) {
+        (self.seq, self.grant) = (rider.seq, grant);
+        if let Some((old, new)) = self.capability().zip(capability) {
+            *old = new;
+        }
+    }
 }
 
 /// Why there is no [`Answer`].

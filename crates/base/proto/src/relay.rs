@@ -1,6 +1,6 @@
 //! The envelopes in which a session and its relay pass the messages of [`meta`](crate::meta).
 //!
-//! Each is the head of a frame. What it carries is the payload, which a relay does not look into.
+//! Each is the head of a frame. What it carries is the payload, which a relay looks into only to share an answer.
 
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct Envelope {
     pub flow: Flow,
     /// It makes a regular file, so data is likely to follow.
     pub is_create: bool,
+    /// One answer may serve all requests that differ from this only in their `seq`.
+    pub may_share: bool,
 }
 
 /// From a metadata server to a session that is connected to it.

@@ -49,6 +49,10 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 pub const LEASE_WITH_DRIFT: Duration = scale(LEASE, 11, 10);
 /// How often a client that uses its cache renews its leases.
 pub const RENEWAL_PERIOD: Duration = scale(LEASE, 1, 2);
+/// How soon a relay comes back to what it has put off, such as a request that waits for company.
+pub const RELAY_REMINDER: Duration = Duration::from_millis(10);
+/// Sessions that ask a relay the same question within this count as asking at once.
+pub const SHARING_WINDOW: Duration = scale(RELAY_REMINDER, 2, 1);
 /// How long a preloaded thread answers by itself, before it lets its daemon see the cache in use.
 pub const RENEWAL_NOTICE: Duration = scale(LEASE, 1, 10);
 /// How long a relay gathers its sessions' renewals, before it sends each shard one request for all.

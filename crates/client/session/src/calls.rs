@@ -39,6 +39,7 @@ pub struct Call {
     pub request: Bytes,
     pub flow: Flow,
     pub is_create: bool,
+    pub may_share: bool,
     pub first_sent: Time,
     /// The server that the latest copy went to, unless that was turned away.
     pub via: Option<NodeId>,
@@ -130,11 +131,13 @@ impl Calls {
         let NewCall { shard, caller, released, .. } = new_call;
         let (seq, barrier) = (self.last_seq, self.barrier);
         let flow = Flow { class, job: JobId::of(&caller) };
+        let request = Request { seq, caller, released, barrier, body };
         let call = Call {
             shard,
-            request: codec::encode(&Request { seq, caller, released, barrier, body }).into(),
+            request: codec::encode(&request).into(),
             flow,
             is_create,
+            may_share: request.may_share(),
             first_sent: now,
             via: None,
             due: now,

@@ -293,8 +293,8 @@ impl<W: Wires> Retrier<W> {
         self.carry(now, seq, Some(server));
         let call = self.calls.get_mut(seq).expect("only open calls are sent");
         call.due = now + RETRY_PERIOD.mul_f64(self.skew);
-        let Call { shard, flow, is_create, .. } = *call;
-        let head = ToRelay::Request(Envelope { shard, seq, flow, is_create });
+        let Call { shard, flow, is_create, may_share, .. } = *call;
+        let head = ToRelay::Request(Envelope { shard, seq, flow, is_create, may_share });
         if !self.wires.send(server, head, &call.request) {
             self.refused(now, seq);
         }

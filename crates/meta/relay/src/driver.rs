@@ -3,8 +3,8 @@
 //! There is no task in the middle: whichever thread has a message locks the router for a turn, and
 //! does the waking, decoding and delivering after it has let go.
 
+use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use shoal_proto::codec::{self, Malformed};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::meta::{Refusal, Reply};
+use shoal_proto::timeouts::RELAY_REMINDER;
 use shoal_proto::{Errno, NodeId, ShardId, Time};
 use shoal_rpc::{
     Closed, Connection, Endpoint, Frame, Frames, Identity, Lane, Link, LinkEvent, Listener, Outbox,
@@ -29,7 +30,6 @@ use crate::{Inbound, Shards};
 
 /// What may wait on one link. Large requests are shared with the copy that the relay holds anyway.
 const LINK_BYTES: usize = 256 << 20;
-const REMINDER: Duration = Duration::from_millis(10);
 
 pub struct Driver {
     me: NodeId,
@@ -42,14 +42,19 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(endpoint: &Endpoint, shards: Arc<dyn Shards>, credit_window: u64) -> Arc<Self> {
+    pub fn new(
+        endpoint: &Endpoint,
+        shards: Arc<dyn Shards>,
+        credit_window: u64,
+        lone_askers: usize,
+    ) -> Arc<Self> {
         let Identity::Server(me) = endpoint.identity() else { panic!("only a server can relay") };
         Arc::new(Self {
             me,
             endpoint: endpoint.clone(),
             runtime: Handle::current(),
             shards,
-            router: Mutex::new(Router::new(me, Wiring::default(), credit_window)),
+            router: Mutex::new(Router::new(me, Wiring::default(), credit_window, lone_askers)),
             linger_begun: Default::default(),
             reminder_wanted: Notify::new(),
         })
@@ -89,9 +94,9 @@ impl Driver {
             self.reminder_wanted.notify_one();
         }
         let mut refusals = Vec::new();
-        for (shard, sender, payload) in leftovers.deliveries {
-            if let Err(refusal) = self.deliver(shard, sender, payload)
-                && let Sender::Requester(session, seq, _) = sender
+        for (shard, mut sender, payload) in leftovers.deliveries {
+            if let Err(refusal) = self.deliver(shard, &mut sender, payload)
+                && let Sender::Requester(session, seq, ..) = sender
             {
                 let reply = Reply { seq, result: Err(refusal), grant: None };
                 refusals.push((shard, Emitted::reply(session, &reply)));
@@ -123,10 +128,13 @@ impl Driver {
         });
     }
 
-    fn deliver(&self, shard: ShardId, sender: Sender, payload: Bytes) -> Result<(), Refusal> {
-        let input = match sender {
-            Sender::Requester(session, _, flow) => {
-                codec::decode(&payload).map(|request| Inbound::Request(session, request, flow))
+    fn deliver(&self, shard: ShardId, sender: &mut Sender, payload: Bytes) -> Result<(), Refusal> {
+        let input = match *sender {
+            Sender::Requester(session, _, flow, ref mut riders) => {
+                codec::decode(&payload).map(|request| match mem::take(riders) {
+                    none if none.is_empty() => Inbound::Request(session, request, flow),
+                    riders => Inbound::Shared(session, request, flow, riders),
+                })
             }
             Sender::Releaser(session) => {
                 codec::decode(&payload).map(|locks| Inbound::Release(session, locks))
@@ -204,7 +212,7 @@ impl Driver {
     async fn remind(self: Arc<Self>) {
         loop {
             self.reminder_wanted.notified().await;
-            sleep(REMINDER).await;
+            sleep(RELAY_REMINDER).await;
             self.turn(Router::remember);
         }
     }

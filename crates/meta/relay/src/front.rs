@@ -28,6 +28,8 @@ pub struct Held {
     pub envelope: Envelope,
     pub request: Bytes,
     pub place: Place,
+    /// The requests that went along with this one.
+    pub riders: Vec<Key>,
     /// Requests of one class that came in one read are a burst. Their replies go back together.
     burst: u64,
     since: Time,
@@ -47,7 +49,10 @@ impl Held {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     AwaitingLeader,
+    AwaitingCompany,
     With(NodeId),
+    /// It went along with this request.
+    Riding(Key),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,7 +123,7 @@ impl Front {
             if self.take_room(session, *class, &request) {
                 *self.bursts.entry(burst).or_default() += 1;
                 let place = Place::AwaitingLeader;
-                let held = Held { envelope, request, place, burst, since: now };
+                let held = Held { envelope, request, place, riders: Vec::new(), burst, since: now };
                 self.held.insert((session, seq), held);
                 taken.push(seq);
             } else {
@@ -126,6 +131,10 @@ impl Front {
             }
         }
         (taken, refused)
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Held> {
+        self.held.get(&key)
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Held> {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::lock::{Renewal, Renewed};
+use shoal_proto::meta::{Rider, Share};
 use shoal_proto::relay::Envelope;
 use shoal_proto::{RequestSeq, SessionId, ShardId, Term};
 
@@ -11,6 +12,13 @@ pub enum Hop {
     Request {
         session: SessionId,
         envelope: Envelope,
+        riders: Vec<Rider>,
+    },
+    /// As `Reply`, if that is final and answers riders too.
+    Shares {
+        session: SessionId,
+        seq: RequestSeq,
+        shares: Vec<Share>,
     },
     /// Goes back over the connection that the request came by, so that the relay knows when a
     /// reply may have been lost.

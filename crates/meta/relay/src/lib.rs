@@ -4,9 +4,10 @@
 //! holds their requests, passes them to the shards' leaders in batches, and passes them again when
 //! a leader changes (`front`). As a **leader** it remembers the way back for each reply and recall
 //! (`back`). The `router` joins the two, and the `driver` gives it connections and time.
-//! A relay also grants its sessions `credit` for their file data, and batches their `renewals`.
+//! A relay also grants its sessions `credit` for their file data, batches their `renewals`, and has a
+//! crowd that asks one question `sharing` one request.
 //!
-//! Nothing here is needed for safety: any message may be lost, repeated or sent to the wrong server.
+//! Only which requests share is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
 mod back;
 mod credit;
@@ -18,6 +19,7 @@ mod linger;
 mod manager_contact;
 mod renewals;
 mod router;
+mod sharing;
 mod wiring;
 
 use std::sync::Arc;
@@ -27,7 +29,7 @@ use shoal_proto::flow::Flow;
 use shoal_proto::load::{CreditLevel, Delay};
 use shoal_proto::lock::{Recall, Releases, Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences};
-use shoal_proto::meta::{FromShard, Refusal, Request};
+use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share};
 use shoal_proto::{NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +48,8 @@ pub trait Shards: Send + Sync + 'static {
 #[derive(Debug)]
 pub enum Inbound {
     Request(SessionId, Request, Flow),
+    /// A request that the riders have made too.
+    Shared(SessionId, Request, Flow, Vec<Rider>),
     Release(SessionId, Releases),
     /// From the sessions of this relay.
     Renew(NodeId, Vec<Renewal>),
@@ -57,6 +61,8 @@ pub enum Inbound {
 #[derive(Debug)]
 pub enum Outbound {
     Client(SessionId, FromShard),
+    /// A reply that also answers riders.
+    Shared(SessionId, Reply, Vec<Share>),
     /// To a session that may be anywhere, and so by way of every relay.
     Broadcast(SessionId, Recall),
     /// To the relay that asked.
@@ -77,7 +83,8 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// The window of credit for file data never shrinks below `credit_window` bytes.
+    /// The window of credit for file data never shrinks below `credit_window` bytes. When more than
+    /// `lone_askers` sessions ask one question at once, the rest share a request.
     ///
     /// # Panics
     ///
@@ -87,8 +94,9 @@ impl Relay {
         listener: &Listener,
         shards: Arc<dyn Shards>,
         credit_window: u64,
+        lone_askers: usize,
     ) -> Self {
-        let driver = Driver::new(endpoint, shards, credit_window);
+        let driver = Driver::new(endpoint, shards, credit_window, lone_askers);
         let task = AbortOnDropHandle::new(tokio::spawn(driver.clone().run(listener)));
         Self { driver, _task: Arc::new(task) }
     }

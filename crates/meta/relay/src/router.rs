@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shoal_proto::flow::{Class, Flow};
 use shoal_proto::lock::{Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences, Role, Updates};
-use shoal_proto::meta::{FromShard, Refusal, Reply};
+use shoal_proto::meta::{FromShard, Refusal, Reply, Rider, Share};
 use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
 use shoal_proto::timeouts::ANNOUNCEMENT_PERIOD;
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
@@ -23,6 +23,7 @@ use crate::leaders::Leaders;
 use crate::linger::Linger;
 use crate::manager_contact::ManagerContact;
 use crate::renewals::Renewals;
+use crate::sharing::{MOST_SHARING, Question, Sharing};
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
@@ -62,9 +63,9 @@ pub trait Wires {
 }
 
 /// Who sent a shard a payload, which also says what the payload is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub enum Sender {
-    Requester(SessionId, RequestSeq, Flow),
+    Requester(SessionId, RequestSeq, Flow, Vec<Rider>),
     Releaser(SessionId),
     /// A relay, for its sessions.
     Renewer(NodeId),
@@ -74,6 +75,7 @@ pub enum Sender {
 /// An [`Outbound`], encoded.
 pub enum Emitted {
     Reply(SessionId, RequestSeq, Fate, Bytes),
+    Shared(SessionId, RequestSeq, Vec<Share>, Bytes),
     Recall(SessionId, Bytes),
     Broadcast(SessionId, Bytes),
     Renewed(NodeId, Vec<Renewed>),
@@ -97,6 +99,9 @@ impl From<Outbound> for Emitted {
     fn from(output: Outbound) -> Self {
         match output {
             Outbound::Client(session, FromShard::Reply(reply)) => Self::reply(session, &reply),
+            Outbound::Shared(session, reply, shares) => {
+                Self::Shared(session, reply.seq, shares, codec::encode(&reply).into())
+            }
             Outbound::Client(session, FromShard::Recall(locks)) => {
                 Self::Recall(session, codec::encode(&locks).into())
             }
@@ -117,6 +122,7 @@ pub struct Router<W> {
     front: Front,
     credit: Credit,
     renewals: Renewals,
+    sharing: Sharing,
     back: Back,
     leaders: Leaders,
     leading: BTreeMap<ShardId, Term>,
@@ -134,13 +140,14 @@ pub struct Router<W> {
 }
 
 impl<W: Wires> Router<W> {
-    pub fn new(me: NodeId, wires: W, credit_window: u64) -> Self {
+    pub fn new(me: NodeId, wires: W, credit_window: u64, lone_askers: usize) -> Self {
         Self {
             wires,
             me,
             front: Front::new(),
             credit: Credit::new(credit_window),
             renewals: Renewals::default(),
+            sharing: Sharing::new(lone_askers),
             back: Back::default(),
             leaders: Leaders::default(),
             leading: BTreeMap::new(),
@@ -222,13 +229,16 @@ impl<W: Wires> Router<W> {
             }
         }
         let (taken, refused) = self.front.hold(now, session, arrivals);
-        taken.into_iter().for_each(|seq| self.forward(now, (session, seq)));
+        taken.into_iter().for_each(|seq| self.forward_or_gather(now, (session, seq)));
         refused.into_iter().for_each(|seq| self.tell(session, FromRelay::Overloaded { seq }));
     }
 
     /// Does what was put off for a moment.
     pub fn remember(&mut self, now: Time) {
         self.grant_credit(now);
+        for (question, keys) in self.sharing.take_waiting() {
+            keys.chunks(MOST_SHARING).for_each(|group| self.forward_as_one(now, &question, group));
+        }
         for (shard, renewals) in self.renewals.due_to_shards(now) {
             self.pass_to_leader(now, shard, Hop::Renew { shard, renewals }, Bytes::new(), None);
         }
@@ -262,13 +272,22 @@ impl<W: Wires> Router<W> {
         payload: Bytes,
     ) {
         match hop {
-            Hop::Request { session, envelope: Envelope { shard, seq, flow, is_create } } => {
+            Hop::Request {
+                session,
+                envelope: Envelope { shard, seq, flow, is_create, .. },
+                riders,
+            } => {
                 if is_create {
                     self.credit.prolong_head_start(now, flow.job);
                 }
                 let origin = Origin { relay: server, lane, class: flow.class };
                 self.back.note(now, session, seq, shard, origin);
-                self.wires.deliver(shard, Sender::Requester(session, seq, flow), payload);
+                riders.iter().for_each(|rider| self.back.hear(now, rider.session, server));
+                self.wires.deliver(shard, Sender::Requester(session, seq, flow, riders), payload);
+            }
+            Hop::Shares { session, seq, shares } => {
+                self.settle_shares(now, server, shares, &payload);
+                self.settle(now, server, (session, seq), Fate::Answered, &payload);
             }
             Hop::Reply { session, seq, fate } => {
                 self.settle(now, server, (session, seq), fate, &payload)
@@ -301,11 +320,15 @@ impl<W: Wires> Router<W> {
     pub fn emit(&mut self, now: Time, shard: ShardId, output: Emitted) {
         match output {
             Emitted::Reply(session, seq, fate, payload) => {
-                for Origin { relay, lane, class } in self.back.take(session, seq) {
-                    let linger = Linger::of(class, self.load());
-                    let hop = Hop::Reply { session, seq, fate };
-                    self.pass(now, Wire::Accepted(relay, lane), hop, payload.clone(), linger);
-                }
+                self.send_back(now, (session, seq), &Hop::Reply { session, seq, fate }, &payload);
+            }
+            Emitted::Shared(session, seq, shares, payload) => {
+                self.send_back(
+                    now,
+                    (session, seq),
+                    &Hop::Shares { session, seq, shares },
+                    &payload,
+                );
             }
             Emitted::Recall(session, payload) if let Some(relay) = self.back.relay_of(session) => {
                 let (wire, hop) =
@@ -334,6 +357,13 @@ impl<W: Wires> Router<W> {
         }
     }
 
+    fn send_back(&mut self, now: Time, (session, seq): Key, reply: &Hop, payload: &Bytes) {
+        for Origin { relay, lane, class } in self.back.take(session, seq) {
+            let linger = Linger::of(class, self.load());
+            self.pass(now, Wire::Accepted(relay, lane), reply.clone(), payload.clone(), linger);
+        }
+    }
+
     /// Whatever went to `server` on this lane before, or was to come back, may have been lost.
     pub fn reconnected(&mut self, now: Time, server: NodeId, lane: Lane) {
         if lane == Lane::Control {
@@ -350,7 +380,16 @@ impl<W: Wires> Router<W> {
         self.back.expire(now);
         self.credit.expire(now, |session| self.wires.is_connected(session));
         self.grant_credit(now);
-        self.forward_all(now, |held| held.place == Place::AwaitingLeader);
+        self.sharing.expire(now);
+        let is_adrift = |session, held: &Held| match held.place {
+            Place::AwaitingLeader => true,
+            Place::Riding(with) => self
+                .front
+                .get(with)
+                .is_none_or(|it| !it.riders.contains(&(session, held.envelope.seq))),
+            Place::AwaitingCompany | Place::With(_) => false,
+        };
+        self.front.select(is_adrift).into_iter().for_each(|key| self.forward(now, key));
         if now - self.announced >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
         }
@@ -432,15 +471,56 @@ impl<W: Wires> Router<W> {
         }
     }
 
-    fn forward(&mut self, now: Time, key @ (session, _): Key) {
+    fn forward_or_gather(&mut self, now: Time, key: Key) {
+        if let Some(held) = self.front.get_mut(key)
+            && held.question().is_some_and(|it| self.sharing.holds_back(now, key, it))
+        {
+            held.place = Place::AwaitingCompany;
+            return self.wires.remind();
+        }
+        self.forward(now, key);
+    }
+
+    /// Whoever is not answered by that, for whatever reason, then goes alone.
+    fn forward_as_one(&mut self, now: Time, question: &Question, group: &[Key]) {
+        let (mut first, mut riders) = (None, Vec::new());
+        for &key @ (session, seq) in group {
+            let held = self.front.get_mut(key).filter(|it| it.place == Place::AwaitingCompany);
+            let Some(held) = held.filter(|it| it.question().as_ref() == Some(question)) else {
+                continue;
+            };
+            held.place = first.map_or(Place::AwaitingLeader, Place::Riding);
+            if *first.get_or_insert(key) != key {
+                riders.push(Rider { session, seq });
+            }
+        }
+        first.into_iter().for_each(|key| self.forward_with(now, key, &riders));
+    }
+
+    fn forward(&mut self, now: Time, key: Key) {
+        self.forward_with(now, key, &[]);
+    }
+
+    fn forward_with(&mut self, now: Time, key @ (session, _): Key, riders: &[Rider]) {
         let load = self.load();
         let Some(held) = self.front.get_mut(key) else { return };
         let (envelope @ Envelope { shard, flow, .. }, lane) = (held.envelope, held.lane());
         let Some(leader) = self.leaders.of(shard) else { return };
         held.place = Place::With(leader);
-        let (hop, request) = (Hop::Request { session, envelope }, held.request.clone());
-        let linger = Linger::of(flow.class, load);
+        held.riders.extend(riders.iter().map(|rider| (rider.session, rider.seq)));
+        let hop = Hop::Request { session, envelope, riders: riders.into() };
+        let (request, linger) = (held.request.clone(), Linger::of(flow.class, load));
         self.pass(now, Wire::Dialled(leader, lane), hop, request, linger);
+    }
+
+    /// Gives each rider the reply that it would have had by itself.
+    fn settle_shares(&mut self, now: Time, server: NodeId, shares: Vec<Share>, reply: &Bytes) {
+        let Ok(mut reply) = codec::decode::<Reply>(reply) else { return };
+        for share in shares {
+            let key = (share.rider.session, share.rider.seq);
+            reply.readdress(share);
+            self.settle(now, server, key, Fate::Answered, &codec::encode(&reply).into());
+        }
     }
 
     /// Acts on what `server` made of a request.
@@ -457,7 +537,14 @@ impl<W: Wires> Router<W> {
             (Fate::Overloaded | Fate::NotLeader, None) => return,
         }
         let (mut needs_credit, mut linger) = (false, None);
-        if let Some((Held { envelope, request, .. }, company)) = self.front.answered(now, key) {
+        if let Some((Held { envelope, request, riders, .. }, company)) =
+            self.front.answered(now, key)
+        {
+            for rider in riders {
+                if self.front.get(rider).is_some_and(|held| held.place == Place::Riding(key)) {
+                    self.forward(now, rider);
+                }
+            }
             let Envelope { flow: Flow { class, job }, is_create, .. } = envelope;
             if is_create {
                 self.credit.note_create(now, job, session);

@@ -48,6 +48,9 @@ impl Shards for Intake {
                 };
                 (queue, Input::Client(session, ToShard::Request(request)))
             }
+            Inbound::Shared(session, request, flow, riders) => {
+                (Queue::Read(flow), Input::Shared(session, request, riders))
+            }
             Inbound::Release(session, locks) => {
                 (Queue::Control, Input::Client(session, ToShard::Release(locks)))
             }
@@ -133,6 +136,9 @@ impl Owner for Host {
                     report.server = self.meter.read(&self.relay);
                 }
                 Some(Outbound::Client(session, message))
+            }
+            Output::Shared(session, reply, shares) => {
+                Some(Outbound::Shared(session, reply, shares))
             }
             Output::Waited(delays) => {
                 self.meter.add(&delays);

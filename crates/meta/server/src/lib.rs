@@ -50,6 +50,7 @@ pub async fn serve(
         &listener,
         intake.clone(),
         server_disk.thresholds().credit_window_bytes,
+        server_disk.thresholds().lone_askers,
     );
     let host = Host::new(&endpoint, config, relay, Peers::new(&endpoint), server_disk.thresholds());
     let replicas = Arc::new(Replicas::start(config.id, platform, host.clone()));

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::load::WaitKind;
-use shoal_proto::lock::{LockKey, Recall, Releases, Renewal, Renewed, Stamp};
+use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
-    Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, ToShard,
+    Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
+    ToShard,
 };
 use shoal_proto::timeouts::LEASE_WITH_DRIFT;
 use shoal_proto::{
@@ -167,11 +168,19 @@ impl Turn<'_, '_> {
     }
 
     pub fn on_client(&mut self, session: SessionId, message: ToShard) {
+        match message {
+            ToShard::Request(request) => self.on_request(session, request, Vec::new()),
+            ToShard::Release(releases) => {
+                self.leader.write_locks.hear(session);
+                self.on_releases(session, releases);
+            }
+        }
+    }
+
+    pub fn on_request(&mut self, session: SessionId, mut request: Request, mut riders: Vec<Rider>) {
         self.leader.write_locks.hear(session);
-        let mut request = match message {
-            ToShard::Request(request) => request,
-            ToShard::Release(releases) => return self.on_releases(session, releases),
-        };
+        riders.iter().for_each(|rider| self.leader.write_locks.hear(rider.session));
+        riders.retain(|_| request.may_share());
         self.leader.tally.count(&request);
         self.on_releases(session, Releases::CacheLocks(std::mem::take(&mut request.released)));
         let Request { seq, mut caller, barrier, body, .. } = request;
@@ -201,7 +210,7 @@ impl Turn<'_, '_> {
         }
         let id = self.new_op();
         let op = match body {
-            Body::Query(query) => Op::Query(self.new_query(asker, caller, query)),
+            Body::Query(query) => Op::Query(self.new_query(asker, riders, caller, query)),
             Body::Change(slot, change) => Op::Change(self.new_request(asker, slot, caller, change)),
         };
         self.run(id, Box::new(op));
@@ -411,14 +420,21 @@ impl Turn<'_, '_> {
         result: Result<Answer, Refusal>,
         locks: impl IntoIterator<Item = LockKey>,
     ) {
-        let Asker { session, seq } = asker;
-        let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
-        let grant =
-            may_lease.then(|| self.leader.cache_locks.grant(self.cx.now, session, locks)).flatten();
-        self.cx
-            .outputs
-            .push(Output::Client(session, FromShard::Reply(Reply { seq, result, grant })));
+        let grant = self.grant(asker.session, &result, locks);
+        let reply = Reply { seq: asker.seq, result, grant };
+        self.cx.outputs.push(Output::Client(asker.session, FromShard::Reply(reply)));
         self.forget(asker);
+    }
+
+    /// Renews the lease if `result` allows it, and grants what it can of `locks`.
+    pub fn grant(
+        &mut self,
+        session: SessionId,
+        result: &Result<Answer, Refusal>,
+        locks: impl IntoIterator<Item = LockKey>,
+    ) -> Option<Grant> {
+        let may_lease = self.is_serving() && matches!(result, Ok(_) | Err(Refusal::Errno(_)));
+        may_lease.then(|| self.leader.cache_locks.grant(self.cx.now, session, locks)).flatten()
     }
 
     /// Ends a request without an answer.

@@ -41,7 +41,7 @@ use shoal_namespace::{Batch, Handover, Namespace, Record, View};
 use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{FromShard, Refusal, Reply, ToShard};
+use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share, ToShard};
 use shoal_proto::{
     CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec,
 };
@@ -69,6 +69,8 @@ pub struct Config {
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
+    /// Only the session is owed a reply. Riders that get no share of it will ask by themselves.
+    Shared(SessionId, Request, Vec<Rider>),
     /// From the sessions of this relay.
     Renew(NodeId, Vec<Renewal>),
     /// From another shard.
@@ -84,6 +86,8 @@ pub enum Input {
 #[derive(Debug)]
 pub enum Output {
     Client(SessionId, FromShard),
+    /// A reply that also answers riders.
+    Shared(SessionId, Reply, Vec<Share>),
     /// For a session that was not found where it was last heard.
     Broadcast(SessionId, Recall),
     /// For the relay that asked.
@@ -167,6 +171,9 @@ impl Machine for Shard {
         match (input, self.turn(cx)) {
             (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::Shared(session, request, riders), Some(mut turn)) => {
+                turn.on_request(session, request, riders);
+            }
             (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
             (Input::UnheardSessions, Some(mut turn)) => {
                 turn.leader.collector.hold(turn.cx.now);
@@ -179,7 +186,11 @@ impl Machine for Shard {
                 }
                 self.fences = fences;
             }
-            (Input::Client(session, ToShard::Request(request)), None) => {
+            (
+                Input::Client(session, ToShard::Request(request))
+                | Input::Shared(session, request, _),
+                None,
+            ) => {
                 cx.outputs.push(not_leader(session, request.seq));
             }
             (_, None) => {}

@@ -8,11 +8,15 @@ use shoal_namespace::{Inode, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{
-    Answer, CutId, DirView, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal,
+    Answer, CutId, DirView, Found, Intent, Node, Opened, PAGE_ITEMS, Query, Refusal, Reply, Rider,
+    Share,
 };
-use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time};
+use shoal_proto::{
+    Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time, mark,
+};
 use smallvec::SmallVec;
 
+use crate::Output;
 use crate::holdings::Holdings;
 use crate::leader::{Asker, Blocked, Turn};
 use crate::waits::{Event, OpId};
@@ -36,6 +40,8 @@ pub struct QueryOp {
 /// A query's progress.
 pub struct Reader {
     pub asker: Asker,
+    /// Those who may share the answer.
+    riders: Vec<Rider>,
     pub caller: Caller,
     arrived: Time,
     /// The last ticket when it arrived.
@@ -85,9 +91,16 @@ impl QueryOp {
 }
 
 impl Turn<'_, '_> {
-    pub fn new_query(&self, asker: Asker, caller: Caller, query: Query) -> QueryOp {
+    pub fn new_query(
+        &self,
+        asker: Asker,
+        riders: Vec<Rider>,
+        caller: Caller,
+        query: Query,
+    ) -> QueryOp {
         let reader = Reader {
             asker,
+            riders,
             caller,
             arrived: self.cx.now,
             horizon: self.namespace.last_ticket(),
@@ -114,8 +127,36 @@ impl Turn<'_, '_> {
         op.reader.listed_writers.drain(..).for_each(|writer| self.probe(writer));
         let locks =
             op.reader.locks.drain(..).filter(|_| result.is_ok()).collect::<SmallVec<[_; 4]>>();
-        self.reply(op.reader.asker, result, locks);
+        if op.reader.riders.is_empty() || matches!(result, Err(Refusal::Evicted)) {
+            self.reply(op.reader.asker, result, locks);
+        } else {
+            self.reply_to_all(&op.reader, result, &locks);
+        }
         Ok(())
+    }
+
+    /// One answer, and for each session its own grant and capability.
+    fn reply_to_all(
+        &mut self,
+        reader: &Reader,
+        result: Result<Answer, Refusal>,
+        locks: &[LockKey],
+    ) {
+        let (Asker { session, seq }, fences) = (reader.asker, self.namespace.fences());
+        let grant = self.grant(session, &result, locks.iter().copied());
+        let mut reply = Reply { seq, result, grant };
+        let opened = reply.capability().map(|it| (it.file, it.rights));
+        let key = &self.config.capability_key;
+        let share = |&rider: &Rider| Share {
+            rider,
+            grant: self.grant(rider.session, &reply.result, locks.iter().copied()),
+            capability: opened.map(|(file, rights)| key.issue(rider.session, file, rights)),
+        };
+        let riders = reader.riders.iter().filter(|rider| !fences.has_ended(rider.session));
+        let shares = riders.map(share).collect();
+        mark!("one answer served a crowd");
+        self.cx.outputs.push(Output::Shared(session, reply, shares));
+        self.forget(reader.asker);
     }
 
     fn answer_query(
@@ -244,6 +285,7 @@ impl Turn<'_, '_> {
         attr.access.check(attr.kind, &reader.caller, rights)?;
         if !attr.stripes.is_split() {
             self.leader.heat.note_visit(dir, reader.asker.session);
+            reader.riders.iter().for_each(|rider| self.leader.heat.note_visit(dir, rider.session));
         }
         Ok(attr)
     }
@@ -258,6 +300,10 @@ impl Turn<'_, '_> {
     ) -> Answering<Node> {
         let session = reader.asker.session;
         let inode = self.settled(id, reader, file)?;
+        // What a session must wait for, and may lock, depends on whether it is the writer.
+        if self.has_writers(&inode) {
+            reader.riders.clear();
+        }
         let (mut attr, target) = (inode.attr.clone(), inode.target.clone());
         let is_readable_now = || {
             attr.kind == Kind::File
@@ -299,13 +345,15 @@ impl Turn<'_, '_> {
                 }
                 self.view().head(&inode, HEAD_BYTES)
             });
+            let riders = || reader.riders.iter().map(|rider| rider.session);
             if rights.contains(Rights::WRITE) {
-                self.leader.openers.note_open(file, session);
+                riders().chain([session]).for_each(|it| self.leader.openers.note_open(file, it));
             }
             Opened {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
-                has_writers: self.is_open_to_other_writers(&inode, session),
+                has_writers: self.is_open_to_other_writers(&inode, session)
+                    || riders().any(|it| self.leader.openers.has_other(file, it)),
             }
         });
         Ok(Node { attr, target, opened, passed_over })

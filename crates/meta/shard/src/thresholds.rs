@@ -27,6 +27,9 @@ pub struct Thresholds {
     /// The least window of credit that a relay has for its sessions' file data. It is enough to keep
     /// disks and links busy, and more than any one session takes.
     pub credit_window_bytes: u64,
+    /// So many of a relay's sessions may ask one question at once. More wait for company, and share a
+    /// request. A small job thus never waits.
+    pub lone_askers: usize,
 }
 
 impl Thresholds {
@@ -40,6 +43,7 @@ impl Thresholds {
         batch_records: 1024,
         bulk_window_bytes: 4 << 20,
         credit_window_bytes: 8 * shoal_proto::flow::CREDIT_QUANTUM,
+        lone_askers: 8,
     };
 
     /// How many new names so many sessions must want within one window, for a split to pay.

@@ -54,6 +54,12 @@ impl Turn<'_, '_> {
             || self.view().writers(inode).into_iter().any(is_other)
     }
 
+    /// Whether any session may be registered as a writer.
+    pub fn has_writers(&self, inode: &Inode) -> bool {
+        let Writers { creator, others, .. } = inode.writers;
+        others > 0 || creator.is_some_and(|it| !self.namespace.fences().has_ended(it))
+    }
+
     /// Waits until the store has what others have written to `bytes`. Returns the writers that
     /// `purpose` let it pass over.
     pub fn await_writes(

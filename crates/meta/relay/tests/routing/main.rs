@@ -2,6 +2,7 @@
 
 mod credit;
 mod managers;
+mod sharing;
 mod world;
 
 use std::sync::Arc;

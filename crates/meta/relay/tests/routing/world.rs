@@ -26,6 +26,7 @@ const LINE: u8 = 101;
 pub const CLIENTS: u8 = 200;
 /// Each relay's least window of credit.
 pub const WINDOW: u64 = 8 * CREDIT_QUANTUM;
+pub const LONE_ASKERS: usize = 8;
 const CLUSTER: ClusterId = ClusterId([1; 16]);
 
 pub fn ip(host: u8) -> IpAddr {
@@ -95,7 +96,7 @@ impl World {
         for host in 0..SERVERS {
             let (endpoint, shards) = (server(host), Arc::new(Recorder(host, delivered.clone())));
             let listener = endpoint.listen(address(host)).unwrap();
-            let relay = Relay::start(&endpoint, &listener, shards, WINDOW);
+            let relay = Relay::start(&endpoint, &listener, shards, WINDOW, LONE_ASKERS);
             relay.dispatch(ShardId(host.into()), [Outbound::Leading(Term(1))]);
             let maps = Gossip::new(&endpoint);
             let uplink = Uplink::new(&endpoint, &[address(MANAGER).to_string()]);

@@ -277,6 +277,7 @@ impl World {
                     }
                 },
                 Output::Leading(_)
+                | Output::Shared(..)
                 | Output::Renewed(..)
                 | Output::Fenced(_)
                 | Output::Evicting(_)
