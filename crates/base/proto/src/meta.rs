@@ -213,6 +213,9 @@ pub enum Change {
     Unlink { dir: FileId, name: Name },
     /// Answer: `Done`, or `ESTALE` if the name stands for another directory than `only`.
     RemoveDir { dir: FileId, name: Name, only: Option<FileId> },
+    /// One stage of removing a regular file that is not in use. Answer: `Done`, `EBUSY` if it is to
+    /// be spared, or `EAGAIN` if it has not been watched for long enough.
+    Expire { dir: FileId, name: Name, expiry: Expiry },
     /// `to_stripes` is the client's hint for `to_dir`. Answer: `Done`.
     Rename {
         dir: FileId,
@@ -237,6 +240,20 @@ pub enum Change {
     Split { dir: FileId, stripes: u16 },
     /// These objects from [`Query::Garbage`] are deleted. Answer: `Done`.
     Swept(Vec<ObjectId>),
+}
+
+/// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
+/// removed. It is spared if it was open meanwhile, or if any of its three times is `since` or later.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Expiry {
+    Watch,
+    /// Answers as `Remove` would.
+    Rehearse {
+        since: Timestamp,
+    },
+    Remove {
+        since: Timestamp,
+    },
 }
 
 /// What a create is to make.
@@ -535,6 +552,7 @@ impl Change {
             | Self::Link { dir, name, .. }
             | Self::Unlink { dir, name }
             | Self::RemoveDir { dir, name, .. }
+            | Self::Expire { dir, name, .. }
             | Self::Rename { dir, name, .. } => Some((*dir, name)),
             _ => None,
         }
@@ -566,6 +584,7 @@ impl Body {
                 Change::Link { .. } => "link",
                 Change::Unlink { .. } => "unlink",
                 Change::RemoveDir { .. } => "rmdir",
+                Change::Expire { .. } => "purge",
                 Change::Rename { .. } => "rename",
                 Change::SetAttr { .. } => "setattr",
                 Change::SetXattr { .. } => "setxattr",

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shoal_proto::meta::{
-    Answer, Change, Found, NewNode, Node, RenameMode, Scattered, SetAttr, XattrMode,
+    Answer, Change, Expiry, Found, NewNode, Node, RenameMode, Scattered, SetAttr, XattrMode,
 };
 use shoal_proto::{Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights};
 
@@ -64,6 +64,19 @@ impl Client {
         only: Option<FileId>,
     ) -> Result<(), Errno> {
         self.change_name(caller, &Change::RemoveDir { dir, name: name.clone(), only })
+            .await
+            .map(drop)
+    }
+
+    /// One stage of a purge. See [`Expiry`].
+    pub async fn expire(
+        &self,
+        caller: &Caller,
+        dir: FileId,
+        name: &Name,
+        expiry: Expiry,
+    ) -> Result<(), Errno> {
+        self.change_name(caller, &Change::Expire { dir, name: name.clone(), expiry })
             .await
             .map(drop)
     }

@@ -281,6 +281,7 @@ impl Writer<'_> {
                 return Some(Outcome::Committed(committed));
             }
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
+            Step::Watch(_) | Step::Idle { .. } => {}
             Step::Bind { dir, name, from, to } => self.bind(dir, name, from, to),
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{FencingToken, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
-use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes};
+use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
 
 use crate::fact::MAX_LINKS;
 use crate::file_locks::FileLocks;
@@ -91,6 +91,13 @@ pub enum Step {
     RemoveStripe(FileId),
     /// Writes nothing: the leader keeps a snapshot of this stripe, for a listing.
     Pin(FileId),
+    /// Writes nothing: the leader begins to watch for opens of this file.
+    Watch(FileId),
+    /// Writes nothing: the file's times are all before `since`, and the leader has seen no open.
+    Idle {
+        file: FileId,
+        since: Timestamp,
+    },
     Swept(Vec<ObjectId>),
     /// Deletes some more of the rows that a truncation, a hole or reaping has left of this file.
     Reclaim(FileId),
@@ -176,6 +183,11 @@ impl Step {
                 }
                 Ok(locks.check(*file, *wanted)?)
             }
+            Self::Idle { file, since } => {
+                let Attr { accessed, modified, changed, .. } = existing(file)?;
+                let is_old = accessed.max(modified).max(changed) < *since;
+                is_old.then_some(()).ok_or(Errno::Busy.into())
+            }
             // These rest on what other steps of the same plan expect.
             Self::Make(_)
             | Self::Unlink(_)
@@ -186,6 +198,7 @@ impl Step {
             | Self::RemoveStripe(_)
             | Self::Inherit(_)
             | Self::Pin(_)
+            | Self::Watch(_)
             | Self::Swept(_)
             | Self::Reclaim(_) => Ok(()),
         }

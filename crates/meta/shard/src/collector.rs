@@ -109,7 +109,8 @@ impl Collector {
         objects.retain(|id| self.ripe.remove(id).is_some());
     }
 
-    fn is_due(&self, now: Time) -> impl Fn(Time) -> bool + use<> {
+    /// Whether a grace period that was to end at some time has.
+    pub fn is_due(&self, now: Time) -> impl Fn(Time) -> bool + use<> {
         let held_until = self.held_until;
         move |due| due.max(held_until) <= now
     }

@@ -90,6 +90,8 @@ impl Footprint {
                 self.spoils.push(Scope::NamesIn(dir));
                 self.spoil([Subdirs(dir), Inode(dir)]);
             }
+            Step::Watch(file) => self.spoil([Inode(file)]),
+            Step::Idle { file, .. } => self.claims.push((Subject::Node(file), Exclusive)),
             // The count of stored bytes falls, on which no plan rests.
             Step::Reclaim(file) => self.spoil([Inode(file)]),
             Step::Inherit(_) | Step::Swept(_) => {}

@@ -26,6 +26,7 @@ use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
 use crate::heat::Heat;
+use crate::idle::Watches;
 use crate::listing::Listings;
 use crate::log::Log;
 use crate::openers::Openers;
@@ -85,6 +86,7 @@ pub struct Leader {
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
+    pub watches: Watches,
     pub atimes: PendingAtimes,
     fences_proposed: u64,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
@@ -126,6 +128,7 @@ impl Leader {
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
+            watches: Watches::default(),
             atimes: PendingAtimes::default(),
             fences_proposed: namespace.fences().version,
             locks_freed_at: 0,
@@ -301,6 +304,7 @@ impl Turn<'_, '_> {
         self.leader.heat.pass_time(now);
         self.leader.openers.pass_time(now);
         self.leader.listings.pass_time(now);
+        self.leader.watches.pass_time(now);
         self.admit_bulk();
         for _ in 0..self.config.thresholds.wakes_per_turn {
             // An operation that lets go of its locks may have cleared the way for the next.

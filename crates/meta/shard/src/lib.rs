@@ -12,7 +12,7 @@
 //! | `writers` | grants write locks, and gets others past unflushed writes |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
-//! | `collector`, `heat`, `atimes`, `openers` | the leader's own housekeeping: space, splits, access times, who may be about to write |
+//! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
 mod atimes;
 mod change;
@@ -22,6 +22,7 @@ mod footprint;
 mod handover;
 mod heat;
 mod holdings;
+mod idle;
 mod leader;
 mod listing;
 mod log;

@@ -156,6 +156,9 @@ impl Turn<'_, '_> {
         if let Some(subject) = self.leader.claims.awaited(age, claims) {
             return Err(self.block_on(id, Event::Unclaimed(subject)));
         }
+        if self.vouch_idle(&part.steps).is_err() {
+            return self.end_part(part, Some(Message::Vote(age.txn, None)));
+        }
         part.stage = Stage::Preparing;
         self.leader.log.push(
             Record::Prepare { txn: age.txn, session: part.session, steps: part.steps.clone() },

@@ -212,7 +212,7 @@ impl Turn<'_, '_> {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }
             Query::Renew { ref open } => {
-                open.iter().for_each(|file| self.leader.collector.keep(self.cx.now, *file));
+                open.iter().for_each(|file| self.note_open(*file));
                 Answer::Done
             }
             Query::Judge(ref objects) => self.judge(objects)?,
@@ -299,6 +299,7 @@ impl Turn<'_, '_> {
         silent: &[SessionId],
     ) -> Answering<Node> {
         let session = reader.asker.session;
+        self.await_expiry(id, reader, file)?;
         let inode = self.settled(id, reader, file)?;
         // What a session must wait for, and may lock, depends on whether it is the writer.
         if self.has_writers(&inode) {
@@ -338,7 +339,7 @@ impl Turn<'_, '_> {
             _ => self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Inquire(silent))?,
         };
         let opened = rights.map(|rights| {
-            self.leader.collector.keep(self.cx.now, file);
+            self.note_open(file);
             let head = (rights != Rights::WRITE).then(|| {
                 if self.leader.atimes.note(&mut attr, self.cx.wall) {
                     self.leader.cache_locks.outdate(LockKey::Inode(file), session);

@@ -18,7 +18,9 @@ impl Cache {
                 self.give_up_name(*dir, name);
                 self.give_up_inode(*file, false);
             }
-            Change::Unlink { dir, name } | Change::RemoveDir { dir, name, .. } => {
+            Change::Unlink { dir, name }
+            | Change::RemoveDir { dir, name, .. }
+            | Change::Expire { dir, name, .. } => {
                 self.give_up_named_inode(*dir, name, true);
                 self.give_up_name(*dir, name);
             }

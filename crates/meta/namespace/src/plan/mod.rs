@@ -46,8 +46,9 @@ pub struct Setting<'a> {
     pub capability_key: &'a CapabilityKey,
     pub view: View<'a>,
     pub heard: &'a Heard,
-    /// Whether to save the round trip for a fact that can be guessed. It is checked like any other.
-    pub may_guess: bool,
+    /// A first attempt saves the round trip for a fact that can be guessed, which is checked like any
+    /// other.
+    pub is_first_attempt: bool,
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
@@ -69,6 +70,7 @@ impl Setting<'_> {
             Change::Link { dir, name, file } => planner.link(*dir, name, *file),
             Change::Unlink { dir, name } => planner.remove(*dir, name, false, None),
             Change::RemoveDir { dir, name, only } => planner.remove(*dir, name, true, *only),
+            Change::Expire { dir, name, expiry } => planner.expire(*dir, name, *expiry),
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode } => {
                 let from = planner.own_place(*dir, name)?;
                 let hint = if to_dir == dir { from.summary.stripes } else { *to_stripes };
@@ -172,7 +174,7 @@ impl Planner<'_> {
     fn ask(&mut self, shard: ShardId, probe: Probe) -> Planned<Fact> {
         let fact = if shard == self.setting.shard {
             probe.read(self.setting.view)
-        } else if let Some(guess) = probe.guess().filter(|_| self.setting.may_guess) {
+        } else if let Some(guess) = probe.guess().filter(|_| self.setting.is_first_attempt) {
             guess
         } else {
             self.gather([(shard, probe.clone())])?;

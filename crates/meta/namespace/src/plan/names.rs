@@ -1,6 +1,6 @@
 //! The rules for making, removing and moving names.
 
-use shoal_proto::meta::{NewNode, RenameMode};
+use shoal_proto::meta::{Expiry, NewNode, RenameMode};
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, HashSet, Kind, Name, NameKey, Rights, SessionId, ShardId,
 };
@@ -88,6 +88,26 @@ impl Planner<'_> {
         self.may_alter(&place)?;
         self.discard(entry, as_directory, Step::Unlink)?;
         self.bind(&place, None);
+        Ok(Outcome::Done)
+    }
+
+    /// The file's shard has the last word. If that is another, all that comes of its refusal is a
+    /// second attempt. To spare a file is always safe, so there is none.
+    pub(super) fn expire(&mut self, dir: FileId, name: &Name, expiry: Expiry) -> Planned {
+        let place = self.own_place(dir, name)?;
+        let Entry { file, kind } = place.entry.ok_or(Errno::NotFound)?;
+        self.may_alter(&place)?;
+        require(kind == Kind::File && self.setting.is_first_attempt, Errno::Busy)?;
+        self.steps.push(match expiry {
+            Expiry::Watch => (file.shard(), Step::Watch(file)),
+            Expiry::Rehearse { since } | Expiry::Remove { since } => {
+                (file.shard(), Step::Idle { file, since })
+            }
+        });
+        if let Expiry::Remove { .. } = expiry {
+            self.steps.push((file.shard(), Step::Unlink(file)));
+            self.bind(&place, None);
+        }
         Ok(Outcome::Done)
     }
 
@@ -210,7 +230,7 @@ mod tests {
                 capability_key: &CapabilityKey([0; 32]),
                 view: View(&store),
                 heard: &Heard::default(),
-                may_guess: false,
+                is_first_attempt: false,
                 now,
                 serial,
                 is_short_of_space: false,

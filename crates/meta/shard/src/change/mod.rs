@@ -260,7 +260,7 @@ impl Turn<'_, '_> {
             capability_key: &self.config.capability_key,
             view: self.view(),
             heard: op.inquiry.as_ref().map_or(&nothing, |inquiry| &inquiry.heard),
-            may_guess: op.attempts == 0,
+            is_first_attempt: op.attempts == 0,
             now: self.cx.wall,
             serial: op.serial,
             is_short_of_space: self.cx.is_short_of_space,
@@ -334,9 +334,16 @@ impl Turn<'_, '_> {
         id: OpId,
         op: &mut ChangeOp,
         mut steps: Vec<Step>,
-        outcome: Outcome,
+        mut outcome: Outcome,
         decision: Option<Decision>,
     ) -> Blocked {
+        if let Err(errno) = self.vouch_idle(&steps) {
+            assert!(
+                decision.is_none(),
+                "a file and its name that are both here need no other shard"
+            );
+            outcome = Outcome::Refused(errno);
+        }
         // A refusal from our own store alone was right when we planned it, which is enough. It is
         // logged so that a delayed copy of the request cannot apply after all.
         if decision.is_none() && matches!(outcome, Outcome::Refused(_)) {

@@ -6,5 +6,6 @@ mod hot_spots;
 mod limits;
 mod locks;
 mod names;
+mod purge;
 mod world;
 mod writers;

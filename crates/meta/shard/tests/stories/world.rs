@@ -326,6 +326,7 @@ impl World {
             | Change::Link { dir, name, .. }
             | Change::Unlink { dir, name }
             | Change::RemoveDir { dir, name, .. }
+            | Change::Expire { dir, name, .. }
             | Change::Rename { dir, name, .. } => self.locate(*dir, name),
             Change::Commit { capability, .. } => capability.file.shard(),
             Change::SetAttr { file, .. }
