@@ -159,6 +159,8 @@ pub struct Caller {
     pub groups: SmallVec<[u32; 4]>,
     /// What load is accounted to: a batch job's id, or a program's name. May be empty.
     pub job: bytes::Bytes,
+    /// Its opens move no access time, as on a mount with `noatime`.
+    pub leaves_atimes: bool,
 }
 
 impl Caller {
@@ -166,7 +168,7 @@ impl Caller {
     pub const NOBODY: u32 = 65_534;
 
     pub fn new(uid: u32, gid: u32) -> Self {
-        Self { uid, gid, groups: SmallVec::new(), job: bytes::Bytes::new() }
+        Self { uid, gid, groups: SmallVec::new(), job: bytes::Bytes::new(), leaves_atimes: false }
     }
 
     pub fn root() -> Self {

@@ -137,6 +137,13 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// Those of the shards that the server leads.
+    pub fn inodes(&self) -> u64 {
+        let Report::Meta(MetaReport { replicas, .. }) = &self.report else { return 0 };
+        let leading = replicas.iter().filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
+        leading.map(|replica| replica.inodes).fold(0, u64::saturating_add)
+    }
+
     pub fn disk_fault(&self) -> Option<&str> {
         let Report::Object(report) = &self.report else { return None };
         report.disk_fault.as_deref()
@@ -201,6 +208,11 @@ pub struct Space {
 }
 
 impl Space {
+    /// There is no table of inodes. One with its name, in three copies, takes less than 4 KiB.
+    pub fn room_for_inodes(self) -> u64 {
+        self.free_bytes >> 12
+    }
+
     /// A disk that would not tell its size is not known to be.
     pub fn is_full(self) -> bool {
         self.total_bytes > 0 && self.free_bytes == 0
@@ -213,6 +225,7 @@ pub struct Capacity {
     pub data: Space,
     /// Full as soon as one shard is, since a program cannot choose where its files go.
     pub metadata: Space,
+    pub inodes: u64,
 }
 
 impl Sum for Space {
@@ -247,6 +260,8 @@ pub struct ReplicaReport {
     pub state: ReplicaState,
     /// The latest version of the fences that this replica knows its shard to have logged.
     pub fences: u64,
+    /// How many the shard has, if this replica leads it.
+    pub inodes: u64,
 }
 
 /// How one member of a Raft group stands.
@@ -339,6 +354,8 @@ pub struct ServerStatus {
     pub slow: Option<Resource>,
     /// How many shard replicas or placement groups it has a part in.
     pub holds: u64,
+    /// Those of the shards that it leads, as last reported.
+    pub inodes: u64,
     /// An object server's traffic since it started.
     pub served_bytes: u64,
 }

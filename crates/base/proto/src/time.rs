@@ -1,7 +1,7 @@
 //! Two clocks that must not be mixed.
 
 use std::ops::{Add, Sub};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,20 @@ impl Sub for Time {
     }
 }
 
-/// Wall-clock time since the Unix epoch. It is shown to users and decides nothing.
+/// Wall-clock time since the Unix epoch. It is for users, and no protocol rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp {
     pub seconds: i64,
     pub nanos: u32,
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        let nanos = match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(after) => after.as_nanos() as i128,
+            Err(before) => -(before.duration().as_nanos() as i128),
+        };
+        let (seconds, nanos) = (nanos.div_euclid(1_000_000_000), nanos.rem_euclid(1_000_000_000));
+        Self { seconds: seconds as i64, nanos: nanos as u32 }
+    }
 }

@@ -22,7 +22,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use link::Link;
-use message::{OpenDirectory, Reply, Request};
+use message::{OpenDirectory, Removal, Reply, Request};
 pub use open::open;
 use places::Place;
 pub use stat::Status;
@@ -64,6 +64,20 @@ pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     let reply =
         link::with(&place, |link| link.call(&place, &Request::Unlink { path: place.rest }))?;
     Some(reply.map(drop))
+}
+
+/// Removes `names` from the directory `top/dir`, and tells what came of each. Only in `top` are symlinks
+/// followed.
+pub fn remove(top: &[u8], dir: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
+    let request = Request::Remove { dir, names: &names.join(&b'/'), how };
+    let place = Place::at(top).filter(|_| dir.len() < message::PATH_BYTES);
+    match place.and_then(|place| link::with(&place, |link| link.call(&place, &request))) {
+        Some(Ok(Reply::Removed(outcomes))) => {
+            let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());
+            outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()
+        }
+        failure => vec![failure.map(|reply| reply.and(Err(Errno::IO))); names.len()],
+    }
 }
 
 /// Whether `descriptor` is surely no terminal. Python asks that of every file that it opens, and the

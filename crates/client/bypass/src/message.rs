@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::board::Proof;
+use shoal_proto::meta::Expiry;
 use shoal_proto::{Errno, Name, Timestamp};
 
 /// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
@@ -19,8 +20,10 @@ pub const XATTR: &str = "system.shoal.bypass";
 pub const VERSION: u32 = 3;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
-/// Room for the longest path, and the rest of its request.
-pub const MESSAGE_BYTES: usize = PATH_BYTES + 64;
+/// Room for the longest path, as many bytes of names, and the rest of their request.
+pub const MESSAGE_BYTES: usize = 2 * PATH_BYTES + 64;
+/// The most names in a [`Request::Remove`].
+pub const MOST_REMOVALS: usize = 256;
 /// Room for a reply, with all that is [`Known`].
 pub const REPLY_BYTES: usize = 32 << 10;
 
@@ -51,6 +54,16 @@ pub enum Request<'a> {
     Stat { path: &'a [u8], from: Option<OpenDirectory> },
     /// Answer: `Done`.
     Unlink { path: &'a [u8] },
+    /// Removes all at once these `names` in `dir`, which have slashes between them. Answer: `Removed`.
+    Remove { dir: &'a [u8], names: &'a [u8], how: Removal },
+}
+
+/// What a [`Request::Remove`] does to each name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Removal {
+    Unlink,
+    Directory,
+    Expire(Expiry),
 }
 
 /// One of the thread's descriptors. The daemon asks the kernel whether that is so.
@@ -79,6 +92,8 @@ pub enum Reply {
         is_new: bool,
     },
     Stat(Stat),
+    /// `None` for a name that is declined.
+    Removed(Vec<Option<Result<(), Errno>>>),
     Failed(Errno),
     /// Nothing was done: this is a case for the kernel.
     Declined,

@@ -51,6 +51,11 @@ impl<'a> Place<'a> {
         })
     }
 
+    /// The directory `lead` itself.
+    pub fn at(lead: &'a [u8]) -> Option<Self> {
+        Self::cut(mounts(), lead, b".")
+    }
+
     /// Cuts before the last component.
     pub fn of_parent(path: &'a CStr) -> Option<Self> {
         let (lead, rest) = Self::split_last(path)?;

@@ -1,4 +1,4 @@
-//! Where things are, by server name: what `shoal getdirstripe` and `shoal df` show.
+//! What a user without a key may see of the servers: for `shoal getdirstripe`, `df` and `status`.
 
 use serde::{Deserialize, Serialize};
 use shoal_proto::manager::{ServerStatus, Space};
@@ -6,6 +6,8 @@ use shoal_proto::map::Role;
 use shoal_proto::{Attr, Caller, Errno, FileId, ShardId};
 
 use crate::Client;
+
+const MOST_PROBLEMS: usize = 32;
 
 /// One shard's share of a directory's names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct Disk {
     pub role: Role,
     pub is_up: bool,
     pub space: Space,
+    /// Those of the shards that it leads.
+    pub inodes: u64,
 }
 
 impl Client {
@@ -39,15 +43,22 @@ impl Client {
         Ok(stripes.into_iter().map(describe).collect())
     }
 
+    /// The first of what keeps the cluster from being healthy.
+    pub async fn problems(&self) -> Result<Vec<String>, Errno> {
+        let status = self.session().managers().status().await.map_err(|_| Errno::TimedOut)?;
+        Ok(status.problems.into_iter().take(MOST_PROBLEMS).collect())
+    }
+
     /// Those of the metadata and object servers.
     pub async fn disks(&self) -> Result<Vec<Disk>, Errno> {
         let status = self.session().managers().status().await.map_err(|_| Errno::TimedOut)?;
         let servers = status.servers.into_iter().filter(|it| it.node.role != Role::Manager);
-        let describe = |ServerStatus { node, space, .. }| Disk {
+        let describe = |ServerStatus { node, space, inodes, .. }| Disk {
             server: node.name,
             role: node.role,
             is_up: node.up,
             space,
+            inodes,
         };
         Ok(servers.map(describe).collect())
     }

@@ -104,12 +104,7 @@ pub fn lock_type(mode: LockMode) -> i32 {
 
 pub fn set_time(time: TimeOrNow) -> SetTime {
     let TimeOrNow::SpecificTime(time) = time else { return SetTime::Now };
-    let nanos = match time.duration_since(UNIX_EPOCH) {
-        Ok(after) => after.as_nanos() as i128,
-        Err(before) => -(before.duration().as_nanos() as i128),
-    };
-    let (seconds, nanos) = (nanos.div_euclid(1_000_000_000), nanos.rem_euclid(1_000_000_000));
-    SetTime::To(Timestamp { seconds: seconds as i64, nanos: nanos as u32 })
+    SetTime::To(time.into())
 }
 
 fn system_time(Timestamp { seconds, nanos }: Timestamp) -> SystemTime {

@@ -93,6 +93,7 @@ impl Dispatcher {
         let trail = self.volume.walks.take(thread.id);
         self.serve(reply, |volume| async move {
             let caller = volume.callers.identify(&volume.users, thread).await?;
+            let caller = Caller { leaves_atimes: volume.leaves_atimes, ..caller };
             work(volume, Walker { caller, thread: thread.id, trail }).await
         });
     }
@@ -166,13 +167,13 @@ replies! {
         reply.locked(lock.first, lock.last.min(locks::END), convert::lock_type(lock.mode), lock.pid)
     };
     ReplyStatfs: |reply, capacity: Capacity| {
-        let Capacity { data, metadata } = capacity;
+        let Capacity { data, metadata, inodes } = capacity;
         let blocks = |bytes| bytes / u64::from(BLOCK_BYTES);
         let (total, free) = (blocks(data.total_bytes), blocks(data.free_bytes));
         // No byte can be stored without a change to its inode.
         let available = if metadata.is_full() { 0 } else { free };
-        // There is no table of inodes; each is counted as one block of the metadata servers' disks.
-        let (inodes, free_inodes) = (blocks(metadata.total_bytes), blocks(metadata.free_bytes));
+        let free_inodes = metadata.room_for_inodes();
+        let inodes = inodes.saturating_add(free_inodes);
         let name_bytes = Name::MAX_LEN as u32;
         reply.statfs(total, free, available, inodes, free_inodes, BLOCK_BYTES, name_bytes, BLOCK_BYTES)
     };

@@ -53,7 +53,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use volume::Volume;
-pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, STRIPES_XATTR};
+pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, PROBLEMS_XATTR, STRIPES_XATTR};
 
 /// Room for some eight million names.
 const LISTING_BYTES: usize = 256 << 20;

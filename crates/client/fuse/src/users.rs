@@ -16,6 +16,8 @@ const HANDLES: usize = 1 << 17;
 const LOCKS: usize = 1 << 18;
 /// Connections to the bypass.
 pub const CONNECTIONS: usize = 2048;
+/// Names that are being removed in bulk. Other users' changes may have to wait behind them.
+const REMOVALS: usize = 2048;
 /// Threads that read `/proc` where a process can make them wait.
 const BLOCKING_THREADS: usize = 16;
 /// All unprivileged users together may hold this many times what one may.
@@ -36,6 +38,7 @@ pub struct User {
     pub listings: ListingMemory,
     pub connections: Budget,
     pub locks: Budget,
+    pub removals: Semaphore,
     handles: Budget,
     blocking_threads: Arc<Semaphore>,
 }
@@ -66,6 +69,7 @@ impl Users {
             )),
             connections: unless_trusted(Budget::new(CONNECTIONS)),
             locks: unless_trusted(self.all_locks.share(LOCKS)),
+            removals: Semaphore::new(REMOVALS),
             handles: unless_trusted(self.all_handles.share(HANDLES)),
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREADS)),
         }

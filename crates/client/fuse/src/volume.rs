@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{FileHandle, INodeNo, MountOption};
 use parking_lot::Mutex;
 use shoal_client::Client;
 use shoal_proto::{Errno, FileId, HashMap};
@@ -29,6 +29,7 @@ pub struct Volume {
     pub kernel_cache: Duration,
     /// The kernel checks permissions too.
     pub is_kernel_guard: bool,
+    pub leaves_atimes: bool,
     /// Whether a direct descriptor can be mapped shared. Set once the kernel has said what it can do.
     pub can_map_direct: OnceLock<bool>,
     /// Set once it is mounted.
@@ -54,6 +55,7 @@ impl Volume {
             client: OnceLock::new(),
             kernel_cache: options.kernel_cache,
             is_kernel_guard: options.is_kernel_guard(),
+            leaves_atimes: options.flags.contains(&MountOption::NoAtime),
             can_map_direct: OnceLock::new(),
             page_cache: OnceLock::new(),
             threads,

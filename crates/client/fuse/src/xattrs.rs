@@ -24,6 +24,8 @@ pub const LAYOUT_XATTR: &str = "shoal.layout";
 pub const STRIPES_XATTR: &str = "shoal.stripes";
 /// Shows every server's encoded `Disk`.
 pub const DISKS_XATTR: &str = "shoal.disks";
+/// Shows the cluster's problems, as an encoded list of strings.
+pub const PROBLEMS_XATTR: &str = "shoal.problems";
 /// What earlier releases of the preload library call [`BYPASS_XATTR`].
 const OLD_BYPASS_XATTR: &str = "shoal.bypass";
 
@@ -33,7 +35,12 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
     let is_ours = matches!(
         str::from_utf8(name),
-        Ok(LAYOUT_XATTR | STRIPES_XATTR | DISKS_XATTR | BYPASS_XATTR | OLD_BYPASS_XATTR)
+        Ok(LAYOUT_XATTR
+            | STRIPES_XATTR
+            | DISKS_XATTR
+            | PROBLEMS_XATTR
+            | BYPASS_XATTR
+            | OLD_BYPASS_XATTR)
     );
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
@@ -57,6 +64,7 @@ impl Volume {
             }
             Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => self.door.address()?,
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
+            Ok(PROBLEMS_XATTR) => codec::encode(&self.client().problems().await?).into(),
             _ => self
                 .client()
                 .xattrs(caller, file)
@@ -92,7 +100,7 @@ impl Volume {
             Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => {
                 self.vouch(thread, caller, file, &value.unwrap_or_default()).await
             }
-            Ok(DISKS_XATTR) => Err(Errno::Unsupported),
+            Ok(DISKS_XATTR | PROBLEMS_XATTR) => Err(Errno::Unsupported),
             _ => self.client().set_xattr(caller, file, name, value, mode).await,
         }
     }

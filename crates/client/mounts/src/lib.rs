@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
-use rustix::fs::{Mode, OFlags, open, openat};
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat, openat2};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen, mount_bind,
+};
 
 /// A mount's type is `fuse.shoal`, and its source is the path of its client config.
 pub const SUBTYPE: &str = "shoal";
@@ -61,6 +64,14 @@ pub fn detach(mountpoint: &Path) -> io::Result<()> {
         }
         result => Ok(result?),
     }
+}
+
+/// Shows the directory `part` of `whole` at `mountpoint`. No symlink is followed on the way to it.
+pub fn bind_beneath(whole: &Path, part: &Path, mountpoint: &Path) -> io::Result<()> {
+    let (flags, mode) = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+    let part = openat2(open(whole, flags, mode)?, part, flags, mode, resolve)?;
+    Ok(mount_bind(format!("/proc/self/fd/{}", part.as_raw_fd()), mountpoint)?)
 }
 
 impl Mounted {

@@ -25,6 +25,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
             slow: slow.get(&id).copied(),
             holds: holdings.get(&id).copied().unwrap_or(0),
+            inodes: watch.last_heartbeat(id).map_or(0, |heartbeat| heartbeat.inodes()),
             served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
         })
         .collect();

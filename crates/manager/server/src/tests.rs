@@ -160,7 +160,12 @@ impl World {
                 _ => (ReplicaState::Following, 0),
             };
             let shard = ShardId(shard as u16);
-            members.contains(&NodeId(id)).then_some(ReplicaReport { shard, state, fences })
+            members.contains(&NodeId(id)).then_some(ReplicaReport {
+                shard,
+                state,
+                fences,
+                inodes: 0,
+            })
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());
         let heartbeat = Heartbeat {

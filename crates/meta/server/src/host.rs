@@ -75,10 +75,17 @@ pub struct Host {
     pub relay: Relay,
     pub peers: Arc<Peers>,
     pub meter: Meter,
-    /// The latest version of the fences that each shard has said is in its log.
-    fenced: Arc<Mutex<BTreeMap<ShardId, u64>>>,
+    told: Arc<Mutex<BTreeMap<ShardId, Told>>>,
     env: Env,
     template: Config,
+}
+
+/// What a shard has last said of itself, for the managers.
+#[derive(Clone, Copy, Default)]
+pub struct Told {
+    /// The version of the fences that is in its log.
+    pub fences: u64,
+    pub inodes: u64,
 }
 
 impl Host {
@@ -94,7 +101,7 @@ impl Host {
             relay,
             peers: Arc::new(peers),
             meter: Meter::default(),
-            fenced: Arc::default(),
+            told: Arc::default(),
             me: config.id,
             env: endpoint.env().clone(),
             template: Config {
@@ -110,8 +117,8 @@ impl Host {
         }
     }
 
-    pub fn fenced(&self, shard: ShardId) -> u64 {
-        self.fenced.lock().get(&shard).copied().unwrap_or(0)
+    pub fn told(&self, shard: ShardId) -> Told {
+        self.told.lock().get(&shard).copied().unwrap_or_default()
     }
 }
 
@@ -153,7 +160,11 @@ impl Owner for Host {
                 None
             }
             Output::Fenced(version) => {
-                self.fenced.lock().insert(shard, version);
+                self.told.lock().entry(shard).or_default().fences = version;
+                None
+            }
+            Output::Inodes(count) => {
+                self.told.lock().entry(shard).or_default().inodes = count;
                 None
             }
         });

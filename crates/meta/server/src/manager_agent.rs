@@ -13,7 +13,7 @@ use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::ServerDisk;
-use crate::host::{Host, group_of, shard_of};
+use crate::host::{Host, Told, group_of, shard_of};
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
@@ -106,8 +106,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.heard.extend(self.host.relay.take_heartbeats());
         let replicas = self.replicas.statuses().into_iter().map(|status| {
             let shard = shard_of(status.group);
-            let (fences, state) = (self.host.fenced(shard), shoal_node::standing(status));
-            ReplicaReport { shard, state, fences }
+            let Told { fences, inodes } = self.host.told(shard);
+            ReplicaReport { shard, state: shoal_node::standing(status), fences, inodes }
         });
         MetaReport { sessions: self.heard.iter().copied().collect(), replicas: replicas.collect() }
     }
@@ -195,7 +195,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
             brief(Input::Shards(self.shards));
-            if self.host.fenced(shard_of(status.group)) < self.fences.version {
+            if self.host.told(shard_of(status.group)).fences < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));
             }
         }

@@ -68,12 +68,12 @@ impl Turn<'_, '_> {
             match *step {
                 Step::Watch(file) => leader.watches.begin(self.cx.now, file),
                 Step::Idle { file, .. } => {
-                    let watch = leader.watches.files.get_mut(&file).ok_or(Errno::Again)?;
+                    let watch = leader.watches.files.get_mut(&file).ok_or(Errno::WouldBlock)?;
                     if watch.is_used {
                         return Err(Errno::Busy);
                     }
                     if !leader.collector.is_due(self.cx.now)(watch.since + READER_GRACE) {
-                        return Err(Errno::Again);
+                        return Err(Errno::WouldBlock);
                     }
                     watch.relied_on_until = leader.log.end() + 1;
                 }

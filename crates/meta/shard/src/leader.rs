@@ -290,6 +290,7 @@ impl Turn<'_, '_> {
         }
         self.leader.collector.add(self.cx.now, discards);
         self.leader.waits.signal(Event::Applied);
+        self.cx.outputs.push(Output::Inodes(self.namespace.inodes()));
         if has_new_fences {
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }

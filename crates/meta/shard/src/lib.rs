@@ -98,6 +98,8 @@ pub enum Output {
     Leading(Term),
     /// The fences of this version are in the log.
     Fenced(u64),
+    /// How many the shard now has.
+    Inodes(u64),
     /// It is evicting this session without the managers.
     Evicting(SessionId),
     /// The waits that have ended since it last told of any.

@@ -341,7 +341,8 @@ impl Turn<'_, '_> {
         let opened = rights.map(|rights| {
             self.note_open(file);
             let head = (rights != Rights::WRITE).then(|| {
-                if self.leader.atimes.note(&mut attr, self.cx.wall) {
+                if !reader.caller.leaves_atimes && self.leader.atimes.note(&mut attr, self.cx.wall)
+                {
                     self.leader.cache_locks.outdate(LockKey::Inode(file), session);
                 }
                 self.view().head(&inode, HEAD_BYTES)

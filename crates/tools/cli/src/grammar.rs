@@ -32,16 +32,27 @@ pub fn definition() -> clap::Command {
 
 pub fn parse(words: impl IntoIterator<Item = OsString>) -> Result<Cli, clap::Error> {
     let (definition, mut words) = (definition(), Vec::from_iter(words));
-    // Users of `find` and `lfs find` write `-name` for `--name`.
-    if let [_, verb, rest @ ..] = &mut words[..]
-        && let Some(find) = definition.find_subcommand(verb).filter(|it| it.get_name() == "find")
-    {
-        for long in find.get_arguments().filter_map(clap::Arg::get_long) {
-            let theirs = rest.iter_mut().filter(|word| **word == *format!("-{long}"));
-            theirs.for_each(|word| *word = format!("--{long}").into());
-        }
+    if words.get(1).is_some_and(|verb| verb == "find") {
+        words = respell(definition.find_subcommand("find").expect("it is a command"), words);
     }
     Cli::from_arg_matches(&definition.try_get_matches_from(words)?)
+}
+
+/// Users of `find` and `lfs find` write `-name` for `--name`, and `!` before it for its opposite.
+fn respell(find: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
+    let mut respelt = Vec::<OsString>::new();
+    for word in words {
+        let is_named = |option: &&clap::Arg| {
+            let names =
+                option.get_long().into_iter().flat_map(|it| [format!("-{it}"), format!("--{it}")]);
+            names.chain(option.get_short().map(|it| format!("-{it}"))).any(|name| word == *name)
+        };
+        let long = find.get_arguments().find(is_named).and_then(clap::Arg::get_long);
+        let not = long.and_then(|_| respelt.pop_if(|last| last == "!" || last == "-not"));
+        let not = not.map_or("", |_| command::find::criteria::NOT);
+        respelt.push(long.map_or(word, |long| format!("--{not}{long}").into()));
+    }
+    respelt
 }
 
 #[cfg(test)]

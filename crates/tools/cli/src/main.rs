@@ -8,6 +8,7 @@ mod output;
 mod reach;
 mod serve;
 mod size;
+mod tree;
 
 use std::process::ExitCode;
 

@@ -57,6 +57,13 @@ impl Reach {
     }
 }
 
+/// A client's configuration, if this user may read its key.
+pub fn with_key(config: &Path) -> anyhow::Result<ClientConfig> {
+    let config = ClientConfig::load(config)?;
+    config.keys()?;
+    Ok(config)
+}
+
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }

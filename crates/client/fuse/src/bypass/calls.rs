@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use shoal_bypass::message::{Known, Nonce, REPLY_BYTES, Reply, Request, Stat};
+use futures_util::future::join_all;
+use shoal_bypass::message::{
+    Known, MOST_REMOVALS, Nonce, REPLY_BYTES, Removal, Reply, Request, Stat,
+};
 use shoal_client::{Create, OpenFlags};
 use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name, codec};
 
@@ -34,15 +37,19 @@ pub struct Guest {
 impl Guest {
     /// The names that lead to a path's directory, and its last.
     fn parse(&self, path: &[u8]) -> Result<(Vec<Name>, Name), Stop> {
-        let name = |component: &[u8]| {
-            let name = Name::new(component).ok().filter(|name| !self.covered.contains(name));
-            name.ok_or(Stop::Declined)
-        };
-        let mut components = path.split(|&byte| byte == b'/');
-        let last = name(components.next_back().unwrap_or_default())?;
-        let way = components.filter(|component| !matches!(*component, b"" | b"."));
-        let way: Vec<_> = way.take(MOST_STEPS + 1).map(name).collect::<Result<_, _>>()?;
-        if way.len() > MOST_STEPS { Err(Stop::Declined) } else { Ok((way, last)) }
+        let last = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        Ok((self.way(&path[..path.len() - last.len()])?, self.name(last)?))
+    }
+
+    fn way(&self, dir: &[u8]) -> Result<Vec<Name>, Stop> {
+        let way = dir.split(|&byte| byte == b'/').filter(|it| !matches!(*it, b"" | b"."));
+        let way: Vec<_> =
+            way.take(MOST_STEPS + 1).map(|it| self.name(it)).collect::<Result<_, _>>()?;
+        if way.len() > MOST_STEPS { Err(Stop::Declined) } else { Ok(way) }
+    }
+
+    fn name(&self, component: &[u8]) -> Result<Name, Stop> {
+        Name::new(component).ok().filter(|name| !self.covered.contains(name)).ok_or(Stop::Declined)
     }
 }
 
@@ -65,6 +72,7 @@ impl Volume {
             Request::Open { path, flags, mode } => self.open_path(guest, path, flags, mode).await,
             Request::Stat { path, .. } => self.stat_path(guest, path).await,
             Request::Unlink { path } => self.unlink_path(guest, path).await,
+            Request::Remove { dir, names, how } => self.remove_names(guest, dir, names, how).await,
             Request::Abandon => Ok(Reply::Done),
         };
         let known = match (request, &result) {
@@ -159,12 +167,44 @@ impl Volume {
         Ok(Reply::Done)
     }
 
+    async fn remove_names(
+        &self,
+        guest: &Guest,
+        dir: &[u8],
+        names: &[u8],
+        how: Removal,
+    ) -> Result<Reply, Stop> {
+        let names = Vec::from_iter(names.split(|&byte| byte == b'/').map(|it| guest.name(it)));
+        if names.len() > MOST_REMOVALS {
+            return Err(Stop::Declined);
+        }
+        let (_, dir) = self.descend(guest, guest.way(dir)?).await?;
+        let (client, caller, user) =
+            (self.client(), &guest.caller, self.users.get(guest.caller.uid));
+        let remove = async |name: Result<Name, Stop>| {
+            let name = name.ok()?;
+            Some(match how {
+                Removal::Unlink => client.unlink(caller, dir, &name).await,
+                Removal::Directory => client.remove_dir(caller, dir, &name, None).await,
+                Removal::Expire(expiry) => client.expire(caller, dir, &name, expiry).await,
+            })
+        };
+        let _turn = user.removals.acquire_many(names.len() as u32).await;
+        let all = async { Ok(join_all(names.into_iter().map(remove)).await) };
+        Ok(Reply::Removed(self.unless_fenced(guest.thread, all).await?))
+    }
+
     async fn walk_to_parent(
         &self,
         guest: &Guest,
         path: &[u8],
     ) -> Result<(Vec<Step>, FileId, Name), Stop> {
         let (way, last) = guest.parse(path)?;
+        let (steps, dir) = self.descend(guest, way).await?;
+        Ok((steps, dir, last))
+    }
+
+    async fn descend(&self, guest: &Guest, way: Vec<Name>) -> Result<(Vec<Step>, FileId), Stop> {
         let (mut steps, mut dir) = (Vec::new(), guest.dir);
         for name in way {
             let entry = self.client().lookup(&guest.caller, dir, &name).await?;
@@ -174,7 +214,7 @@ impl Volume {
             steps.push(Step { dir, name, found: entry.file });
             dir = entry.file;
         }
-        Ok((steps, dir, last))
+        Ok((steps, dir))
     }
 }
 

@@ -46,9 +46,9 @@ pub struct Setting<'a> {
     pub capability_key: &'a CapabilityKey,
     pub view: View<'a>,
     pub heard: &'a Heard,
-    /// A first attempt saves the round trip for a fact that can be guessed, which is checked like any
-    /// other.
-    pub is_first_attempt: bool,
+    /// How many plans for this change have come to nothing. The first saves the round trip for a fact
+    /// that can be guessed, which is checked like any other.
+    pub attempts: u32,
     pub now: Timestamp,
     /// For the id of a new inode: above that of every other change, logged or under way.
     pub serial: u64,
@@ -174,7 +174,7 @@ impl Planner<'_> {
     fn ask(&mut self, shard: ShardId, probe: Probe) -> Planned<Fact> {
         let fact = if shard == self.setting.shard {
             probe.read(self.setting.view)
-        } else if let Some(guess) = probe.guess().filter(|_| self.setting.is_first_attempt) {
+        } else if let Some(guess) = probe.guess().filter(|_| self.setting.attempts == 0) {
             guess
         } else {
             self.gather([(shard, probe.clone())])?;

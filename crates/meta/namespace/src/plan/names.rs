@@ -12,6 +12,7 @@ use crate::{Fact, Inode, Outcome, Probe, Step, Summary};
 const MAX_TARGET_BYTES: usize = 4095;
 /// How deep a directory can be moved: twice what a path can name. Each level is a step to log.
 const MAX_ANCESTORS: usize = 4096;
+const EXPIRY_ATTEMPTS: u32 = 5;
 
 impl Planner<'_> {
     pub(super) fn create(
@@ -91,13 +92,13 @@ impl Planner<'_> {
         Ok(Outcome::Done)
     }
 
-    /// The file's shard has the last word. If that is another, all that comes of its refusal is a
-    /// second attempt. To spare a file is always safe, so there is none.
+    /// The file's shard has the last word. If that is another, its refusal looks like a lost race. To
+    /// spare a file is always safe, so we do not try for long.
     pub(super) fn expire(&mut self, dir: FileId, name: &Name, expiry: Expiry) -> Planned {
         let place = self.own_place(dir, name)?;
         let Entry { file, kind } = place.entry.ok_or(Errno::NotFound)?;
         self.may_alter(&place)?;
-        require(kind == Kind::File && self.setting.is_first_attempt, Errno::Busy)?;
+        require(kind == Kind::File && self.setting.attempts < EXPIRY_ATTEMPTS, Errno::Busy)?;
         self.steps.push(match expiry {
             Expiry::Watch => (file.shard(), Step::Watch(file)),
             Expiry::Rehearse { since } | Expiry::Remove { since } => {
@@ -230,7 +231,7 @@ mod tests {
                 capability_key: &CapabilityKey([0; 32]),
                 view: View(&store),
                 heard: &Heard::default(),
-                is_first_attempt: false,
+                attempts: 1,
                 now,
                 serial,
                 is_short_of_space: false,

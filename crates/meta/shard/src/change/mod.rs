@@ -260,7 +260,7 @@ impl Turn<'_, '_> {
             capability_key: &self.config.capability_key,
             view: self.view(),
             heard: op.inquiry.as_ref().map_or(&nothing, |inquiry| &inquiry.heard),
-            is_first_attempt: op.attempts == 0,
+            attempts: op.attempts,
             now: self.cx.wall,
             serial: op.serial,
             is_short_of_space: self.cx.is_short_of_space,

@@ -32,7 +32,7 @@ fn wherever_the_file_is(story: impl Fn(&mut World, FileId)) {
 
 fn assert_spared(world: &mut World, expiry: Expiry) {
     let Err(Refusal::Errno(errno)) = world.change(expire(expiry)) else { panic!("it is gone") };
-    assert!(matches!(errno, Errno::Busy | Errno::Again), "{errno}");
+    assert!(matches!(errno, Errno::Busy | Errno::WouldBlock), "{errno}");
     assert!(world.lookup(ROOT, "old").is_some());
 }
 
@@ -102,6 +102,6 @@ fn it_takes_the_right_to_unlink() {
     wherever_the_file_is(|world, _| {
         world.pass(READER_GRACE);
         world.caller = Caller::new(1000, 1000);
-        assert_eq!(world.change(expire(REMOVE)), Err(Errno::Access.into()));
+        assert_eq!(world.change(expire(REMOVE)), Err(Errno::Denied.into()));
     });
 }

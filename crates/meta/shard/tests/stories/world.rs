@@ -280,6 +280,7 @@ impl World {
                 | Output::Shared(..)
                 | Output::Renewed(..)
                 | Output::Fenced(_)
+                | Output::Inodes(_)
                 | Output::Evicting(_)
                 | Output::Waited(_) => {}
             }

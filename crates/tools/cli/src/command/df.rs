@@ -23,6 +23,9 @@ pub struct Args {
     /// Show sizes with units, and not in KiB.
     #[arg(short, long)]
     human_readable: bool,
+    /// Show the metadata servers' inodes, each by the shards that it leads.
+    #[arg(short, long)]
+    inodes: bool,
     #[command(flatten)]
     output: Output,
     /// Print help.
@@ -39,6 +42,8 @@ struct Usage {
     metadata: Space,
     #[serde(skip)]
     has_units: bool,
+    #[serde(skip)]
+    shows_inodes: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -54,11 +59,33 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let [total, metadata] = [Role::Object, Role::Meta].map(|role| {
         servers.iter().filter(|disk| disk.role == role && disk.is_up).map(|disk| disk.space).sum()
     });
-    args.output.print(&Usage { servers, total, metadata, has_units: args.human_readable })
+    args.output.print(&Usage {
+        servers,
+        total,
+        metadata,
+        has_units: args.human_readable,
+        shows_inodes: args.inodes,
+    })
+}
+
+impl Usage {
+    fn inodes(&self) -> String {
+        let servers = self.servers.iter().filter(|disk| disk.role == Role::Meta && disk.is_up);
+        let all = ("all", servers.clone().map(|disk| disk.inodes).sum(), self.metadata);
+        let rows = servers.map(|disk| (&*disk.server, disk.inodes, disk.space)).chain([all]);
+        let row = |(name, used, space): (&str, u64, Space)| {
+            let free = space.room_for_inodes();
+            [name.into(), (used + free).to_string(), used.to_string(), free.to_string()]
+        };
+        table(["SERVER", "INODES", "USED", "FREE"], rows.map(row))
+    }
 }
 
 impl fmt::Display for Usage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.shows_inodes {
+            return self.inodes().fmt(f);
+        }
         let size = |bytes: u64| match self.has_units {
             true => ByteSize(bytes).display().iec_short().to_string(),
             false => (bytes >> 10).to_string(),

@@ -22,7 +22,7 @@ mod bench;
 mod completions;
 mod df;
 mod evict;
-mod find;
+pub mod find;
 mod fsck;
 mod getdirstripe;
 mod getstripe;
@@ -34,6 +34,8 @@ mod manpages;
 mod meta;
 mod mount;
 mod object;
+mod purge;
+mod rm;
 mod server;
 mod setdirstripe;
 mod setstripe;
@@ -45,6 +47,8 @@ commands! {
     Mount => mount,
     Df => df,
     Find => find,
+    Rm => rm,
+    Purge => purge,
     Getstripe => getstripe,
     Setstripe => setstripe,
     Getdirstripe => getdirstripe,

@@ -1,8 +1,11 @@
-use std::path::PathBuf;
+use std::fs::{self, Permissions};
+use std::future::pending;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use shoal_client::Client;
 use shoal_config::ClientConfig;
 use shoal_fuse::{Mount, MountOption, Options, Runtimes};
@@ -18,8 +21,9 @@ pub struct Args {
     config: PathBuf,
     /// An existing directory.
     mountpoint: PathBuf,
-    /// Any of ro, suid, dev, noexec, sync, allow_other (implied for root), threads=N, bg,
-    /// single_user, listing_memory=MIB and kernel_cache=SECONDS. With bg it mounts at once, and
+    /// Any of ro, suid, dev, noexec, noatime, sync, subdir=PATH, allow_other (implied for root), threads=N, bg,
+    /// single_user, listing_memory=MIB and kernel_cache=SECONDS. subdir, for root, shows only that
+    /// directory of the file system. With noatime a purge takes files that are read only here. With bg it mounts at once, and
     /// calls wait for as long as the managers are away. single_user makes paths quicker on a node
     /// that runs one user's job, and stops guarding its users from each other. listing_memory is
     /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups
@@ -42,6 +46,7 @@ enum Setting {
     AllowOther,
     Background,
     SingleUser,
+    Subdirectory(PathBuf),
     ListingMib(u32),
     Threads(usize),
     KernelCache(Duration),
@@ -59,6 +64,8 @@ impl FromStr for Setting {
             ("dev", "") => Self::Flag(MountOption::Dev),
             ("nodev", "") => Self::Flag(MountOption::NoDev),
             ("noexec", "") => Self::Flag(MountOption::NoExec),
+            ("noatime", "") => Self::Flag(MountOption::NoAtime),
+            ("subdir", path) => Self::Subdirectory(path.trim_start_matches('/').into()),
             ("sync", "") => Self::Flag(MountOption::Sync),
             ("allow_other", "") => Self::AllowOther,
             ("bg", "") => Self::Background,
@@ -85,7 +92,7 @@ impl Args {
             match setting {
                 Setting::Flag(flag) => options.flags.push(flag),
                 Setting::AllowOther => options.allow_other = true,
-                Setting::Background => {}
+                Setting::Background | Setting::Subdirectory(_) => {}
                 Setting::SingleUser => options.single_user = true,
                 Setting::ListingMib(mib) => options.listing_bytes = (mib as usize) << 20,
                 Setting::Threads(count) => options.threads = count,
@@ -95,9 +102,16 @@ impl Args {
         options
     }
 
-    fn mount(&self, runtimes: &Runtimes) -> anyhow::Result<Mount> {
-        let mountpoint = self.mountpoint.display();
-        let mount = Mount::new(runtimes.clone(), &self.mountpoint, self.mount_options());
+    fn subdirectory(&self) -> Option<&Path> {
+        self.options.iter().rev().find_map(|setting| match setting {
+            Setting::Subdirectory(path) => Some(path.as_path()),
+            _ => None,
+        })
+    }
+
+    fn mount(&self, runtimes: &Runtimes, mountpoint: &Path) -> anyhow::Result<Mount> {
+        let mount = Mount::new(runtimes.clone(), mountpoint, self.mount_options());
+        let mountpoint = mountpoint.display();
         let mount = mount.with_context(|| {
             format!(
                 "cannot mount on {mountpoint} (it takes /dev/fuse, and root or fusermount3; \
@@ -134,7 +148,8 @@ async fn serve(args: &Args, config: &ClientConfig, runtimes: Runtimes) -> anyhow
         }
     };
     let is_patient = args.options.contains(&Setting::Background);
-    let early = is_patient.then(|| args.mount(&runtimes)).transpose()?;
+    ensure!(!is_patient || args.subdirectory().is_none(), "subdir must ask the servers: no bg");
+    let early = is_patient.then(|| args.mount(&runtimes, &args.mountpoint)).transpose()?;
     let client = loop {
         tokio::select! {
             connected = Client::connect_with_pool(config, runtimes.bytes.clone()) => match connected {
@@ -145,10 +160,41 @@ async fn serve(args: &Args, config: &ClientConfig, runtimes: Runtimes) -> anyhow
         }
     };
     let served = async {
-        let mount = early.map_or_else(|| args.mount(&runtimes), Ok)?;
+        if let Some(subdirectory) = args.subdirectory() {
+            return serve_part(args, subdirectory, &runtimes, client.clone(), stop()).await;
+        }
+        let mount = early.map_or_else(|| args.mount(&runtimes, &args.mountpoint), Ok)?;
         Ok(mount.serve(client.clone(), stop()).await?)
     };
     let served = served.await;
     client.close().await;
     served
+}
+
+/// Mounts the whole where no user can see it, binds the part, and lets the whole go. So it is the kernel
+/// that keeps programs within the part.
+async fn serve_part(
+    args: &Args,
+    subdirectory: &Path,
+    runtimes: &Runtimes,
+    client: Client,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()?;
+    // It would be removed recursively, and may have the file system in it.
+    let private = private.keep();
+    let whole = private.join("whole");
+    fs::create_dir(&whole)?;
+    let served = tokio::spawn(args.mount(runtimes, &whole)?.serve(client, pending()));
+    let (part, mountpoint) = (Path::new(".").join(subdirectory), args.mountpoint.clone());
+    let bind = tokio::task::spawn_blocking(move || {
+        let bound = shoal_mounts::bind_beneath(&whole, &part, &mountpoint);
+        shoal_mounts::detach(&whole)?;
+        bound.and(fs::remove_dir(whole)).and(fs::remove_dir(private))
+    });
+    bind.await?.with_context(|| format!("cannot mount /{}", subdirectory.display()))?;
+    tokio::select! {
+        served = served => Ok(served??),
+        () = stop => Ok(shoal_mounts::detach(&args.mountpoint)?),
+    }
 }

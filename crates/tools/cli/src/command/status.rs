@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -21,6 +22,8 @@ use crate::reach::{self, Reach};
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
+    /// Ask about the cluster that this mounted path is in. A user without its key sees only its problems.
+    path: Option<PathBuf>,
     /// Wait up to this long for the cluster to be healthy, and fail if it is not.
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
@@ -33,6 +36,7 @@ pub struct Args {
 const EXAMPLES: &str = "\
 Examples:
   shoal status
+  shoal status /scratch
   systemctl restart shoal-meta@meta-mds1 && shoal status --wait 300";
 
 /// Longer than the search for lock holders takes among dead servers: one that is cut short leaves
@@ -77,16 +81,32 @@ struct Shard {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (config, wait) = (args.reach.load()?, Duration::from_secs(args.wait.unwrap_or(0)));
-    // A key that this user may not read says nothing of the cluster's health.
-    config.keys()?;
-    let verdict = reach::block_on(examine(&config, Instant::now() + wait)).or_else(|error| {
+    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0));
+    let located = args.path.as_deref().map(reach::locate).transpose()?;
+    let config = reach::with_key(located.as_ref().map_or(&args.reach.config, |it| &it.config));
+    let verdict = match (config, &args.path) {
+        (Err(_), Some(path)) => ask_mount(path, deadline),
+        // A key that this user may not read says nothing of the cluster's health.
+        (config, _) => reach::block_on(examine(&config?, deadline)),
+    };
+    let verdict = verdict.or_else(|error| {
         args.output.print(&Verdict { problems: vec![error.to_string()], ..Verdict::default() })?;
         Err(error)
     })?;
     args.output.print(&verdict)?;
     anyhow::ensure!(verdict.healthy || args.wait.is_none(), "the cluster is still not healthy");
     Ok(())
+}
+
+fn ask_mount(path: &Path, deadline: Instant) -> anyhow::Result<Verdict> {
+    loop {
+        let problems = reach::ask_mount::<Vec<String>>(path, shoal_fuse::PROBLEMS_XATTR);
+        if problems.as_ref().is_ok_and(Vec::is_empty) || deadline <= Instant::now() {
+            let problems = problems?;
+            return Ok(Verdict { healthy: problems.is_empty(), problems, ..Verdict::default() });
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
 }
 
 /// Asks until the cluster is healthy or the deadline has passed, and at least once.

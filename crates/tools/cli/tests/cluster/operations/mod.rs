@@ -3,6 +3,7 @@
 mod install;
 mod managers;
 mod monitoring;
+mod removal;
 mod servers;
 mod space;
 mod verbs;

@@ -1,7 +1,7 @@
 //! The commands that users know from `lfs`, and `top`.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::os::unix::process::CommandExt;
 use std::time::SystemTime;
 
@@ -11,7 +11,7 @@ use shoal_testkit::{cluster, eventually, run};
 use super::*;
 
 /// `shoal ARGUMENTS` in mount 0, by a user who can read no key.
-fn as_nobody(cluster: &TestCluster, arguments: &str) -> Command {
+pub fn as_nobody(cluster: &TestCluster, arguments: &str) -> Command {
     // The build directory may be closed to other users.
     let program = cluster.scratch("shoal");
     if !program.exists() {
@@ -58,6 +58,52 @@ fn a_user_without_a_key_stripes_a_directory_and_sees_its_stripes_and_the_disks()
     assert_eq!(sizes.len(), 4 + 3);
     let object_bytes = sizes[4..].iter().map(|it| it["total_bytes"].as_u64().unwrap()).sum::<u64>();
     assert!(object_bytes > 0 && usage["total"]["total_bytes"] == object_bytes);
+
+    // The root, four stripes, a hundred files and `theirs`.
+    eventually("`df -i` counts the inodes", TIMEOUT, || {
+        let df = nix::sys::statvfs::statvfs(&root).unwrap();
+        let all = run(&mut as_user("df -i ."));
+        df.files() - df.files_free() == 106 && all.split_whitespace().nth_back(1) == Some("106")
+    });
+    assert_eq!(json("status . --wait 60 --json")["healthy"], true);
+    cluster.kill("object1");
+    assert!(json("status mine --json")["problems"].to_string().contains("object1"));
+}
+
+#[test]
+fn a_mount_can_show_one_directory_and_leave_access_times_alone() {
+    let cluster = cluster!(mounts: 1);
+    let (whole, part) = (cluster.mount(0), cluster.scratch("part"));
+    fs::create_dir_all(whole.join("home/ada")).and(fs::create_dir(&part)).unwrap();
+    fs::write(whole.join("home/ada/notes"), "hers").unwrap();
+    std::os::unix::fs::symlink("/etc", whole.join("out")).unwrap();
+    let mount = |options: &str| {
+        let mut command = cluster.shoal(&format!("mount -o {options}"));
+        command.arg(&part);
+        command
+    };
+    for astray in ["subdir=/absent", "subdir=out", "subdir=../.."] {
+        assert!(complaint(&mut mount(astray)).contains("cannot mount /"), "{astray}");
+    }
+
+    let mut daemon = mount("subdir=/home/ada,noatime").spawn().unwrap();
+    eventually("it is mounted", TIMEOUT, || part.join("notes").exists());
+    let accessed = || {
+        fs::metadata(whole.join("home/ada/notes")).map(|it| (it.atime(), it.atime_nsec())).unwrap()
+    };
+    let before = accessed();
+    assert_eq!(fs::read(part.join("notes")).unwrap(), b"hers");
+    assert!(!part.join("../ada").exists());
+    let found = run(shoal(&cluster, "find -type f").arg(&part));
+    assert_eq!(Path::new(found.trim()), part.join("notes"));
+    // Long enough for a lease to bring news of an access.
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(accessed(), before);
+    fs::read(whole.join("home/ada/notes")).unwrap();
+    eventually("a plain mount moves it", TIMEOUT, || accessed() > before);
+
+    run(Command::new("umount").arg(&part));
+    assert!(daemon.wait().unwrap().success());
 }
 
 #[test]
@@ -71,6 +117,9 @@ fn find_agrees_with_the_systems_own_with_a_key_and_without() {
         let file = File::create(dir.join(format!("{number}.{}", ["nc", "log"][number % 2])));
         let file = file.unwrap();
         file.set_len(number as u64 * 100).unwrap();
+        if number % 4 == 0 {
+            fchown(&file, Some(Caller::NOBODY), Some(number as u32 % 8)).unwrap();
+        }
         if number % 5 == 0 {
             file.set_modified(last_month).unwrap();
         }
@@ -92,6 +141,9 @@ fn find_agrees_with_the_systems_own_with_a_key_and_without() {
         ("--name 1*.nc", "-name 1*.nc"),
         ("--type f --size +10k --mtime +7", "-type f -size +10240c -mtime +7"),
         ("--uid 0 --mtime -1", "-uid 0 -mtime -1"),
+        ("-user nobody ! -group 0 -ctime -1", "-user nobody ! -group 0 -ctime -1"),
+        ("-mmin +60 ! -name *.nc -not -n 1*", "-mmin +60 ! -name *.nc -not -name 1*"),
+        ("! -type d ! -user nobody -mmin -60", "! -type d ! -user nobody -mmin -60"),
     ] {
         let expected = found(Command::new("find"), theirs);
         assert!(!expected.is_empty());

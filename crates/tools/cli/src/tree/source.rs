@@ -1,4 +1,4 @@
-//! Where a search reads the tree from.
+//! Where a walk reads the tree from.
 
 use std::ffi::OsStr;
 use std::fs::{self, FileType, Metadata};
@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 
 use shoal_client::Client;
 use shoal_proto::meta::Listed;
-use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind};
+use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Timestamp};
 
 /// Something in the tree.
+#[derive(Clone)]
 pub struct Item {
     /// As it is printed.
     pub path: PathBuf,
@@ -24,9 +25,17 @@ pub struct Item {
 #[derive(Clone, Copy)]
 pub struct Facts {
     pub size: u64,
-    pub modified_s: i64,
-    pub accessed_s: i64,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
     pub uid: u32,
+    pub gid: u32,
+}
+
+impl Facts {
+    pub fn latest(&self) -> Timestamp {
+        self.accessed.max(self.modified).max(self.changed)
+    }
 }
 
 pub trait Source {
@@ -101,15 +110,22 @@ impl Source for Mount {
 
 impl From<&Attr> for Facts {
     fn from(attr: &Attr) -> Self {
-        let (modified_s, accessed_s) = (attr.modified.seconds, attr.accessed.seconds);
-        Self { size: attr.size, modified_s, accessed_s, uid: attr.access.uid }
+        let &Attr { size, accessed, modified, changed, .. } = attr;
+        Self { size, accessed, modified, changed, uid: attr.access.uid, gid: attr.access.gid }
     }
 }
 
 impl From<&Metadata> for Facts {
     fn from(found: &Metadata) -> Self {
-        let (modified_s, accessed_s) = (found.mtime(), found.atime());
-        Self { size: found.size(), modified_s, accessed_s, uid: found.uid() }
+        let time = |seconds, nanos| Timestamp { seconds, nanos: nanos as u32 };
+        Self {
+            size: found.size(),
+            accessed: time(found.atime(), found.atime_nsec()),
+            modified: time(found.mtime(), found.mtime_nsec()),
+            changed: time(found.ctime(), found.ctime_nsec()),
+            uid: found.uid(),
+            gid: found.gid(),
+        }
     }
 }
 

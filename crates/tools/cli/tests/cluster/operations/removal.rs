@@ -1,0 +1,90 @@
+//! `shoal rm -r` and `shoal purge`.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Stdio;
+use std::time::UNIX_EPOCH;
+
+use shoal_testkit::{cluster, run};
+
+use super::verbs::as_nobody;
+use super::*;
+
+fn files_below(dir: &Path) -> BTreeSet<String> {
+    let mut find = Command::new("find");
+    run(find.arg(dir).args(["-type", "f", "-printf", "%P\n"])).lines().map(String::from).collect()
+}
+
+#[test]
+fn rm_takes_a_whole_tree_and_nothing_beyond_it_or_beyond_the_callers_rights() {
+    let cluster = cluster!(mounts: 2);
+    let root = cluster.mount(0);
+    let made = cluster.json("bench checkpoint --clients 8 --ranks 3000 --bytes 0");
+    fs::create_dir_all(root.join("mine/a/b/c")).and(fs::create_dir(root.join("kept"))).unwrap();
+    let checkpoint = root.join(made["directory"].as_str().unwrap().trim_start_matches('/'));
+    fs::rename(checkpoint, root.join("mine/a/checkpoint")).unwrap();
+    File::create(root.join("kept/file")).and(symlink("../kept", root.join("mine/link"))).unwrap();
+    run(Command::new("find").arg(&root).args("-type d -exec chown nobody {} +".split(' ')));
+    for (dir, mode) in [("mine/closed", 0o755), ("mine/sticky", 0o1777)] {
+        fs::create_dir(root.join(dir)).and(File::create(root.join(dir).join("roots"))).unwrap();
+        fs::set_permissions(root.join(dir), fs::Permissions::from_mode(mode)).unwrap();
+    }
+
+    assert!(complaint(&mut as_nobody(&cluster, "rm mine")).contains("use -r"));
+    assert!(complaint(&mut as_nobody(&cluster, "rm -r mine/a/..")).contains("directory itself"));
+    assert!(complaint(&mut as_nobody(&cluster, "rm -r /etc/hostname")).contains("Shoal mount"));
+    assert!(complaint(&mut as_nobody(&cluster, "rm -r mine")).contains("mine"));
+    let left = ["kept/file", "mine/closed/roots", "mine/sticky/roots"];
+    assert_eq!(files_below(&cluster.mount(1)), left.map(String::from).into());
+    assert!(!root.join("mine/a").exists());
+
+    run(shoal(&cluster, "rm -rf").args([root.join("mine/"), root.join("absent")]));
+    assert_eq!(files_below(&cluster.mount(1)), ["kept/file".into()].into());
+    assert!(!root.join("mine").exists());
+}
+
+#[test]
+fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount));
+    let idle = BTreeSet::from_iter((0..300).map(|number| format!("run/{}/{number}", number % 3)));
+    let in_use = ["open", "cached", "written", "chmodded", "moved"].map(String::from);
+    for path in idle.iter().chain(&in_use).map(|path| here.join(path)) {
+        fs::create_dir_all(path.parent().unwrap()).and(fs::write(path, "old")).unwrap();
+    }
+    fs::rename(here.join("moved"), here.join("run/0/moved")).unwrap();
+    let held = ["open", "run/0/moved"].map(|name| File::open(there.join(name)).unwrap());
+    fs::read(there.join("cached")).unwrap();
+
+    let purge = |flags: &str, meanwhile: &dyn Fn()| {
+        let mut purge = shoal(&cluster, &format!("purge --older-than {flags}"));
+        let purge = purge.arg(&here).stdout(Stdio::piped()).spawn().unwrap();
+        thread::sleep(Duration::from_secs(20));
+        meanwhile();
+        let said = purge.wait_with_output().unwrap();
+        assert!(said.status.success());
+        let paths = String::from_utf8(said.stdout).unwrap();
+        let within =
+            |path: &str| Path::new(path).strip_prefix(&here).unwrap().display().to_string();
+        paths.lines().map(within).collect::<BTreeSet<_>>()
+    };
+    let mut all = files_below(&there);
+    let rehearsed = purge("0s --dry-run", &|| {});
+    assert_eq!(Vec::from_iter(&rehearsed - &idle), ["cached", "chmodded", "written"]);
+    assert_eq!(files_below(&there), all);
+
+    // Only its change time is recent.
+    let long_ago = fs::FileTimes::new().set_accessed(UNIX_EPOCH).set_modified(UNIX_EPOCH);
+    File::create(here.join("unpacked")).unwrap().set_times(long_ago).unwrap();
+    all.insert("unpacked".into());
+    fs::read(there.join("cached")).unwrap();
+    let gone = purge("30s", &|| {
+        // Its access time is already later than its others, so only the open shows.
+        fs::read(there.join("cached")).unwrap();
+        fs::write(there.join("written"), "new").unwrap();
+        fs::set_permissions(there.join("chmodded"), fs::Permissions::from_mode(0o600)).unwrap();
+    });
+    assert_eq!(gone, idle);
+    assert_eq!(files_below(&there), &all - &idle);
+    drop(held);
+}
