@@ -1,0 +1,35 @@
+# Removing a checkpoint, and purging what nobody uses
+
+**Problem.** `rm -rf` of 400,000 files takes minutes, because the kernel allows one unlink at a time in a directory. And the purge that we
+documented, `find -atime | xargs rm`, judged a file long before it removed it, and could not see that it was open.
+
+## How a user's command gets past the kernel
+
+| way | why not, or why |
+|---|---|
+| A client of the command's own | It needs the key, which users may not read. |
+| An extended attribute that carries names | The kernel holds the directory's lock meanwhile, and one errno cannot tell of each name. |
+| An `ioctl` on the directory | No lock, and room for answers. But the kernel lets it through a read-only bind mount. |
+| The daemon walks the tree by itself | Its memory and time would then be a user's to fill. |
+| **The preload library's socket** | The kernel already vouches for its user and mount, and the daemon follows no symlink there. So root's purge cannot be led out of a user's tree. |
+
+One request has 256 names, and a user 2,048 under way. What the daemon declines, `shoal rm` then leaves to the kernel.
+
+## How a shard knows that a file is not open
+
+Opens are not logged, and a client opens from its cache with no request. Every 10 s it reports what it has open.
+
+| option | |
+|---|---|
+| Log opens | A sync for each open of analysis. |
+| Remember every file that was opened or reported in the last 45 s | A cost on every open for a nightly job, and blind to opens from the cache. |
+| Ask all clients | We had just removed the last broadcast. |
+| **Watch the candidates** | The shard recalls a file's cache lock, and notes any open or report of it. After the 45 s in which a client reports or is evicted, it may go. |
+
+The watch costs an open one lookup in a table that is nearly always empty. The price is that a purge takes 45 s at least. Watches overlap, so it is paid once.
+A watch lives in the leader's memory; after a failover the command begins another. The three times are checked in the record that unlinks.
+
+**Wrong guess.** A file whose inode is on another shard was at first tried only once, since that shard's refusal looks like a lost race. A story showed a removal
+lose to the rehearsal just before it. It is now tried five times.
+
+**Left.** Removing one hard link moves the file's change time, so its other names stay until they are old again. Directories and symlinks are not purged.
