@@ -6,7 +6,7 @@ SHOAL := $(TARGET)/release/shoal
 CORES := $(shell nproc)
 
 BUILD_PACKAGES := g++ libclang-dev fuse3
-TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr gfortran pkg-config \
+TEST_PACKAGES := nftables iproute2 strace libfaketime git rsync sqlite3 attr acl gfortran pkg-config \
 	openmpi-bin libopenmpi-dev libnetcdf-dev netcdf-bin libhdf5-openmpi-dev libpnetcdf-dev \
 	prometheus curl systemd
 EMULATOR_PACKAGES := qemu-system-x86 busybox-static cpio kmod

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::data::Layout;
-use crate::{Errno, FileId, Stripes, Timestamp};
+use crate::{Acls, Errno, FileId, Stripes, Timestamp};
 
 /// The type of an inode, as in `st_mode`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,6 +90,14 @@ impl Attr {
         Entry { file: self.file, kind: self.kind }
     }
 
+    /// Whether `caller` may open it with these rights.
+    pub fn check_open(&self, caller: &Caller, rights: Rights) -> Result<(), Errno> {
+        if self.kind == Kind::Directory && rights.contains(Rights::WRITE) {
+            return Err(Errno::IsDirectory);
+        }
+        self.access.check(self.kind, caller, rights)
+    }
+
     /// Adds another stripe's share to the attributes from a directory's home.
     pub fn merge_stripe(&mut self, stripe: &Self) {
         self.size += stripe.size;
@@ -99,13 +107,14 @@ impl Attr {
     }
 }
 
-/// Owner and mode: all that a permission check needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Owner, mode and access control lists: all that a permission check needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub uid: u32,
     pub gid: u32,
     /// The low 12 bits of `st_mode`.
     pub mode: u16,
+    pub acls: Acls,
 }
 
 impl Access {
@@ -113,13 +122,24 @@ impl Access {
     pub const SETGID: u16 = 0o2000;
     pub const STICKY: u16 = 0o1000;
 
+    pub fn new(uid: u32, gid: u32, mode: u16) -> Self {
+        Self { uid, gid, mode, acls: Acls::default() }
+    }
+
     /// Whether `caller` has all of `wanted` on an inode of this `kind`.
-    pub fn check(self, kind: Kind, caller: &Caller, wanted: Rights) -> Result<(), Errno> {
+    pub fn check(&self, kind: Kind, caller: &Caller, wanted: Rights) -> Result<(), Errno> {
         let granted = if caller.is_root() {
             // Even root runs only what somebody may run.
             if kind == Kind::Directory || self.mode & 0o111 != 0 { 0o7 } else { 0o6 }
         } else if caller.uid == self.uid {
             self.mode >> 6
+        // As in Linux, an empty mask turns the list off.
+        } else if let Some(masked) = self.acls.masked().filter(|_| self.mode & 0o070 != 0) {
+            match masked.grant(self.gid, caller, wanted) {
+                Some(true) => self.mode >> 3,
+                Some(false) => 0,
+                None => self.mode,
+            }
         } else if caller.is_in(self.gid) {
             self.mode >> 3
         } else {
@@ -184,7 +204,7 @@ impl Caller {
     }
 
     /// Whether this caller may do what only the owner may.
-    pub fn owns(&self, access: Access) -> bool {
+    pub fn owns(&self, access: &Access) -> bool {
         self.is_root() || self.uid == access.uid
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or keeps state. `docs/design/protocol.md` tells how the messages are used.
 
+mod acl;
 mod attr;
 pub mod board;
 mod capability;
@@ -24,6 +25,7 @@ pub mod relay;
 mod time;
 pub mod timeouts;
 
+pub use acl::{Acl, AclKind, Acls, Masked};
 pub use attr::{Access, Attr, Caller, Entry, Kind, Rights};
 pub use capability::{Capability, CapabilityKey};
 pub use errno::Errno;

@@ -18,7 +18,7 @@ pub const WHOLE_FILE: Range<u64> = 0..MAX_FILE_BYTES;
 pub enum LockKey {
     /// What a name stands for, or that it is absent.
     Name(FileId, NameHash),
-    /// A directory's owner and mode. Unlike its times, they outlast a create.
+    /// A directory's owner, mode and ACLs. Unlike its times, they outlast a create.
     Access(FileId),
     /// Some of a directory's subdirectories: that none is removed or renamed. One lock covers them
     /// all, and outlasts any create.

@@ -15,8 +15,8 @@ use crate::lock::{
     WriteLock,
 };
 use crate::{
-    Access, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq, Rights,
-    SessionId, ShardId, Slot, Stripes, Timestamp,
+    Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
+    Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
 };
 
 /// The most names in a page of a listing, and the most items in any other list of a request.
@@ -260,8 +260,9 @@ pub enum Expiry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewNode {
     pub kind: Kind,
-    /// After the umask.
     pub mode: u16,
+    /// The shard applies it, unless the directory has a default ACL.
+    pub umask: u16,
     pub device: u32,
     /// What a symlink points to.
     pub target: Bytes,
@@ -269,7 +270,7 @@ pub struct NewNode {
 
 impl NewNode {
     pub fn new(kind: Kind, mode: u16) -> Self {
-        Self { kind, mode, device: 0, target: Bytes::new() }
+        Self { kind, mode, umask: 0, device: 0, target: Bytes::new() }
     }
 }
 
@@ -301,6 +302,8 @@ pub struct SetAttr {
     pub accessed: Option<SetTime>,
     pub modified: Option<SetTime>,
     pub layout: Option<Layout>,
+    /// Sets a list, or with `None` removes it.
+    pub acl: Option<(AclKind, Option<Acl>)>,
 }
 
 /// `Now` is by the leader's clock, and takes less permission than naming a time.
@@ -414,7 +417,7 @@ pub struct Found {
 }
 
 /// What a client must know of a directory to use its names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirView {
     pub access: Access,
     pub stripes: Stripes,

@@ -46,8 +46,8 @@ pub struct Greeting {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Opens or creates a regular file, and keeps it for the thread's next `open` through the
-    /// kernel. `mode` is after the umask. Answer: `Opened`.
-    Open { path: &'a [u8], flags: i32, mode: u16 },
+    /// kernel. Answer: `Opened`.
+    Open { path: &'a [u8], flags: i32, mode: u16, umask: u16 },
     /// That `open` has failed. Answer: `Done`.
     Abandon,
     /// As `lstat`, from another directory if `from` says so. Answer: `Stat`.

@@ -44,8 +44,10 @@ fn open_on(
     mode: libc::mode_t,
 ) -> Option<Outcome<RawFd>> {
     // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
-    let mode = if flags & libc::O_CREAT != 0 { mode as u16 & 0o7777 & !umask()? } else { 0 };
-    let (dir, is_new) = match link.call(place, &Request::Open { path: place.rest, flags, mode })? {
+    let (mode, umask) =
+        if flags & libc::O_CREAT != 0 { (mode as u16 & 0o7777, umask()?) } else { (0, 0) };
+    let request = Request::Open { path: place.rest, flags, mode, umask };
+    let (dir, is_new) = match link.call(place, &request)? {
         Ok(Reply::Opened { dir, is_new }) => (dir, is_new),
         other => return Some(other.and(Err(Errno::IO))),
     };

@@ -128,7 +128,7 @@ impl Client {
         self.peek(|cache, _| cache.hints.stripes(dir)).is_split()
     }
 
-    /// A directory's owner and mode, which its creates leave in the cache. Any one stripe can tell.
+    /// A directory's owner, mode and ACLs, which its creates leave in the cache. Any one stripe can tell.
     pub async fn directory_access(&self, caller: &Caller, dir: FileId) -> Result<Access, Errno> {
         if let Some(access) = self.peek(|cache, now| cache.access(now, dir)) {
             return Ok(access);
@@ -155,11 +155,21 @@ impl Client {
         caller: &Caller,
         file: FileId,
     ) -> Result<BTreeMap<Bytes, Bytes>, Errno> {
+        Ok(self.access_and_xattrs(caller, file).await?.1)
+    }
+
+    /// As [`Self::xattrs`], with the ACLs that a mount lists among them.
+    pub async fn access_and_xattrs(
+        &self,
+        caller: &Caller,
+        file: FileId,
+    ) -> Result<(Access, BTreeMap<Bytes, Bytes>), Errno> {
+        let attr = self.node(caller, file, Intent::Walk).await?.attr;
         // `ls -l` asks this of every name, and nearly all have none.
-        if self.node(caller, file, Intent::Walk).await?.attr.xattrs == 0 {
-            return Ok(BTreeMap::new());
+        if attr.xattrs == 0 {
+            return Ok((attr.access, BTreeMap::new()));
         }
-        unpack!(self.query(file.shard(), caller, Query::Xattrs(file)).await?, Xattrs { xattrs, .. } => xattrs)
+        unpack!(self.query(file.shard(), caller, Query::Xattrs(file)).await?, Xattrs { attr, xattrs } => (attr.access, xattrs))
     }
 
     /// Turns the attributes from an inode's shard into those that a program should see.
@@ -249,7 +259,7 @@ impl Client {
         let cached = || {
             let node = self.peek(|cache, now| cache.inode(now, shard, file)?.answer(intent))?;
             let is_allowed = match intent {
-                Intent::Open(rights) => node.attr.access.check(node.attr.kind, caller, rights),
+                Intent::Open(rights) => node.attr.check_open(caller, rights),
                 Intent::Walk | Intent::WalkToRead | Intent::Stat => Ok(()),
             };
             Some(is_allowed.map(|()| Answer::Node(node)))

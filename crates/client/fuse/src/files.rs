@@ -65,10 +65,10 @@ impl Volume {
         Walker { caller, thread, .. }: &Walker,
         dir: FileId,
         name: &Name,
-        mode: u16,
+        (mode, umask): (u16, u16),
         flags: i32,
     ) -> Result<(Inode, Opened), Errno> {
-        let create = Some(Create { mode, exclusive: flags & libc::O_EXCL != 0 });
+        let create = Some(Create { mode, umask, exclusive: flags & libc::O_EXCL != 0 });
         let open = OpenFlags { create, ..convert::open_flags(flags) };
         let user = self.users.get(caller.uid);
         let charge = user.charge_handle()?;

@@ -24,7 +24,7 @@ use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
 use crate::removed::Walker;
 use crate::volume::Volume;
-use crate::{Runtimes, locks, xattrs};
+use crate::{Runtimes, acl, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
 ///
@@ -37,6 +37,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // A symlink never changes, and its id is never another's.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    // Only a shard knows whether a default ACL takes the umask's place.
+    .union(InitFlags::FUSE_DONT_MASK)
     // Shards clear the setuid and setgid bits, in the same record as the write or the chown.
     .union(InitFlags::FUSE_HANDLE_KILLPRIV)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
@@ -123,6 +125,8 @@ impl Filesystem for Kernel {
             && self.names.volume.kernel_cache.is_zero();
         // Where writers are cached, the kernel must ask before each read.
         agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, !can_map_direct);
+        // This has the kernel heed ACLs in its own checks, but would also turn those on.
+        agreed.set(InitFlags::FUSE_POSIX_ACL, self.names.volume.is_kernel_guard);
         let refused = |what| io::Error::other(format!("the kernel refused {what}"));
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
@@ -191,7 +195,7 @@ impl Filesystem for Kernel {
     ) {
         let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
         let mode = mode.map(permissions);
-        let set = SetAttr { mode, uid, gid, size, accessed, modified, layout: None };
+        let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
         self.names.serve_change(request, reply, move |volume, walker| async move {
             let changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
             if size.is_none() {
@@ -227,12 +231,13 @@ impl Filesystem for Kernel {
         dir: INodeNo,
         name: &OsStr,
         mode: u32,
-        _umask: u32,
+        umask: u32,
         device: u32,
         _: Owner,
         reply: ReplyEntry,
     ) {
-        let node = |kind| NewNode { device, ..NewNode::new(kind, permissions(mode)) };
+        let umask = permissions(umask);
+        let node = |kind| NewNode { device, umask, ..NewNode::new(kind, permissions(mode)) };
         self.make(request, dir, name, convert::kind(mode).map(node), reply);
     }
 
@@ -242,11 +247,13 @@ impl Filesystem for Kernel {
         dir: INodeNo,
         name: &OsStr,
         mode: u32,
-        _umask: u32,
+        umask: u32,
         _: Owner,
         reply: ReplyEntry,
     ) {
-        self.make(request, dir, name, Ok(NewNode::new(Kind::Directory, permissions(mode))), reply);
+        let (mode, umask) = (permissions(mode), permissions(umask));
+        let node = NewNode { umask, ..NewNode::new(Kind::Directory, mode) };
+        self.make(request, dir, name, Ok(node), reply);
     }
 
     fn symlink(
@@ -323,7 +330,7 @@ impl Filesystem for Kernel {
         dir: INodeNo,
         name: &OsStr,
         mode: u32,
-        _umask: u32,
+        umask: u32,
         flags: i32,
         _kill_setuid: bool,
         _: Owner,
@@ -331,8 +338,9 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
+            let modes = (permissions(mode), permissions(umask));
             let (entry, opened) =
-                volume.create(&walker, volume.file(dir), &name?, permissions(mode), flags).await?;
+                volume.create(&walker, volume.file(dir), &name?, modes, flags).await?;
             Ok((volume.enter(walker.thread, entry).await?, opened))
         });
     }
@@ -503,6 +511,12 @@ impl Filesystem for Kernel {
         room: u32,
         reply: ReplyXattr,
     ) {
+        if let Some(kind) = acl::kind(name.as_bytes()) {
+            return self.names.serve_walker(request, reply, move |volume, walker| async move {
+                let list = volume.acl(walker, inode, kind).await?;
+                xattrs::fit(acl::encode(&list.ok_or(Errno::NoAttribute)?), room)
+            });
+        }
         match xattrs::name(name) {
             Ok(name) => self.names.serve_walker(request, reply, move |volume, walker| async move {
                 let ask = |file| volume.xattr(&walker.caller, file, &name, room);

@@ -6,13 +6,14 @@
 //! which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks`, `mappings`, `xattrs` and `removed`. `dispatch` decides which thread runs it.
+//! `listing`, `locks`, `mappings`, `xattrs`, `acl` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
+mod acl;
 mod bypass;
 mod cached;
 mod caller;

@@ -211,7 +211,8 @@ impl ModelMount {
                 return call.open_existing(found, flags).await;
             }
             let (walker, dir) = (call.walker(), self.volume.file(place.0));
-            let (inode, opened) = self.volume.create(&walker, dir, &place.1, mode, flags).await?;
+            let (inode, opened) =
+                self.volume.create(&walker, dir, &place.1, (mode, 0), flags).await?;
             self.dentries.lock().insert(place);
             drop(lock);
             let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };

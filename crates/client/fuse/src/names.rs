@@ -200,5 +200,5 @@ fn removed(dir: FileId) -> Inode {
 fn is_protected(attr: &Attr, caller: &Caller) -> bool {
     let is_on = || fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it != b"0\n");
     let may_use = attr.access.check(attr.kind, caller, Rights::READ | Rights::WRITE).is_ok();
-    !caller.owns(attr.access) && !may_use && is_on()
+    !caller.owns(&attr.access) && !may_use && is_on()
 }

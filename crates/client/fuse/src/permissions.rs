@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
-use shoal_proto::{Access, Caller, Errno, FileId, Kind};
+use shoal_proto::{Access, Acl, AclKind, Caller, Errno, FileId, Kind};
 
 use crate::convert;
 use crate::dispatch::Inode;
@@ -38,9 +38,34 @@ impl Volume {
         let attr = attr.unwrap_or_else(|| unguarded(file, &walker.caller));
         if purpose == Purpose::Step {
             // It comes between the requests of one call, and must not hide them from each other.
-            self.walks.record(walker.thread, walker.trail);
+            self.walks.record(walker.thread, walker.trail.checking(file));
         }
         Ok(Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO })
+    }
+
+    /// The kernel asks for this too in each check, unless the caller is the owner.
+    pub async fn acl(
+        &self,
+        walker: Walker,
+        inode: INodeNo,
+        kind: AclKind,
+    ) -> Result<Option<Acl>, Errno> {
+        let (client, caller) = (self.client(), &walker.caller);
+        let is_directory = inode == INodeNo::ROOT || self.inodes.lock().is_directory(inode);
+        let ask = |file| async move {
+            match is_directory {
+                true => client.directory_access(caller, file).await,
+                false => Ok(client.committed(caller, file).await?.access),
+            }
+        };
+        let access = if walker.trail.is_checking(self.file(inode)) {
+            let access = self.unless_removed(inode, ask(self.file(inode)).await)?;
+            self.walks.record(walker.thread, walker.trail);
+            access
+        } else {
+            self.inquire(&walker, inode, ask).await?
+        };
+        Ok(access.and_then(|access| access.acl(kind)))
     }
 
     /// What to tell of a directory that was looked up.
@@ -74,7 +99,7 @@ impl Volume {
     }
 
     async fn guarded(&self, dir: FileId, caller: &Caller) -> Result<FileAttr, Errno> {
-        let Access { uid, gid, mode } = self.client().directory_access(caller, dir).await?;
+        let Access { uid, gid, mode, .. } = self.client().directory_access(caller, dir).await?;
         Ok(FileAttr { uid, gid, perm: mode, ..convert::bare_attributes(dir, Kind::Directory) })
     }
 }

@@ -40,6 +40,8 @@ pub struct Trail {
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
     pub is_second_try: bool,
+    /// The inode whose permissions the kernel has begun to check since the last lookup.
+    checked: Option<FileId>,
 }
 
 impl Walks {
@@ -77,10 +79,19 @@ impl Trail {
         Self { is_second_try: true, ..Self::default() }
     }
 
+    pub fn checking(self, file: FileId) -> Self {
+        Self { checked: Some(file), ..self }
+    }
+
+    pub fn is_checking(&self, file: FileId) -> bool {
+        self.checked == Some(file)
+    }
+
     /// Notes a lookup, and says whether it found the same file as the name before it did.
     ///
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
     pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<FileId>) -> bool {
+        self.checked = None;
         if let Some((last_dir, last_name, last_found)) =
             self.last.replace((dir, name.clone(), found))
             && (last_dir, &last_name) != (dir, name)

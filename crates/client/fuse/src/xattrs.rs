@@ -9,6 +9,7 @@ use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
+use crate::acl;
 use crate::dispatch::Fitted;
 use crate::volume::Volume;
 
@@ -29,7 +30,7 @@ pub const PROBLEMS_XATTR: &str = "shoal.problems";
 /// What earlier releases of the preload library call [`BYPASS_XATTR`].
 const OLD_BYPASS_XATTR: &str = "shoal.bypass";
 
-/// Refuses ACLs, labels and capabilities, which nothing here would enforce. The kernel asks for
+/// Refuses labels and capabilities, which nothing here would enforce. The kernel asks for
 /// the last before every write, so this must need no server.
 pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
     let name = name.as_bytes();
@@ -41,7 +42,7 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
             | PROBLEMS_XATTR
             | BYPASS_XATTR
             | OLD_BYPASS_XATTR)
-    );
+    ) || acl::kind(name).is_some();
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
@@ -86,6 +87,11 @@ impl Volume {
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<(), Errno> {
+        if let Some(kind) = acl::kind(&name) {
+            let list = value.map(|bytes| acl::decode(&bytes)).transpose()?.flatten();
+            let set = SetAttr { acl: Some((kind, list)), ..SetAttr::default() };
+            return self.client().set_attr(caller, file, set).await.map(drop);
+        }
         match str::from_utf8(&name) {
             Ok(LAYOUT_XATTR) => {
                 let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
@@ -106,9 +112,11 @@ impl Volume {
     }
 
     pub async fn xattr_names(&self, caller: &Caller, file: FileId) -> Result<Bytes, Errno> {
-        let all = self.client().xattrs(caller, file).await?;
+        let (access, all) = self.client().access_and_xattrs(caller, file).await?;
         let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
-        Ok(visible.flat_map(|name| name.iter().copied().chain([0])).collect())
+        let lists = acl::XATTRS.into_iter().filter(|(kind, _)| access.acl(*kind).is_some());
+        let names = visible.map(|name| &name[..]).chain(lists.map(|(_, name)| name.as_bytes()));
+        Ok(names.flat_map(|name| name.iter().copied().chain([0])).collect())
     }
 }
 

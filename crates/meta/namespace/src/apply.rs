@@ -242,7 +242,7 @@ impl Writer<'_> {
     fn format(&mut self) {
         if self.shard.shard == FileId::ROOT.shard() && self.view().inode(FileId::ROOT).is_none() {
             let root = Entry { file: FileId::ROOT, kind: Kind::Directory };
-            let attr = Attr::new(root, Access { uid: 0, gid: 0, mode: 0o755 }, root.file, self.now);
+            let attr = Attr::new(root, Access::new(0, 0, 0o755), root.file, self.now);
             self.make(Inode::new(attr, Bytes::new()));
         }
     }

@@ -24,7 +24,7 @@ pub enum Probe {
 }
 
 /// The answer to the [`Probe`] of the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
     Node(Option<Summary>),
     Name(Option<Entry>),
@@ -34,7 +34,7 @@ pub enum Fact {
 }
 
 /// All that the rules need to know of an inode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub kind: Kind,
     pub access: Access,
@@ -47,7 +47,7 @@ impl From<&Attr> for Summary {
     fn from(attr: &Attr) -> Self {
         Self {
             kind: attr.kind,
-            access: attr.access,
+            access: attr.access.clone(),
             stripes: attr.stripes,
             layout: attr.layout,
             is_unlinked: attr.links == 0,

@@ -318,10 +318,7 @@ impl Turn<'_, '_> {
         };
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
-            if attr.kind == Kind::Directory && rights.contains(Rights::WRITE) {
-                return Err(Errno::IsDirectory.into());
-            }
-            attr.access.check(attr.kind, &reader.caller, rights)?;
+            attr.check_open(&reader.caller, rights)?;
         }
         if attr.kind == Kind::Directory {
             reader.locks.push(LockKey::Access(file));

@@ -149,7 +149,7 @@ mod tests {
     fn census(inodes: &[(u64, u32, u64)], names: &[(u64, u64)]) -> Census {
         let mut census = Census::default();
         for &(file, links, size) in inodes {
-            let access = Access { uid: 0, gid: 0, mode: 0 };
+            let access = Access::new(0, 0, 0);
             let new = Attr::new(entry(file), access, FileId::ROOT, Timestamp::default());
             census.count(Row::Inode(Attr { links, size, ..new }));
         }

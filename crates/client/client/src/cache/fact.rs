@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 /// About what a name or a bare inode costs to keep.
 const BYTES_PER_WEIGHT: usize = 256;
+const ACL_ENTRY_BYTES: usize = 16;
 
 pub enum Fact {
     Name(Name, Option<Entry>),
@@ -45,7 +46,8 @@ impl Inode {
             Source::Inline(bytes) => size_of::<Extent>() + bytes.len(),
             Source::Object { .. } => size_of::<Extent>(),
         });
-        extents.sum::<usize>() + self.0.target.len()
+        let acls = self.0.attr.access.acls.names() * ACL_ENTRY_BYTES;
+        extents.sum::<usize>() + self.0.target.len() + acls
     }
 }
 
@@ -54,7 +56,8 @@ impl Fact {
         match self {
             Self::Inode(inode) => 1 + inode.extra_bytes() / BYTES_PER_WEIGHT,
             Self::Subdirs(subdirs) => 1 + subdirs.len() / 4,
-            Self::Name(..) | Self::Access(_) => 1,
+            Self::Access(access) => 1 + access.acls.names() * ACL_ENTRY_BYTES / BYTES_PER_WEIGHT,
+            Self::Name(..) => 1,
         }
     }
 
@@ -109,7 +112,7 @@ impl Topic {
         let mut facts = SmallVec::new();
         match (self, answer) {
             (Self::Name(dir, name), Answer::Found(found) | Answer::Exists(found)) => {
-                facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access)));
+                facts.push((LockKey::Access(*dir), Fact::Access(found.dir.access.clone())));
                 facts.push(of_name(*dir, name, found.entry));
                 facts.extend(found.node.as_ref().map(Fact::of_node));
                 if !found.siblings.is_empty() {
@@ -117,14 +120,17 @@ impl Topic {
                 }
             }
             (Self::Listing(dir), Answer::Page(page)) => {
-                facts.push((LockKey::Access(*dir), Fact::Access(page.dir.access)));
+                facts.push((LockKey::Access(*dir), Fact::Access(page.dir.access.clone())));
                 for listed in &page.names {
                     facts.push(of_name(*dir, &listed.name, Some(listed.entry)));
                     facts.extend(listed.attr.as_ref().map(Fact::of_attr));
                 }
             }
             (_, Answer::Node(node)) => {
-                facts.push((LockKey::Access(node.attr.file), Fact::Access(node.attr.access)));
+                facts.push((
+                    LockKey::Access(node.attr.file),
+                    Fact::Access(node.attr.access.clone()),
+                ));
                 facts.push(Fact::of_node(node));
             }
             (_, Answer::Attrs(attrs)) => {

@@ -122,7 +122,7 @@ impl Cache {
 
     fn access_at(&mut self, now: Time, shard: ShardId, dir: FileId) -> Option<Access> {
         match self.fact(now, shard, LockKey::Access(dir))? {
-            Fact::Access(access) => Some(*access),
+            Fact::Access(access) => Some(access.clone()),
             _ => None,
         }
     }

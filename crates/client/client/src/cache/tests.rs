@@ -11,7 +11,6 @@ const DIR: FileId = FileId::ROOT;
 const HOME: ShardId = ShardId(0);
 /// On `HOME`.
 const FILE: FileId = FileId(FileId::ROOT.0 + (7 << 20));
-const ACCESS: Access = Access { uid: 0, gid: 0, mode: 0o755 };
 
 fn at(ms: u64) -> Time {
     Time(Duration::from_millis(ms))
@@ -31,10 +30,10 @@ fn cache() -> Cache {
 
 fn found(stripes: Stripes) -> Result<Answer, Refusal> {
     let entry = Entry { file: FILE, kind: Kind::File };
-    let attr = Attr::new(entry, ACCESS, FileId::ROOT, Timestamp::default());
+    let attr = Attr::new(entry, Access::new(0, 0, 0o755), FileId::ROOT, Timestamp::default());
     Ok(Answer::Found(Found {
         siblings: Vec::new(),
-        dir: DirView { access: ACCESS, stripes, is_crowded: false },
+        dir: DirView { access: Access::new(0, 0, 0o755), stripes, is_crowded: false },
         entry: Some(Entry { file: FILE, kind: Kind::File }),
         node: Some(Node::new(attr, bytes::Bytes::new())),
     }))

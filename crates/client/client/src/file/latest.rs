@@ -46,7 +46,7 @@ mod tests {
     #[test]
     fn an_overtaken_answer_takes_the_later_count_of_links_unless_that_is_zero() {
         let entry = Entry { file: FileId(7), kind: Kind::File };
-        let access = Access { uid: 0, gid: 0, mode: 0o644 };
+        let access = Access::new(0, 0, 0o644);
         let old = Attr { links: 1, ..Attr::new(entry, access, FileId::ROOT, Timestamp::default()) };
         for (links, told) in [(2, 2), (0, 1)] {
             let (mut latest, mut attr) = (Latest::default(), old.clone());

@@ -24,8 +24,8 @@ pub struct OpenFlags {
 /// `O_CREAT`, and with `exclusive` also `O_EXCL`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Create {
-    /// After the umask.
     pub mode: u16,
+    pub umask: u16,
     pub exclusive: bool,
 }
 
@@ -40,12 +40,12 @@ impl OpenFlags {
 
     /// Adds `O_CREAT`.
     pub const fn create(self, mode: u16) -> Self {
-        Self { create: Some(Create { mode, exclusive: false }), ..self }
+        Self { create: Some(Create { mode, umask: 0, exclusive: false }), ..self }
     }
 
     /// Adds `O_CREAT | O_EXCL`.
     pub const fn create_new(self, mode: u16) -> Self {
-        Self { create: Some(Create { mode, exclusive: true }), ..self }
+        Self { create: Some(Create { mode, umask: 0, exclusive: true }), ..self }
     }
 
     /// Linux truncates even a file that is opened only to read, if the caller may write it.
@@ -107,7 +107,7 @@ impl Client {
             // Taken first, so that a capability is never from an older session than its handle.
             let session_state = self.session_state().await?;
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
-                let new = NewNode::new(Kind::File, create.mode);
+                let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) => {
                         let file = self.bind(session_state, caller, node, flags, true)?;

@@ -63,7 +63,7 @@ impl Shard {
 impl File {
     fn attr(&self) -> Attr {
         let entry = Entry { file: self.id, kind: Kind::File };
-        let access = Access { uid: 0, gid: 0, mode: 0o644 };
+        let access = Access::new(0, 0, 0o644);
         let new = Attr::new(entry, access, FileId::ROOT, Timestamp::default());
         Attr { size: self.size, version: self.version, layout: self.layout, ..new }
     }

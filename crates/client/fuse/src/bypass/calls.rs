@@ -69,7 +69,9 @@ impl Volume {
     pub(super) async fn answer(&self, guest: &Guest, request: Request<'_>) -> (Reply, Vec<Known>) {
         self.handoffs.withdraw(guest);
         let result = match request {
-            Request::Open { path, flags, mode } => self.open_path(guest, path, flags, mode).await,
+            Request::Open { path, flags, mode, umask } => {
+                self.open_path(guest, path, flags, (mode, umask)).await
+            }
             Request::Stat { path, .. } => self.stat_path(guest, path).await,
             Request::Unlink { path } => self.unlink_path(guest, path).await,
             Request::Remove { dir, names, how } => self.remove_names(guest, dir, names, how).await,
@@ -121,15 +123,15 @@ impl Volume {
         guest: &Guest,
         path: &[u8],
         flags: i32,
-        mode: u16,
+        (mode, umask): (u16, u16),
     ) -> Result<Reply, Stop> {
         let (mut steps, dir, name) = self.walk_to_parent(guest, path).await?;
-        let create = Create { mode, exclusive: flags & libc::O_EXCL != 0 };
+        let create = Create { mode, umask, exclusive: flags & libc::O_EXCL != 0 };
         let create = (flags & libc::O_CREAT != 0).then_some(create);
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
         let open = OpenFlags { create, truncate: false, ..convert::open_flags(flags) };
         // The kernel will not know that the file is new, and would hold its mode against its maker.
-        let made = Access { mode, uid: guest.caller.uid, gid: guest.caller.gid };
+        let made = Access::new(guest.caller.uid, guest.caller.gid, mode & !umask);
         if create.is_some() && made.check(Kind::File, &guest.caller, open.rights).is_err() {
             return Err(Stop::Declined);
         }

@@ -58,9 +58,14 @@ impl Handoffs {
         })
     }
 
-    /// Answers the kernel's check of the thread's right to its file.
+    /// Answers the kernel's check of the thread's right to its file. Whoever makes a file may open
+    /// it, whatever a default ACL has left of its mode.
     pub fn attributes(&self, thread: u32, caller: &Caller, file: FileId) -> Option<FileAttr> {
-        self.consult(thread, caller, |handoff| handoff.attributes(file))
+        self.consult(thread, caller, |handoff| {
+            let attr = handoff.attributes(file)?;
+            let makers = if handoff.file.is_new() { u16::from(handoff.rights.0) << 6 } else { 0 };
+            Some(FileAttr { perm: attr.perm | makers, ..attr })
+        })
     }
 
     fn consult<T>(

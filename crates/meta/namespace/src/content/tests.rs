@@ -40,7 +40,7 @@ struct Model {
 impl Model {
     fn new(seed: u64) -> Self {
         let entry = Entry { file: FILE, kind: Kind::File };
-        let access = Access { uid: 0, gid: 0, mode: 0 };
+        let access = Access::new(0, 0, 0);
         let attr = Attr::new(entry, access, FileId::ROOT, Timestamp::default());
         let inode = Inode::new(Attr { size: MAX_FILE_BYTES, ..attr }, Bytes::new());
         let (store, bytes, objects, garbage) = Default::default();

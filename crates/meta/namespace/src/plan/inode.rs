@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use shoal_proto::lock::{FencingToken, FileLock, HeldLock};
 use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
-use shoal_proto::{Access, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
+use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
 use crate::step::{XATTR_BYTES, without_privileges};
@@ -19,13 +19,13 @@ impl Planner<'_> {
         capability: Option<&Capability>,
     ) -> Planned {
         let node = self.own_node(file)?;
-        let is_owner = self.caller.owns(node.access);
+        let is_owner = self.caller.owns(&node.access);
         if let Some(size) = set.size {
             require(node.kind != Kind::Directory, Errno::IsDirectory)?;
             require(node.kind == Kind::File, Errno::Invalid)?;
             match capability.filter(|shown| shown.file == file) {
                 Some(shown) => self.setting.capability_key.check(session, shown, Rights::WRITE)?,
-                None => self.may(node, Rights::WRITE)?,
+                None => self.may(&node, Rights::WRITE)?,
             }
             require(size <= MAX_FILE_BYTES, Errno::TooLarge)?;
         }
@@ -34,14 +34,14 @@ impl Planner<'_> {
             // A truncation brings this along, and has been judged.
             (None, Some(SetTime::Now)) if set.size.is_some() => {}
             (Some(SetTime::Now), Some(SetTime::Now)) if !is_owner => {
-                self.may(node, Rights::WRITE)?
+                self.may(&node, Rights::WRITE)?
             }
             _ => require(is_owner, Errno::NotPermitted)?,
         }
         require(is_owner || set.layout.is_none(), Errno::NotPermitted)?;
 
         let update = Update {
-            access: self.changed_access(node, set)?,
+            access: self.changed_access(&node, set)?,
             layout: set.layout.unwrap_or(node.layout),
             size: set.size,
             accessed: set.accessed,
@@ -53,8 +53,8 @@ impl Planner<'_> {
         Ok(Outcome::Done)
     }
 
-    fn changed_access(&self, node: Summary, set: &SetAttr) -> Planned<Access> {
-        let (caller, old) = (self.caller, node.access);
+    fn changed_access(&self, node: &Summary, set: &SetAttr) -> Planned<Access> {
+        let (caller, old) = (self.caller, &node.access);
         let (uid, gid) = (set.uid.unwrap_or(old.uid), set.gid.unwrap_or(old.gid));
         let is_chown = set.uid.is_some() || set.gid.is_some();
         require(caller.owns(old) || !is_chown && set.mode.is_none(), Errno::NotPermitted)?;
@@ -69,7 +69,24 @@ impl Planner<'_> {
             None if is_tampered && node.kind != Kind::Directory => without_privileges(old.mode),
             None => old.mode,
         };
-        Ok(Access { uid, gid, mode })
+        let mut access = Access { uid, gid, mode, ..old.clone() };
+        if let Some((kind, acl)) = &set.acl {
+            self.may_set_acl(node, *kind, acl.as_ref())?;
+            if *kind == AclKind::Access && acl.is_some() && !self.may_lend(gid) {
+                access.mode &= !Access::SETGID;
+            }
+            access.set_acl(*kind, acl.clone());
+        }
+        Ok(access)
+    }
+
+    fn may_set_acl(&self, node: &Summary, kind: AclKind, acl: Option<&Acl>) -> Planned<()> {
+        require(node.kind != Kind::Symlink, Errno::Unsupported)?;
+        require(self.caller.owns(&node.access), Errno::NotPermitted)?;
+        let Some(acl) = acl else { return Ok(()) };
+        require(kind == AclKind::Access || node.kind == Kind::Directory, Errno::Denied)?;
+        require(acl.mode <= 0o777, Errno::Invalid)?;
+        require(acl.names() <= Acl::MAX_NAMES, Errno::NoSpace)
     }
 
     /// Whether the caller may give a file this group, or have it run with this group's rights.
@@ -90,14 +107,13 @@ impl Planner<'_> {
             let is_guarded = match node.kind {
                 Kind::File => false,
                 Kind::Directory => {
-                    node.access.mode & Access::STICKY != 0 && !self.caller.owns(node.access)
+                    node.access.mode & Access::STICKY != 0 && !self.caller.owns(&node.access)
                 }
                 _ => true,
             };
             require(!is_guarded, Errno::NotPermitted)?;
-            self.may(node, Rights::WRITE)?;
+            self.may(&node, Rights::WRITE)?;
         } else {
-            // Access control lists are refused, since nothing here would enforce them.
             let is_known = name.starts_with(b"trusted.") || name.starts_with(b"security.");
             require(is_known, Errno::Unsupported)?;
             require(self.caller.is_root(), Errno::NotPermitted)?;

@@ -178,9 +178,9 @@ impl Planner<'_> {
             guess
         } else {
             self.gather([(shard, probe.clone())])?;
-            self.setting.heard[&(shard, probe.clone())]
+            self.setting.heard[&(shard, probe.clone())].clone()
         };
-        self.steps.push((shard, Step::Expect(probe, fact)));
+        self.steps.push((shard, Step::Expect(probe, fact.clone())));
         Ok(fact)
     }
 
@@ -230,12 +230,12 @@ impl Planner<'_> {
         if summary.stripes.locate(dir, self.setting.name_key.hash(name)) != shard {
             return Err(Stop::Halt(Halt::Moved(summary.stripes)));
         }
-        self.may(summary, Rights::EXECUTE)?;
+        self.may(&summary, Rights::EXECUTE)?;
         let entry = ask!(self, shard, Name(dir, name.clone()));
         Ok(Place { shard, dir, summary, name, entry })
     }
 
-    fn may(&self, node: Summary, rights: Rights) -> Planned<()> {
+    fn may(&self, node: &Summary, rights: Rights) -> Planned<()> {
         Ok(node.access.check(node.kind, self.caller, rights)?)
     }
 

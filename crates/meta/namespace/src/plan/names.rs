@@ -38,7 +38,7 @@ impl Planner<'_> {
         let file = FileId::minted(home, place.shard, self.setting.serial);
         let entry = Entry { file, kind: node.kind };
         let mut attr =
-            Attr::new(entry, self.new_access(place.summary, node), dir, self.setting.now);
+            Attr::new(entry, self.new_access(&place.summary, node), dir, self.setting.now);
         (attr.size, attr.device) = (node.target.len() as u64, node.device);
         attr.layout = place.summary.layout;
         require(node.kind == Kind::Symlink || attr.size == 0, Errno::Invalid)?;
@@ -56,16 +56,17 @@ impl Planner<'_> {
         ShardId((hash.0 % u64::from(self.setting.shards)) as u16)
     }
 
-    fn new_access(&self, dir: Summary, node: &NewNode) -> Access {
+    fn new_access(&self, dir: &Summary, node: &NewNode) -> Access {
         let inherited = dir.access.mode & Access::SETGID;
         let gid = if inherited == 0 { self.caller.gid } else { dir.access.gid };
         let mode = match node.kind {
-            Kind::Symlink => 0o777,
+            Kind::Symlink => return Access::new(self.caller.uid, gid, 0o777),
             Kind::Directory => node.mode & 0o1777 | inherited,
             _ if self.may_lend(gid) => node.mode & 0o7777,
             _ => node.mode & 0o7777 & !Access::SETGID,
         };
-        Access { uid: self.caller.uid, gid, mode }
+        let (mode, acls) = dir.access.acls.bequeath(mode, node.umask, node.kind == Kind::Directory);
+        Access { uid: self.caller.uid, gid, mode, acls }
     }
 
     pub(super) fn link(&mut self, dir: FileId, name: &Name, file: FileId) -> Planned {
@@ -149,7 +150,7 @@ impl Planner<'_> {
             if !self.caller.is_root() {
                 // Its `..` changes.
                 let node = self.node(file)?;
-                self.may(node, Rights::WRITE)?;
+                self.may(&node, Rights::WRITE)?;
             }
         }
         Ok((file.shard(), Step::Renamed { file, parent }))
@@ -195,12 +196,13 @@ impl Planner<'_> {
 
     /// In a sticky directory, a name is only its owner's, or the directory's owner's, to remove.
     fn may_alter(&mut self, place: &Place<'_>) -> Planned<()> {
-        self.may(place.summary, Rights::WRITE)?;
-        let dir = place.summary.access;
+        // An ACL may grant each of these to one of the caller's groups, and both to none.
+        self.may(&place.summary, Rights::WRITE | Rights::EXECUTE)?;
+        let dir = &place.summary.access;
         match place.entry {
             Some(entry) if dir.mode & Access::STICKY != 0 && !self.caller.owns(dir) => {
                 let owner = self.node(entry.file)?.access;
-                require(self.caller.owns(owner), Errno::NotPermitted)
+                require(self.caller.owns(&owner), Errno::NotPermitted)
             }
             _ => Ok(()),
         }

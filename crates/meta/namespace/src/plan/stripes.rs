@@ -14,7 +14,7 @@ impl Planner<'_> {
     pub(super) fn split(&mut self, dir: FileId, count: u16) -> Planned {
         let summary = self.own_node(dir)?;
         require(summary.kind == Kind::Directory, Errno::NotDirectory)?;
-        require(self.caller.owns(summary.access), Errno::NotPermitted)?;
+        require(self.caller.owns(&summary.access), Errno::NotPermitted)?;
         // A new shard may be given a directory before it hears that it is counted, which that proves.
         let shards = self.setting.shards.max(dir.shard().0 + 1);
         let stripes = Stripes::new(if count == 0 { shards } else { count }, shards);

@@ -137,7 +137,7 @@ impl Calls for Library {
     }
 
     async fn open(&self, path: &str, opening: Opening) -> Result<File, Errno> {
-        let create = |exclusive| Some(Create { mode: FILE_MODE, exclusive });
+        let create = |exclusive| Some(Create { mode: FILE_MODE, umask: 0, exclusive });
         let (rights, create) = match opening {
             Opening::Create => (Rights::WRITE, create(true)),
             Opening::Append => (Rights::WRITE, create(false)),

@@ -42,7 +42,7 @@ impl User {
 
     /// Writes file `number` with the bytes of `seed`, and leaves it open.
     fn begin(&self, number: u64, seed: u64, size: u64) -> Result<File, Errno> {
-        let create = Some(Create { mode: 0o644, exclusive: false });
+        let create = Some(Create { mode: 0o644, umask: 0, exclusive: false });
         let flags = OpenFlags { create, ..OpenFlags::WRITE };
         self.runtime.block_on(async {
             let file = self.client.paths(&self.caller).open(format!("/{number}"), flags).await?;

@@ -1,5 +1,6 @@
 //! What unmodified programs see on a mount.
 
+mod acls;
 mod calls;
 mod coherence;
 mod eviction;
