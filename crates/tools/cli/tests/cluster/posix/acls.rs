@@ -51,7 +51,12 @@ fn draw_script(random: &mut fastrand::Rng) -> ((u32, &'static str), String) {
         8 => (owner, format!("rm -r {path} |& sort; {umask}; mkdir -p a/d b/d")),
         9 => (user, format!("{umask}; mkdir {path} || mkfifo {path}.p; rm {path}.p")),
         10..13 => (user, format!("{umask}; echo >>$PWD/{path}")),
-        _ => (user, format!("for it in r w x; do [ -$it {path} ]; echo $?; done; : <$PWD/{path}; stat -c %a $PWD/{path}")),
+        _ => (
+            user,
+            format!(
+                "for it in r w x; do [ -$it {path} ]; echo $?; done; : <$PWD/{path}; stat -c %a $PWD/{path}"
+            ),
+        ),
     }
 }
 
