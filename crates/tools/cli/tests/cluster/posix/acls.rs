@@ -100,6 +100,31 @@ fn the_preload_library_heeds_acls() {
     );
 }
 
+/// The process answers its `stat`s by itself, until the directory's lock is recalled.
+#[test]
+fn a_preloaded_process_loses_its_answers_with_its_entry_in_the_acl() {
+    let cluster = cluster!(mounts: 2);
+    fs::copy(library(), cluster.scratch("preload.so")).unwrap();
+    let [here, there] = on_both(&cluster, "private");
+    fs::create_dir(&here).unwrap();
+    as_root(&here, "touch file; chmod 700 .; setfacl -m u:1001:x .");
+    let looks = format!("for _ in {{1..100}}; do [ -e {}/file ]; echo -n $?; done", here.display());
+    let (asked, changed) = (cluster.scratch("asked"), cluster.scratch("changed"));
+    as_root(&here, &format!("mkfifo -m 666 {} {}", asked.display(), changed.display()));
+    let script =
+        format!("{looks}; echo >{}; read <{}; {looks}", asked.display(), changed.display());
+    let said = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            fs::read(&asked).unwrap();
+            as_root(&there, "setfacl -m u:1001:r,u:1002:x .");
+            fs::write(&changed, "\n").unwrap();
+        });
+        let launcher = Launcher { preload: Some(cluster.scratch("preload.so")) };
+        shell(&launcher, USERS[1], Path::new("/"), &script)
+    });
+    assert_eq!(said, format!("{}{}0\n", "0".repeat(100), "1".repeat(100)));
+}
+
 #[test]
 fn acls_hold_on_a_mount_whose_kernel_checks_nothing() {
     let cluster = cluster!(meta: 4, mounts: 2);
