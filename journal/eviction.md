@@ -120,5 +120,5 @@ fence. So inherited silence counts only while every shard has a leader, and othe
 A leader used to take its relays for heard until 3 s after their last heartbeat. That did no harm while each break wiped the count. It now counts only up to when half of them last reported.
 
 With the same seeds and faults, in a debug build at a load of about 50, the longest stalls were 31.9 and 32.1 s. In seed 74 it was the shard that evicted, 32 s after the kill and 28 s before the managers were back.
-Played again with the barrier and [the loose ends](loose-ends.md), at a load of about 130, both kept every promise in 48 and 51 faults, and stalled for 33.3 s at most.
+Played again with the barrier and most of [the loose ends](loose-ends.md), at a load of about 130, both kept every promise in 48 and 51 faults, and stalled for 33.3 s at most.
 The price: a client that reaches only the managers, and holds a write lock that somebody asks for, is now evicted after 30 s and not 60.

@@ -67,4 +67,11 @@ Both seeds pass. That shows little, as any change to a protocol gives a seed ano
 ## An unlock that does not commit
 
 No check caught that planted bug any more, since a lock's next holder now has the last one commit. It still matters if the last one dies, or is silent. From seed 4,500,000 on, the simulator's
-sharers take and end a lock where they would sync, and the judge holds that to the same promise.
+sharers take and end a lock where they would sync, and the judge holds that to the same promise. Seed 4,500,025 catches it.
+
+## All the planted bugs again
+
+On the code of this page, the simulator caught all 19 that it can see, the slowest by its 306th seed, and `shoal-check` the other 8. To save 26 builds on a busy machine, we put the
+bugs into one copy, each behind a variable of the environment. With none set, that copy passed `shared-files`. Undoing this page's cures in the same way failed all six of their tests.
+
+That shortcut gave one false miss: `answer-without-lease` passed `stale-caches` and about a thousand seeds, because we had planted it in the wrong one of two like lines. Its own patch is caught by seed 89.
