@@ -301,7 +301,6 @@ impl<M: Machine> Worker<M> {
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.
         let now = platform.env().now();
-        self.inputs.pass_time(now);
         placement.into_iter().for_each(|placement| replica.place(placement));
         hearsay.iter().for_each(|membership| replica.hear_of(membership));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
@@ -351,8 +350,8 @@ impl<M: Machine> Worker<M> {
             self.reported = now;
         }
 
-        let has_room = replica.has_room();
-        let has_next = self.inputs.has_next(has_room) || self.waiting.lock().has_next(has_room);
-        Some(if has_next { now } else { deadline })
+        self.inputs.end_turn(platform.env().now(), replica.unapplied());
+        self.inputs.refill(&mut self.waiting.lock());
+        Some(if self.inputs.has_next(replica.has_room()) { now } else { deadline })
     }
 }

@@ -1,20 +1,16 @@
-//! The inputs that wait for a group, and whose turn is next.
-//!
-//! It is that of the job which has lately had least of the group's thread: *least attained service*.
-//! Jobs that keep it busy so get equal shares of its time, however much their inputs differ in cost,
-//! and a surge or a lone request goes ahead of them all.
+//! The inputs that wait for a group, in the order that their jobs' [`Shares`] give them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use shoal_proto::flow::{Flow, JobId};
+use shoal_proto::flow::Flow;
 use shoal_proto::{HashMap, Time};
 
-/// What a job has had counts half after this long. It is about the longest that a newcomer can keep
-/// a busy job waiting, and enough for a checkpoint's creates.
-const HALF_LIFE: Duration = Duration::from_secs(2);
-/// What every input is charged besides its time, so that queues take turns by a clock that stands.
-const LEAST_COST: Duration = Duration::from_micros(1);
+use crate::shares::Shares;
+
+/// What every input is charged besides its turn, for being decoded, applied and answered.
+const OVERHEAD: Duration = Duration::from_micros(10);
 /// How many inputs may wait in a queue that has no rival. With rivals it has its share of this, so
 /// a flood is refused and the others are not.
 const MOST_QUEUED: usize = 1 << 17;
@@ -31,50 +27,18 @@ pub enum Queue {
     Write(Flow),
 }
 
-/// A job's reads are counted apart from its writes. The queues of one account take turns.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Account {
-    Reads(JobId),
-    Writes(JobId),
-}
-
-impl Queue {
-    fn account(self) -> Option<Account> {
-        match self {
-            Self::Control => None,
-            Self::Read(flow) => Some(Account::Reads(flow.job)),
-            Self::Write(flow) => Some(Account::Writes(flow.job)),
-        }
-    }
-}
-
 pub struct Inputs<Input> {
     /// None is empty.
     queues: HashMap<Queue, VecDeque<Input>>,
-    /// The keys of `queues`, in the order of what their accounts had had when they lined up.
+    /// The keys of `queues`, in the order of the virtual times at which they are due.
     rota: VecDeque<(Queue, Option<Duration>)>,
-    served: HashMap<Account, Duration>,
-    halved: Time,
+    shares: Shares,
 }
 
 impl<Input> Inputs<Input> {
     pub fn new() -> Self {
-        let (queues, rota, served, halved) = Default::default();
-        Self { queues, rota, served, halved }
-    }
-
-    /// Forgets some of what each job has had.
-    pub fn pass_time(&mut self, now: Time) {
-        let halvings = (now - self.halved).div_duration_f32(HALF_LIFE).min(64.0) as i32;
-        if halvings > 0 {
-            self.halved = now;
-            let lined_up = self.rota.iter_mut().flat_map(|(_, served)| served);
-            self.served
-                .values_mut()
-                .chain(lined_up)
-                .for_each(|it| *it = it.div_f64(2f64.powi(halvings)));
-            self.served.retain(|_, served| *served >= LEAST_COST);
-        }
+        let (queues, rota, shares) = Default::default();
+        Self { queues, rota, shares }
     }
 
     /// Says whether it is the first in its queue, or gives it back if that is full.
@@ -104,11 +68,12 @@ impl<Input> Inputs<Input> {
     }
 
     pub fn pop(&mut self, log_has_room: bool) -> Option<(Queue, Input)> {
-        let (queue, _) = self.rota.remove(self.next(log_has_room)?)?;
+        let (queue, start) = self.rota.remove(self.next(log_has_room)?)?;
         let inputs = self.queues.get_mut(&queue)?;
         let input = inputs.pop_front()?;
         let is_empty = inputs.is_empty();
-        self.charge(queue, LEAST_COST);
+        self.shares.serve(start);
+        self.charge(queue, OVERHEAD);
         if is_empty {
             self.queues.remove(&queue);
         } else {
@@ -118,14 +83,19 @@ impl<Input> Inputs<Input> {
     }
 
     /// Notes the time that one of this queue's inputs took.
-    pub fn charge(&mut self, queue: Queue, cost: Duration) {
-        if let Some(account) = queue.account() {
-            *self.served.entry(account).or_default() += cost;
-        }
+    pub fn charge(&mut self, queue: Queue, time: Duration) {
+        self.shares.charge(queue, time);
+    }
+
+    /// Ends a turn, after which these entries of the leader's are still to be applied.
+    pub fn end_turn(&mut self, now: Time, unapplied: Range<u64>) {
+        self.shares.end_turn(now, unapplied);
     }
 
     fn next(&self, log_has_room: bool) -> Option<usize> {
-        self.rota.iter().position(|(queue, _)| log_has_room || !matches!(queue, Queue::Write(_)))
+        self.rota.iter().position(|&(queue, _)| {
+            !matches!(queue, Queue::Write(_)) || log_has_room && !self.shares.is_window_full(queue)
+        })
     }
 
     /// The caller leaves something in it.
@@ -136,17 +106,16 @@ impl<Input> Inputs<Input> {
         self.queues.entry(queue).or_default()
     }
 
-    /// `Control` has no account, and `None` sorts first.
     fn line_up(&mut self, queue: Queue) {
-        let served = queue.account().map(|it| self.served.get(&it).copied().unwrap_or_default());
-        let place = self.rota.partition_point(|(_, other)| *other <= served);
-        self.rota.insert(place, (queue, served));
+        let start = self.shares.start(queue);
+        let place = self.rota.partition_point(|(_, other)| *other <= start);
+        self.rota.insert(place, (queue, start));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::flow::Class;
+    use shoal_proto::flow::{Class, JobId};
 
     use super::Queue::Control;
     use super::*;
@@ -154,6 +123,7 @@ mod tests {
     const READ: Queue = Queue::Read(Flow { class: Class::Batch, job: JobId(1) });
     const LONE: Queue = Queue::Write(Flow { class: Class::Interactive, job: JobId(1) });
     const FLOOD: Queue = Queue::Write(Flow { class: Class::Batch, job: JobId(1) });
+    const COMMIT: Queue = Queue::Write(Flow { class: Class::Bulk, job: JobId(1) });
     const OTHER_JOB: Queue = Queue::Write(Flow { class: Class::Batch, job: JobId(2) });
 
     fn queued(arrivals: &[Queue]) -> Inputs<Queue> {
@@ -186,17 +156,62 @@ mod tests {
         );
     }
 
-    #[test]
-    fn a_surge_goes_ahead_of_a_busy_job_until_it_has_had_as_much_as_that_has_lately() {
-        for (half_lives, ahead) in [(0, 100), (2, 25), (64, 0)] {
-            let mut inputs = queued(&[FLOOD; 300]);
-            (0..100).for_each(|_| _ = inputs.pop(true));
-            inputs.pass_time(Time(HALF_LIFE * half_lives));
-            (0..200).for_each(|_| _ = inputs.push(OTHER_JOB, OTHER_JOB));
-            let order = drain(&mut inputs, true);
-            assert_eq!(order[..ahead], vec![OTHER_JOB; ahead]);
-            assert_eq!(order[ahead..ahead + 100], [FLOOD, OTHER_JOB].repeat(50));
+    /// Serves `queue` alone for some seconds, with a log that takes 10 ms for whatever it is given.
+    /// Returns the time then, and how many inputs the first and the last turn took.
+    fn keep_busy(inputs: &mut Inputs<Queue>, queue: Queue, seconds: u64) -> (Time, usize, usize) {
+        let (mut now, mut taken) = (Time::default(), Vec::new());
+        for entry in 0..100 * seconds {
+            while inputs.queues.get(&queue).is_none_or(|waiting| waiting.len() < 10_000) {
+                inputs.push(queue, queue).unwrap();
+            }
+            taken.push(drain(inputs, true).len());
+            inputs.end_turn(now, entry..entry + 1);
+            now = now + Duration::from_millis(10);
+            inputs.end_turn(now, entry + 1..entry + 1);
         }
+        (now, taken[0], taken[taken.len() - 1])
+    }
+
+    #[test]
+    fn a_burst_goes_into_the_log_at_once_and_a_lasting_flood_a_little_at_a_time() {
+        let (_, first, last) = keep_busy(&mut Inputs::new(), FLOOD, 5);
+        assert!(first >= 4000 && (100..400).contains(&last), "{first}, then {last}");
+    }
+
+    #[test]
+    fn a_full_window_stops_neither_other_jobs_nor_commits_and_ends_with_the_lead() {
+        let mut inputs = queued(&[FLOOD; 10_000]);
+        drain(&mut inputs, true);
+        inputs.end_turn(Time::default(), 0..1);
+        let others = [OTHER_JOB, READ, COMMIT];
+        others.into_iter().for_each(|queue| _ = inputs.push(queue, queue));
+        assert_eq!(drain(&mut inputs, true), others);
+        inputs.end_turn(Time::default(), 0..0);
+        assert_eq!(drain(&mut inputs, true)[0], FLOOD);
+    }
+
+    #[test]
+    fn a_surge_gets_most_turns_beside_a_busy_job_until_that_is_forgotten() {
+        for (pause, share) in [(0, 900..=1000), (60, 495..=505)] {
+            let mut inputs = Inputs::new();
+            let (now, ..) = keep_busy(&mut inputs, FLOOD, 5);
+            inputs.pop(true);
+            inputs.end_turn(now + Duration::from_secs(pause), 0..0);
+            (0..1000).for_each(|_| _ = inputs.push(OTHER_JOB, OTHER_JOB));
+            let order = drain(&mut inputs, true);
+            let turns = order[..1000].iter().filter(|queue| **queue == OTHER_JOB).count();
+            assert!(share.contains(&turns), "{turns} after {pause} s");
+        }
+    }
+
+    #[test]
+    fn a_steady_reader_does_not_wait_for_a_surge_to_have_had_as_much() {
+        let mut inputs = queued(&[READ; 20_000]);
+        drain(&mut inputs, true);
+        (0..4000).for_each(|_| _ = inputs.push(OTHER_JOB, OTHER_JOB));
+        (0..100).for_each(|_| _ = inputs.push(READ, READ));
+        let last_read = drain(&mut inputs, true).iter().rposition(|queue| *queue == READ);
+        assert!(last_read < Some(400), "{last_read:?}");
     }
 
     #[test]
@@ -205,7 +220,7 @@ mod tests {
         let mut cheap = 0;
         for _ in 0..1100 {
             match inputs.pop(true).unwrap() {
-                (FLOOD, _) => inputs.charge(FLOOD, 9 * LEAST_COST),
+                (FLOOD, _) => inputs.charge(FLOOD, 9 * OVERHEAD),
                 _ => cheap += 1,
             }
         }

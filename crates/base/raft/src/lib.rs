@@ -22,6 +22,7 @@ pub mod memory;
 mod message;
 mod native;
 mod replica;
+mod shares;
 mod status;
 
 pub use consensus::Limits;

@@ -1,5 +1,6 @@
 //! One replica: a machine, kept in step with its member of a Raft group.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Waker;
 use std::vec::Drain;
@@ -67,6 +68,11 @@ impl<M: Machine> Replica<M> {
     /// Whether the log is keeping up with what the machine proposes.
     pub fn has_room(&self) -> bool {
         self.consensus.has_room_for_proposals()
+    }
+
+    /// The indexes of the entries that it has yet to apply as leader. A follower has none.
+    pub fn unapplied(&self) -> Range<u64> {
+        self.consensus.unapplied()
     }
 
     /// Returns when the next turn is due. `now` is read after the inputs arrived.

@@ -19,6 +19,7 @@ pub mod timing;
 mod yielding;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use raft::StateRole;
@@ -367,7 +368,7 @@ impl Consensus {
         if range.is_empty() { Vec::new() } else { self.raft.store().read(range, APPLY_BYTES) }
     }
 
-    fn applicable(&self, now: Time) -> std::ops::Range<u64> {
+    fn applicable(&self, now: Time) -> Range<u64> {
         let log = &self.raft.raft_log;
         let is_held = self.is_retired || self.yielding.is_on || self.table.is_backlogged();
         let on_hand = if self.may_outrun_disk(now) { log.committed } else { log.persisted };
@@ -454,6 +455,11 @@ impl Consensus {
 
     pub fn has_room_for_proposals(&self) -> bool {
         self.leadership.as_ref().is_none_or(|it| it.unapplied_bytes < UNAPPLIED_BYTES)
+    }
+
+    pub fn unapplied(&self) -> Range<u64> {
+        let first = self.applied.position.index + 1;
+        first..self.leadership.as_ref().map_or(first, |_| self.raft.raft_log.last_index() + 1)
     }
 
     /// It is retired and has finished writing, so a new one can take its place.
