@@ -13,7 +13,7 @@ use std::time::Duration;
 #[cfg(feature = "fakes")]
 pub use memory::MemoryStore;
 use shoal_proto::{Term, Time, Timestamp};
-pub use store::{BULK, Empty, Read, Store, Visitor};
+pub use store::{BULK, Empty, PREFIX_BYTES, Read, Store, Visitor};
 
 /// A leading machine has a turn at least this often.
 pub const LEADER_TURN: Duration = Duration::from_millis(10);

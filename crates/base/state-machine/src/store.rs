@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 
 /// The first byte of the keys whose values are bulk, such as file data.
 pub const BULK: u8 = b's';
+/// A scan is cheapest if its keys all begin with the same so many bytes: a tag and an id, say.
+pub const PREFIX_BYTES: usize = 9;
 
 /// Is shown keys and their values, until it breaks off.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

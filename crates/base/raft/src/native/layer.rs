@@ -2,14 +2,20 @@
 //!
 //! A surge's cost is mostly the fresh memory that it touches. So a row has no allocation of its
 //! own, a rewrite that fits takes no more room, and keys are sorted only once somebody scans.
+//! Then only the bucket of the scan's prefix is: a lone `ls` that sorted another job's million
+//! names would stop its shard for a second.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use parking_lot::{RwLock, RwLockReadGuard};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use shoal_proto::HashMap;
+use shoal_state_machine::PREFIX_BYTES;
 use smallvec::SmallVec;
 
 /// Most keys fit without an allocation.
@@ -20,18 +26,29 @@ pub type Write<'a> = Option<&'a [u8]>;
 
 /// Just under a round size, which leaves room for the allocator's header.
 pub const CHUNK_BYTES: usize = 248 << 10;
+/// So one prefix in a thousand shares a bucket with a flood's.
+const BUCKETS: u32 = 1024;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Layer {
     /// Filled in turn, and never grown.
     chunks: Vec<Vec<u8>>,
     /// One for each key, in the order of their first writes.
     rows: Vec<Row>,
     by_key: HashTable<Slot>,
-    /// Invariant: it has the first so many of `rows`.
-    sorted: RwLock<BTreeMap<Key, u32>>,
+    buckets: HashMap<u32, Bucket>,
     bytes: usize,
 }
+
+/// The rows whose prefixes hash alike.
+#[derive(Default)]
+struct Bucket {
+    rows: Vec<u32>,
+    /// Invariant: it has the first so many of `rows`.
+    sorted: Mutex<Arc<Sorted>>,
+}
+
+type Sorted = BTreeMap<Key, u32>;
 
 /// Where a key is, with its value right behind it.
 #[derive(Clone, Copy)]
@@ -89,7 +106,8 @@ impl Layer {
                 let row = Row { value_bytes, ..self.append(key, value) };
                 self.rows.push(row);
                 self.by_key.insert_unique(hash.widened(), slot, |slot| slot.hash.widened());
-                self.bytes += size_of::<(Row, Slot)>();
+                self.buckets.entry(bucket_of(key)).or_default().rows.push(slot.row);
+                self.bytes += size_of::<(Row, Slot, u32)>();
             }
         }
     }
@@ -101,13 +119,23 @@ impl Layer {
         writes
     }
 
-    pub fn order(&self) -> Order<'_> {
-        if self.sorted.read_recursive().len() < self.rows.len() {
-            let mut sorted = self.sorted.write();
-            let unsorted = sorted.len() as u32..self.rows.len() as u32;
-            sorted.extend(unsorted.map(|row| (Key::from_slice(self.read(row).0), row)));
+    pub fn order<'a>(&'a self, range: (&'a [u8], &'a [u8])) -> Order<'a> {
+        let sort = |bucket| self.sort(bucket);
+        let buckets = match common_prefix(range) {
+            Some(prefix) => self.buckets.get(&bucket_of(prefix)).into_iter().map(sort).collect(),
+            None => self.buckets.values().map(sort).collect(),
+        };
+        Order { layer: self, range, buckets }
+    }
+
+    /// Nothing is copied: whoever shares the map has it whole, as no write comes during a scan.
+    fn sort(&self, bucket: &Bucket) -> Arc<Sorted> {
+        let mut sorted = bucket.sorted.lock();
+        if let unsorted @ [_, ..] = &bucket.rows[sorted.len()..] {
+            let keyed = unsorted.iter().map(|&row| (Key::from_slice(self.read(row).0), row));
+            Arc::make_mut(&mut sorted).extend(keyed);
         }
-        Order { layer: self, sorted: self.sorted.read_recursive() }
+        sorted.clone()
     }
 
     fn find(&self, hash: Hash, key: &[u8]) -> Option<u32> {
@@ -137,22 +165,76 @@ impl Layer {
     }
 }
 
-impl Clone for Layer {
+impl Clone for Bucket {
     fn clone(&self) -> Self {
-        let (chunks, rows, by_key) = (self.chunks.clone(), self.rows.clone(), self.by_key.clone());
-        Self { chunks, rows, by_key, sorted: RwLock::default(), bytes: self.bytes }
+        Self { rows: self.rows.clone(), sorted: Mutex::default() }
     }
 }
 
-/// A layer, in the order of its keys.
+fn bucket_of(key: &[u8]) -> u32 {
+    Hash::of(&key[..key.len().min(PREFIX_BYTES)]).0 % BUCKETS
+}
+
+/// The prefix of all keys in the range, if they must have one.
+fn common_prefix<'a>((from, until): (&'a [u8], &[u8])) -> Option<&'a [u8]> {
+    let prefix = from.get(..PREFIX_BYTES)?;
+    let last = prefix.iter().rposition(|byte| *byte != u8::MAX)?;
+    let is_successor = until.split_last() == Some((&(prefix[last] + 1), &prefix[..last]));
+    (is_successor || until.starts_with(prefix)).then_some(prefix)
+}
+
+/// Some of a layer's buckets, in the order of their keys.
 pub struct Order<'a> {
     layer: &'a Layer,
-    sorted: RwLockReadGuard<'a, BTreeMap<Key, u32>>,
+    range: (&'a [u8], &'a [u8]),
+    buckets: SmallVec<[Arc<Sorted>; 1]>,
 }
 
 impl Order<'_> {
-    pub fn range(&self, (from, until): (&[u8], &[u8])) -> impl Iterator<Item = (&[u8], Write<'_>)> {
-        let rows = self.sorted.range::<[u8], _>((Bound::Included(from), Bound::Excluded(until)));
-        rows.map(|(_, row)| self.layer.read(*row))
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Write<'_>)> {
+        let bounds = (Bound::Included(self.range.0), Bound::Excluded(self.range.1));
+        let buckets = self.buckets.iter().map(|sorted| sorted.range::<[u8], _>(bounds));
+        buckets.kmerge().map(|(_, row)| self.layer.read(*row))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn name(dir: u64, name: u32) -> Vec<u8> {
+        [&b"n"[..], &dir.to_be_bytes(), &name.to_be_bytes()].concat()
+    }
+
+    fn keys(layer: &Layer, from: &[u8], until: &[u8]) -> Vec<Vec<u8>> {
+        layer.order((from, until)).writes().map(|(key, _)| key.to_vec()).collect()
+    }
+
+    #[test]
+    fn listing_a_small_directory_does_not_sort_a_large_one() {
+        let mut layer = Layer::default();
+        (0..10_000).for_each(|number| layer.write(&name(1, number), None));
+        [7, 5].into_iter().for_each(|number| layer.write(&name(2, number), None));
+        let listed = keys(&layer, &name(2, 0)[..PREFIX_BYTES], &name(3, 0)[..PREFIX_BYTES]);
+        assert_eq!(listed, [name(2, 5), name(2, 7)]);
+        assert_eq!(layer.buckets.values().map(|it| it.sorted.lock().len()).sum::<usize>(), 2);
+    }
+
+    #[test]
+    fn a_range_has_all_of_its_keys_whether_or_not_they_share_a_prefix() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut key = || {
+            let end = (0..rng.usize(..5)).map(|_| [0, 1, 254, 255][rng.usize(..4)]);
+            Vec::from_iter([9; PREFIX_BYTES - 2].into_iter().chain(end))
+        };
+        let (mut layer, mut model) = (Layer::default(), std::collections::BTreeSet::new());
+        for _ in 0..5000 {
+            let (written, one, other) = (key(), key(), key());
+            layer.write(&written, None);
+            model.insert(written);
+            let (from, until) = ((&one).min(&other), (&one).max(&other));
+            let expected = Vec::from_iter(model.range::<Vec<u8>, _>(from..until).cloned());
+            assert_eq!(keys(&layer, from, until), expected);
+        }
     }
 }

@@ -113,8 +113,8 @@ fn scan_layers(
     visit: &mut Visitor<'_>,
 ) -> ControlFlow<()> {
     let Some((top, below)) = layers.split_last() else { return scan_bottom(visit) };
-    let order = top.order();
-    let mut writes = order.range(range).peekable();
+    let order = top.order(range);
+    let mut writes = order.writes().peekable();
     let mut show = |key: &[u8], value: Write<'_>| {
         value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
     };
