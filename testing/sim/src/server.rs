@@ -14,7 +14,7 @@ use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use shoal_raft::disk::Disk;
 use shoal_raft::memory::MemoryDisk;
-use shoal_raft::{GroupId, Limits, Platform, Work};
+use shoal_raft::{FloodLimits, GroupId, Limits, Platform, Work};
 use shoal_rpc::{Endpoint, Env};
 use shoal_session::Edition;
 use shoal_shard::Thresholds;
@@ -249,9 +249,10 @@ impl Platform for Tasks {
 
     fn limits(&self) -> Limits {
         let shipped = Limits { is_divergence_fatal: true, ..Limits::default() };
+        let flood = FloodLimits { depth: 4, changes: 16, duration: Duration::from_millis(200) };
         match self.drive.has_shipped_limits.load(Relaxed) {
             true => shipped,
-            false => Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, ..shipped },
+            false => Limits { piece_bytes: 2 << 10, spare_log_bytes: 16 << 10, flood, ..shipped },
         }
     }
 

@@ -37,6 +37,11 @@ impl JobId {
     pub fn of(caller: &Caller) -> Self {
         Self(xxh3_64_with_seed(&caller.job, caller.uid.into()) as u16)
     }
+
+    /// That of what servers and sessions ask on nobody's behalf, such as which objects are garbage.
+    pub fn housekeeping() -> Self {
+        Self::of(&Caller::root())
+    }
 }
 
 /// One job's requests of one class. Flows take turns wherever requests queue.

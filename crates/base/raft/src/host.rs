@@ -231,7 +231,8 @@ impl<M: Machine> Replicas<M> {
             status: None,
             heartbeat_repeater: HeartbeatRepeater::default(),
         }));
-        let waiting = Arc::new(Mutex::new(Inputs::new()));
+        let limits = self.platform.limits().flood;
+        let waiting = Arc::new(Mutex::new(Inputs::new(limits)));
         let mut worker = Worker {
             group,
             node: self.node,
@@ -240,7 +241,7 @@ impl<M: Machine> Replicas<M> {
             mailbox: mailbox.clone(),
             waiting: waiting.clone(),
             replica: None,
-            inputs: Inputs::new(),
+            inputs: Inputs::new(limits),
             leader: None,
             reported: Time::default(),
         };

@@ -1,12 +1,14 @@
-//! The inputs that wait for a group, in the order that their jobs' [`Shares`] give them.
+//! The inputs that wait for a group, in the order that their jobs' [`Shares`] give them, as far
+//! as the [`LogWindow`] lets them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_proto::flow::Flow;
+use shoal_proto::flow::{Class, Flow, JobId};
 use shoal_proto::{HashMap, Time};
 
+use crate::log_window::{FloodLimits, LogWindow};
 use crate::shares::Shares;
 
 /// What every input is charged besides its turn, for being decoded, applied and answered.
@@ -27,18 +29,30 @@ pub enum Queue {
     Write(Flow),
 }
 
+impl Queue {
+    /// Whose changes it holds. Commits have a window of their own, in bytes, and any other change
+    /// may be waiting for them.
+    fn changer(self) -> Option<JobId> {
+        match self {
+            Self::Write(Flow { class, job }) if class != Class::Bulk => Some(job),
+            _ => None,
+        }
+    }
+}
+
 pub struct Inputs<Input> {
     /// None is empty.
     queues: HashMap<Queue, VecDeque<Input>>,
     /// The keys of `queues`, in the order of the virtual times at which they are due.
     rota: VecDeque<(Queue, Option<Duration>)>,
     shares: Shares,
+    window: LogWindow,
 }
 
 impl<Input> Inputs<Input> {
-    pub fn new() -> Self {
+    pub fn new(limits: FloodLimits) -> Self {
         let (queues, rota, shares) = Default::default();
-        Self { queues, rota, shares }
+        Self { queues, rota, shares, window: LogWindow::new(limits) }
     }
 
     /// Says whether it is the first in its queue, or gives it back if that is full.
@@ -71,10 +85,11 @@ impl<Input> Inputs<Input> {
         let (queue, start) = self.rota.remove(self.next(log_has_room)?)?;
         let inputs = self.queues.get_mut(&queue)?;
         let input = inputs.pop_front()?;
-        let is_empty = inputs.is_empty();
+        let waiting = inputs.len();
+        queue.changer().into_iter().for_each(|job| self.window.admit(job, waiting));
         self.shares.serve(start);
         self.charge(queue, OVERHEAD);
-        if is_empty {
+        if waiting == 0 {
             self.queues.remove(&queue);
         } else {
             self.line_up(queue);
@@ -89,12 +104,14 @@ impl<Input> Inputs<Input> {
 
     /// Ends a turn, after which these entries of the leader's are still to be applied.
     pub fn end_turn(&mut self, now: Time, unapplied: Range<u64>) {
-        self.shares.end_turn(now, unapplied);
+        self.shares.pass_time(now);
+        self.window.end_turn(now, unapplied, self.shares.is_contended());
     }
 
     fn next(&self, log_has_room: bool) -> Option<usize> {
         self.rota.iter().position(|&(queue, _)| {
-            !matches!(queue, Queue::Write(_)) || log_has_room && !self.shares.is_window_full(queue)
+            (log_has_room || !matches!(queue, Queue::Write(_)))
+                && queue.changer().is_none_or(|job| self.window.has_room_for(job))
         })
     }
 
@@ -115,8 +132,6 @@ impl<Input> Inputs<Input> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_proto::flow::{Class, JobId};
-
     use super::Queue::Control;
     use super::*;
 
@@ -127,7 +142,7 @@ mod tests {
     const OTHER_JOB: Queue = Queue::Write(Flow { class: Class::Batch, job: JobId(2) });
 
     fn queued(arrivals: &[Queue]) -> Inputs<Queue> {
-        let mut inputs = Inputs::new();
+        let mut inputs = Inputs::new(FloodLimits::default());
         arrivals.iter().for_each(|&queue| _ = inputs.push(queue, queue));
         inputs
     }
@@ -139,7 +154,8 @@ mod tests {
     #[test]
     fn another_class_or_job_passes_a_flood_that_came_before_it() {
         for late in [LONE, OTHER_JOB] {
-            let (mut waiting, mut batch) = (queued(&[FLOOD; 3 * BATCH]), Inputs::new());
+            let (mut waiting, mut batch) =
+                (queued(&[FLOOD; 3 * BATCH]), Inputs::new(FloodLimits::default()));
             batch.refill(&mut waiting);
             assert_eq!(waiting.push(late, late), Ok(true));
             batch.refill(&mut waiting);
@@ -156,45 +172,99 @@ mod tests {
         );
     }
 
-    /// Serves `queue` alone for some seconds, with a log that takes 10 ms for whatever it is given.
-    /// Returns the time then, and how many inputs the first and the last turn took.
-    fn keep_busy(inputs: &mut Inputs<Queue>, queue: Queue, seconds: u64) -> (Time, usize, usize) {
-        let (mut now, mut taken) = (Time::default(), Vec::new());
-        for entry in 0..100 * seconds {
-            while inputs.queues.get(&queue).is_none_or(|waiting| waiting.len() < 10_000) {
-                inputs.push(queue, queue).unwrap();
-            }
-            taken.push(drain(inputs, true).len());
-            inputs.end_turn(now, entry..entry + 1);
-            now = now + Duration::from_millis(10);
-            inputs.end_turn(now, entry + 1..entry + 1);
+    /// A group whose log has all entries applied `delay` after they were made, and takes turns of 1 ms
+    /// for up to 100 inputs.
+    struct Group {
+        inputs: Inputs<Queue>,
+        now: Time,
+        applied: u64,
+        /// When each entry will be applied, and how many inputs it has.
+        log: VecDeque<(Time, usize)>,
+    }
+
+    impl Group {
+        fn new() -> Self {
+            Self { inputs: queued(&[]), now: Time::default(), applied: 0, log: VecDeque::new() }
         }
-        (now, taken[0], taken[taken.len() - 1])
+
+        /// Keeps `FLOOD` busy, beside a trickle of `rival`. The log takes the milliseconds that
+        /// `delay` gives for the inputs in it. Returns how many it has at the end.
+        fn flood(&mut self, millis: u32, rival: Queue, delay: impl Fn(usize) -> u64) -> usize {
+            let in_log = |log: &VecDeque<_>| log.iter().map(|(_, inputs)| inputs).sum::<usize>();
+            for turn in 0..millis {
+                self.now = self.now + Duration::from_millis(1);
+                while self.log.pop_front_if(|(due, _)| *due <= self.now).is_some() {
+                    self.applied += 1;
+                }
+                while self.inputs.queues.get(&FLOOD).is_none_or(|waiting| waiting.len() < 1000) {
+                    self.inputs.push(FLOOD, FLOOD).unwrap();
+                }
+                if turn % 100 == 0 {
+                    self.inputs.push(rival, rival).unwrap();
+                }
+                if let taken @ 1.. = (0..100).filter_map(|_| self.inputs.pop(true)).count() {
+                    let delay = Duration::from_millis(delay(in_log(&self.log)));
+                    self.log.push_back((self.now + delay, taken));
+                }
+                self.inputs.end_turn(self.now, self.applied..self.applied + self.log.len() as u64);
+            }
+            in_log(&self.log)
+        }
+    }
+
+    const OTHER_READER: Queue = Queue::Read(Flow { class: Class::Batch, job: JobId(2) });
+
+    /// Of a log that takes 5 ms, and then 50 inputs a millisecond.
+    fn congested(in_log: usize) -> u64 {
+        5.max(in_log as u64 / 50)
     }
 
     #[test]
-    fn a_burst_goes_into_the_log_at_once_and_a_lasting_flood_a_little_at_a_time() {
-        let (_, first, last) = keep_busy(&mut Inputs::new(), FLOOD, 5);
-        assert!(first >= 4000 && (100..400).contains(&last), "{first}, then {last}");
+    fn a_checkpoint_may_fill_the_log_and_a_flood_only_keep_it_busy() {
+        let mut group = Group::new();
+        assert!(group.flood(900, OTHER_READER, congested) > 10_000);
+        let in_log = group.flood(5000, OTHER_READER, congested);
+        assert!((250..1250).contains(&in_log), "{in_log}");
+    }
+
+    #[test]
+    fn a_job_is_no_flood_beside_its_own_reads_or_housekeeping() {
+        let housekeeping = Queue::Read(Flow { class: Class::Batch, job: JobId::housekeeping() });
+        for rival in [READ, housekeeping] {
+            assert!(Group::new().flood(7000, rival, congested) > 10_000);
+        }
+    }
+
+    #[test]
+    fn a_flood_backs_off_while_the_log_is_slow_and_comes_back() {
+        let mut group = Group::new();
+        assert_eq!(group.flood(4000, OTHER_READER, |_| 5), 500);
+        assert!(group.flood(1000, OTHER_READER, |_| 50) <= FloodLimits::default().depth);
+        assert_eq!(group.flood(200, OTHER_READER, |_| 5), 500);
+        // A disk that has become slow for good is no reason to leave it idle.
+        assert_eq!(group.flood(20_000, OTHER_READER, |_| 50), 5000);
     }
 
     #[test]
     fn a_full_window_stops_neither_other_jobs_nor_commits_and_ends_with_the_lead() {
-        let mut inputs = queued(&[FLOOD; 10_000]);
+        let mut group = Group::new();
+        group.flood(7000, OTHER_READER, congested);
+        let Group { mut inputs, now, .. } = group;
         drain(&mut inputs, true);
-        inputs.end_turn(Time::default(), 0..1);
         let others = [OTHER_JOB, READ, COMMIT];
         others.into_iter().for_each(|queue| _ = inputs.push(queue, queue));
-        assert_eq!(drain(&mut inputs, true), others);
-        inputs.end_turn(Time::default(), 0..0);
+        let taken = drain(&mut inputs, true);
+        assert!(taken.len() == 3 && !taken.contains(&FLOOD), "{taken:?}");
+        inputs.end_turn(now, 0..0);
         assert_eq!(drain(&mut inputs, true)[0], FLOOD);
     }
 
     #[test]
     fn a_surge_gets_most_turns_beside_a_busy_job_until_that_is_forgotten() {
-        for (pause, share) in [(0, 900..=1000), (60, 495..=505)] {
-            let mut inputs = Inputs::new();
-            let (now, ..) = keep_busy(&mut inputs, FLOOD, 5);
+        for (pause, share) in [(0, 900..=1000), (60, 490..=510)] {
+            let mut group = Group::new();
+            group.flood(5000, FLOOD, |_| 1);
+            let Group { mut inputs, now, .. } = group;
             inputs.pop(true);
             inputs.end_turn(now + Duration::from_secs(pause), 0..0);
             (0..1000).for_each(|_| _ = inputs.push(OTHER_JOB, OTHER_JOB));

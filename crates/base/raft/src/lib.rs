@@ -17,6 +17,7 @@ mod group;
 mod heartbeat_repeater;
 mod host;
 mod inputs;
+mod log_window;
 #[cfg(feature = "fakes")]
 pub mod memory;
 mod message;
@@ -29,6 +30,7 @@ pub use consensus::Limits;
 pub use group::{GroupId, Placement};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
 pub use inputs::Queue;
+pub use log_window::FloodLimits;
 pub use message::{Class, Message, Parcel};
 pub use native::{Native, OpenError};
 pub use replica::{Replica, Setup};

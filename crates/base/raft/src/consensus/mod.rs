@@ -39,7 +39,7 @@ use self::snapshot::Incoming;
 use self::yielding::Yielding;
 use crate::disk::{Applied, Digest, Disk, Entry, Membership, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
-use crate::{GroupId, Placement, Setup, Status, Wait};
+use crate::{FloodLimits, GroupId, Placement, Setup, Status, Wait};
 
 /// The most that one append carries, unless a single entry is larger.
 const APPEND_BYTES: u64 = 512 << 10;
@@ -59,11 +59,17 @@ pub struct Limits {
     pub spare_log_bytes: usize,
     /// Where no hardware can fail, replicas that differ show a bug, which rebuilding one would hide.
     pub is_divergence_fatal: bool,
+    pub flood: FloodLimits,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { piece_bytes: 1 << 20, spare_log_bytes: 64 << 20, is_divergence_fatal: false }
+        Self {
+            piece_bytes: 1 << 20,
+            spare_log_bytes: 64 << 20,
+            is_divergence_fatal: false,
+            flood: FloodLimits::default(),
+        }
     }
 }
 
