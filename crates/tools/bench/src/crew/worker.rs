@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,8 +24,6 @@ use crate::{Error, echo};
 
 /// How many of a worker's clients open or close their sessions at a time.
 pub const SESSIONS_AT_ONCE: usize = 32;
-/// About what a rank's system call takes in a model of a mount, with what it leaves in the caches.
-const MOUNT_RANK_BYTES: usize = 16 << 10;
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 
 /// All that a worker is told when it starts.
@@ -84,9 +81,6 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     };
     let doors = stream::iter(clients).map(connect).buffer_unordered(SESSIONS_AT_ONCE);
     let cast = Cast { shape, doors: doors.try_collect().await? };
-    if like == Like::Mount {
-        touch_memory(&cast);
-    }
     let script = replay.map(|paths| Script::load(&paths, &cast)).transpose()?;
     wire.send(&Hello::Worker).await?;
 
@@ -95,13 +89,6 @@ pub async fn work(assignment: Assignment) -> Result<(), Error> {
     Worker { wire, cast, script, gate, unfinished, sent_at_barrier, used_at_barrier, analysis }
         .serve()
         .await
-}
-
-/// Has the kernel give us, ahead of the first barrier, the memory that the ranks' calls will take.
-/// Real nodes would each fault in their own, side by side. Here one thread does it for hundreds.
-fn touch_memory(cast: &Cast) {
-    let ranks = cast.doors.keys().flat_map(|&client| cast.shape.ranks_of(client));
-    black_box(Vec::from_iter(ranks.map(|_| vec![1u8; MOUNT_RANK_BYTES])));
 }
 
 impl Worker {
