@@ -22,9 +22,6 @@ const SLOW_FACTOR: u32 = 4;
 const LATE_WEIGHT: u32 = 6;
 /// So many late rounds in a row make a suspect, and so do more that are spread out.
 const LATE_ROUNDS: u32 = 6;
-/// A wait of several times the limit has been late for as long, and counts as several rounds. But no
-/// single reading makes a suspect.
-const MOST_ROUNDS_AT_ONCE: u32 = LATE_ROUNDS / 2;
 /// So many prompt rounds in a row clear one.
 const PROMPT_ROUNDS: u32 = 10;
 
@@ -59,14 +56,14 @@ enum Standing {
 impl Standing {
     const CLEAR: Self = Self::Trusted { score: 0 };
 
-    /// After a round that was late if it has a symptom, and then counts as so many.
-    fn after(self, round: Option<Symptom>, weight: u32) -> Self {
+    /// After a round that was late if it has a symptom.
+    fn after(self, round: Option<Symptom>) -> Self {
         match (self, round) {
             (Self::Trusted { score }, None) => Self::Trusted { score: score.saturating_sub(1) },
             (Self::Trusted { score }, Some(_))
-                if score + weight * LATE_WEIGHT < LATE_ROUNDS * LATE_WEIGHT =>
+                if score + LATE_WEIGHT < LATE_ROUNDS * LATE_WEIGHT =>
             {
-                Self::Trusted { score: score + weight * LATE_WEIGHT }
+                Self::Trusted { score: score + LATE_WEIGHT }
             }
             // Whatever is slow makes probes late too, so they tell nothing new.
             (Self::Suspect { symptom, .. }, Some(Symptom::LateProbes)) | (_, Some(symptom)) => {
@@ -98,15 +95,13 @@ impl Suspicion {
 
         self.0.retain(|peer, _| readings.contains_key(peer));
         for (&peer, Reading { delay, waits }) in readings {
-            let excess = |resource: Resource| {
-                let (wait, limit) = (waits[resource as usize], wait_limits[resource as usize]?);
-                let times = wait.div_duration_f32(limit) as u32;
-                (wait > limit).then(|| (Symptom::Slow(resource), times.min(MOST_ROUNDS_AT_ONCE)))
+            let is_slow = |&it: &Resource| {
+                wait_limits[it as usize].is_some_and(|limit| waits[it as usize] > limit)
             };
-            let late = (*delay > delay_limit).then_some((Symptom::LateProbes, 1));
-            let (symptom, weight) = Resource::ALL.into_iter().find_map(excess).or(late).unzip();
+            let slow = Resource::ALL.into_iter().find(is_slow).map(Symptom::Slow);
             let standing = self.0.entry(peer).or_insert(Standing::CLEAR);
-            *standing = standing.after(symptom, weight.unwrap_or(1));
+            *standing =
+                standing.after(slow.or((*delay > delay_limit).then_some(Symptom::LateProbes)));
         }
     }
 

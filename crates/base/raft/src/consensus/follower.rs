@@ -17,12 +17,6 @@ impl Consensus {
         if !self.hear_leader(now, from, term, committed) {
             return;
         }
-        // Only heartbeats hold off an election. Entries that were queued on a slow link go on arriving
-        // long after their leader has given up.
-        self.promised_until = now + timing::PROMISE;
-        self.next_campaign = now + timing::draw(&mut self.rng, timing::ELECTION);
-        self.failed_elections = 0;
-        self.yielding.led_at = now;
         self.everyone_has = everyone_has;
         self.lag.note(now, quorum_has, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
@@ -93,14 +87,21 @@ impl Consensus {
         self.outbox.send(leader, Body::NextPiece { snapshot, from });
     }
 
-    /// Follows `from` unless its term is over.
+    /// Follows `from` unless its term is over, and promises it the time for a lease.
     fn hear_leader(&mut self, now: Time, from: NodeId, term: u64, committed: u64) -> bool {
         if !(1..u64::MAX / 2).contains(&term) || committed > self.raft.raft_log.last_index() {
             return false;
         }
         let heartbeat = message(MessageType::MsgHeartbeat, term);
         self.step(now, from, eraftpb::Message { commit: committed, ..heartbeat });
-        term == self.raft.term && self.leadership.is_none()
+        let is_current = term == self.raft.term && self.leadership.is_none();
+        if is_current {
+            self.promised_until = now + timing::PROMISE;
+            self.next_campaign = now + timing::draw(&mut self.rng, timing::ELECTION);
+            self.failed_elections = 0;
+            self.yielding.led_at = now;
+        }
+        is_current
     }
 
     /// Whether a leader's log can hold what this replica has committed. It always can, unless an

@@ -232,11 +232,7 @@ impl Consensus {
         if now >= leadership.next_heartbeat {
             leadership.next_heartbeat = now + timing::HEARTBEAT;
             leadership.review(now, self.me, membership, self.raft.raft_log.committed);
-            // The followers' election timers run meanwhile, so a handover that fails costs no more
-            // than a crash.
-            if leadership.leaving_by.is_none() {
-                self.send_heartbeats(now);
-            }
+            self.send_heartbeats(now);
             self.steer(now);
         }
         self.send_snapshots(now);
