@@ -120,6 +120,7 @@ pub(crate) enum Body {
     NoLoan,
     /// What the sender found at a consistency check.
     Digest(Position, Digest),
+    Resignation(Resignation),
 }
 
 /// Asks any member for a piece of its table, for a log that has lost its own.
@@ -168,6 +169,14 @@ pub(crate) struct Echo {
     /// may not reach a leader in any other way.
     pub is_stood_down: bool,
     pub is_leader_stood_down: bool,
+}
+
+/// A leader's word that its term is over, and that its followers' promises are void.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Resignation {
+    pub term: u64,
+    /// For how long it has not trusted its lease.
+    pub free_for: Duration,
 }
 
 /// The rows of a snapshot from one key up to another.

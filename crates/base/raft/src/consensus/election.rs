@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
-use shoal_proto::{NodeId, Time};
+use shoal_proto::{NodeId, Time, mark};
 
 use super::leader::Leadership;
 use super::{Consensus, message, timing};
-use crate::message::{Kind, Raft};
+use crate::message::{Kind, Raft, Resignation};
 
 impl Consensus {
     pub(super) fn handle_raft(&mut self, now: Time, from: NodeId, raft: Raft) {
@@ -52,9 +52,20 @@ impl Consensus {
     /// Every majority that confirmed an earlier leader has a member among the voters, or this
     /// replica. So that leader's lease was over by the latest end of their promises.
     fn note_free_voter(&mut self, now: Time, free_for: Duration) {
-        // The voter's clock may be 5% fast, and this one 5% slow.
-        let freed = Time(now.0.saturating_sub(free_for / 10 * 9));
-        self.vacant_since = self.vacant_since.max(freed);
+        self.vacant_since = self.vacant_since.max(no_later_than(now, free_for));
+    }
+
+    /// Lets the election begin at once. It leaves the term, since entries that were queued on a slow
+    /// link go on arriving for seconds, and each would renew the promise.
+    pub(super) fn handle_resignation(&mut self, now: Time, resignation: Resignation) {
+        if resignation.term == self.raft.term && self.leadership.is_none() {
+            mark!("a leader resigned");
+            self.raft.become_follower(resignation.term + 1, raft::INVALID_ID);
+            self.promised_until = no_later_than(now, resignation.free_for);
+            self.next_campaign =
+                now + timing::draw(&mut self.rng, Duration::ZERO..timing::HEARTBEAT);
+            self.yielding.led_at = self.promised_until;
+        }
     }
 
     /// For a leader: no earlier one has been confirmed since then.
@@ -110,4 +121,10 @@ impl Consensus {
             self.next_campaign = now + timeout * self.failed_elections;
         }
     }
+}
+
+/// The latest that something can have been, which a peer says was so long `ago`. Its clock may be 5%
+/// fast, and this one 5% slow.
+fn no_later_than(now: Time, ago: Duration) -> Time {
+    Time(now.0.saturating_sub(ago / 10 * 9))
 }

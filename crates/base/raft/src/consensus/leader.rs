@@ -11,14 +11,14 @@ use super::snapshot::Outgoing;
 use super::{Consensus, raft_id, timing};
 use crate::disk::{Entry, Membership, Position};
 use crate::group::quorum;
-use crate::message::{Body, Echo, Heartbeat};
+use crate::message::{Body, Echo, Heartbeat, Resignation};
 
 /// What a replica keeps for the one term in which raft-rs has it as leader.
 pub struct Leadership {
     pub term: u64,
     elected: Time,
     /// Once set, it never again trusts its lease: the successor's election may come at any time.
-    leaving_by: Option<Time>,
+    left_office: Option<Time>,
     /// Chosen, and not yet told.
     successor: Option<NodeId>,
     pub next_heartbeat: Time,
@@ -58,7 +58,7 @@ impl Leadership {
         Self {
             term: last.term,
             elected: now,
-            leaving_by: None,
+            left_office: None,
             successor: None,
             next_heartbeat: now,
             followers: BTreeMap::new(),
@@ -123,7 +123,7 @@ impl Consensus {
     pub fn office(&self) -> Option<Term> {
         let leadership = self.leadership.as_ref()?;
         let has_history = self.applied.position.term == leadership.term;
-        (has_history && leadership.leaving_by.is_none()).then_some(Term(leadership.term))
+        (has_history && leadership.left_office.is_none()).then_some(Term(leadership.term))
     }
 
     /// Whether it is in office, and a majority's promises rule out another leader at `now`.
@@ -224,9 +224,13 @@ impl Consensus {
         let membership = &self.applied.membership;
         let heard = leadership.of_majority(now, self.me, membership, |it| it.heard);
         let is_cut_off = now >= heard.unwrap_or(leadership.elected) + timing::ABDICATION;
-        if is_cut_off || leadership.leaving_by.is_some_and(|deadline| now >= deadline) {
+        let (term, free_for) = (leadership.term, now - leadership.left_office.unwrap_or(now));
+        if is_cut_off || free_for >= timing::HANDOVER {
             tracing::warn!(group = %self.group, is_cut_off, "stepping down");
-            self.raft.become_follower(leadership.term, raft::INVALID_ID);
+            for &follower in leadership.followers.keys() {
+                self.outbox.send(follower, Body::Resignation(Resignation { term, free_for }));
+            }
+            self.raft.become_follower(term, raft::INVALID_ID);
             return self.note_role(now);
         }
         if now >= leadership.next_heartbeat {
@@ -297,7 +301,8 @@ impl Consensus {
     /// Takes the next step towards the placement, or away from a server that is stood down or
     /// whose disk is stalled or filling.
     fn steer(&mut self, now: Time) {
-        let Some(leadership) = self.leadership.as_ref().filter(|it| it.leaving_by.is_none()) else {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| it.left_office.is_none())
+        else {
             return;
         };
         let membership = &self.applied.membership;
@@ -345,7 +350,7 @@ impl Consensus {
             }
             Step::HandOver(successor) => {
                 let leadership = self.leadership.as_mut().expect("checked above");
-                leadership.leaving_by = Some(now + timing::HANDOVER);
+                leadership.left_office = Some(now);
                 leadership.successor = Some(successor);
             }
         }
