@@ -5,9 +5,10 @@
 //! What every client needs it asks of a **proxy**: any metadata server, which asks the managers on
 //! behalf of many. Of the managers only the leader answers, except to say who the proxies are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -131,8 +132,8 @@ pub struct Heartbeat {
     /// The default, until it has had some.
     pub seen: Seen,
     pub space: Space,
-    /// The peers that have worked badly for seconds.
-    pub suspects: BTreeMap<NodeId, Symptom>,
+    /// The peers whose probes have been late for seconds, which may be the fault of either end.
+    pub suspects: BTreeSet<NodeId>,
     pub report: Report,
 }
 
@@ -150,15 +151,6 @@ impl Heartbeat {
     }
 }
 
-/// Why a peer is suspected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Symptom {
-    /// Its probes are late or lost, which may be the fault of either end.
-    LateProbes,
-    /// By its own account it waits far longer for this than its peers do.
-    Slow(Resource),
-}
-
 /// What a metadata server's work waits for. A lack of one makes those after it seem slow too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Resource {
@@ -166,6 +158,17 @@ pub enum Resource {
     Disk,
     Link,
 }
+
+/// How long a metadata server's work waits for a resource.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub present: Duration,
+    /// The longest of the last seconds.
+    pub peak: Duration,
+}
+
+/// By [`Resource`].
+pub type Waits = [Wait; Resource::ALL.len()];
 
 impl Resource {
     pub const ALL: [Self; 3] = [Self::Cpu, Self::Disk, Self::Link];
@@ -251,6 +254,7 @@ pub struct MetaReport {
     /// The sessions heard from since the last heartbeat that was answered.
     pub sessions: Vec<SessionId>,
     pub replicas: Vec<ReplicaReport>,
+    pub waits: Waits,
 }
 
 /// How one server's replica of one shard stands.

@@ -112,6 +112,11 @@ pub const REPORT_PERIOD: Duration = scale(DOWN_AFTER, 1, 12);
 pub const REPORT_TIMEOUT: Duration = scale(DOWN_AFTER, 2, 3);
 /// How often an idle link between servers is tried, so that it is mended before it is needed.
 pub const LINK_PROBE_PERIOD: Duration = scale(CONNECTION_TIMEOUT, 5, 6);
+/// A server whose work waits longer, while its peers' does not, is stood down. It has then cost as
+/// much as a dead one has when the elections begin.
+pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;
+/// It stays down, and tests what was slow, until its waits are shorter than this.
+pub const RECOVERED_WAIT: Duration = scale(SLOW_WAIT, 1, 2);
 
 // A server whose manager dies in silence finds that out, and tries another, before it is marked down.
 const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));

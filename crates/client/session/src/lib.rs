@@ -41,7 +41,6 @@ use shoal_proto::meta::{Answer, Change, Query, Refusal};
 use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
-pub use suspicion::Waits;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;

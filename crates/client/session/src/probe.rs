@@ -2,23 +2,21 @@
 //!
 //! A heartbeat is small and has a thread of its own, so it gets through where nothing else does. A
 //! probe is larger than a packet in both directions, and waits for the threads that serve requests.
-//! It tells the peer what it is suspected of, and the answer says how long the peer's work waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_proto::manager::{Resource, Symptom};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::{NodeId, Time};
-use shoal_rpc::{Endpoint, Env, Identity, Lane, Listener, Remote, Target};
+use shoal_rpc::{Endpoint, Env, Lane, Listener, Remote, Target};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::suspicion::{Reading, Suspicion, Waits};
+use crate::suspicion::Suspicion;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// More than a jumbo frame holds.
@@ -34,19 +32,10 @@ pub struct Prober {
     me: NodeId,
     role: Role,
     peers: Arc<Mutex<[Peers; ROLES.len()]>>,
-    own: Arc<Mutex<Own>>,
     _tasks: JoinSet<()>,
 }
 
-/// What this server says of itself, and what is said of it.
-#[derive(Default)]
-struct Own {
-    waits: Waits,
-    /// The latest word from a peer that a resource of this server's is slow.
-    complaint: Option<(NodeId, Resource)>,
-}
-
-type Echo = Remote<Option<Symptom>, Waits>;
+type Echo = Remote<(), ()>;
 
 /// Those of one role.
 #[derive(Default)]
@@ -63,28 +52,17 @@ struct Probe {
 
 #[derive(Default)]
 struct Exchange {
-    /// What the peer is suspected of.
-    symptom: Option<Symptom>,
-    last: Reading,
+    last_delay: Duration,
     /// A probe that fails is sent again, and counts as one that is still on its way.
     unanswered_since: Option<Time>,
 }
 
 impl Prober {
     pub(crate) fn start(endpoint: &Endpoint, listener: &Listener, me: NodeId, role: Role) -> Self {
-        let (peers, own, mut tasks) =
-            (Arc::default(), Arc::<Mutex<Own>>::default(), JoinSet::new());
-        let shared = own.clone();
-        let echo = move |prober, symptom, load| {
-            let mut own = shared.lock();
-            if let (Identity::Server(peer), Some(Symptom::Slow(resource))) = (prober, symptom) {
-                own.complaint = Some((peer, resource));
-            }
-            std::future::ready((own.waits, load))
-        };
-        tasks.spawn(listener.open(Lane::Probe).serve(echo));
-        tasks.spawn(judge(endpoint.env().clone(), role, own.clone(), Arc::clone(&peers)));
-        Self { endpoint: endpoint.clone(), me, role, peers, own, _tasks: tasks }
+        let (peers, mut tasks) = (Arc::default(), JoinSet::new());
+        tasks.spawn(listener.open(Lane::Probe).serve(|_, (), load| std::future::ready(((), load))));
+        tasks.spawn(judge(endpoint.env().clone(), Arc::clone(&peers)));
+        Self { endpoint: endpoint.clone(), me, role, peers, _tasks: tasks }
     }
 
     pub(crate) fn set_map(&self, map: &ClusterMap) {
@@ -98,28 +76,21 @@ impl Prober {
         }
     }
 
-    /// Says how long this server's work waits, for its peers to compare with their own.
-    pub fn set_waits(&self, waits: Waits) {
-        self.own.lock().waits = waits;
-    }
-
-    /// Which resource of this server's a peer has called slow since the last call, and which peer.
-    pub fn take_complaint(&self) -> Option<(NodeId, Resource)> {
-        self.own.lock().complaint.take()
-    }
-
-    /// Sends a peer `load` and has it sent back, on a connection of its own, so that no probe waits
-    /// behind it. Returns when that is done, or has failed.
-    pub async fn echo(&self, peer: NodeId, load: Bytes) {
-        let target =
-            self.peers.lock().iter().find_map(|it| Some(it.probes.get(&peer)?.target.clone()));
+    /// Sends `load` to the peer of its role that answers soonest, and has it sent back. It has a
+    /// connection of its own, so that no probe waits behind it. Returns when that is done, or has failed.
+    pub async fn echo(&self, load: Bytes) {
+        let now = self.endpoint.env().now();
+        let target = ROLES.into_iter().zip(&*self.peers.lock()).find_map(|(role, peers)| {
+            let probes = peers.probes.values().filter(|_| role == self.role);
+            Some(probes.min_by_key(|probe| probe.delay(now))?.target.clone())
+        });
         if let Some(target) = target {
-            let _ = Echo::new(&self.endpoint, target, Lane::Probe).call(&None, load).await;
+            let _ = Echo::new(&self.endpoint, target, Lane::Probe).call(&(), load).await;
         }
     }
 
-    /// The peers that have worked badly for seconds.
-    pub fn suspects(&self) -> BTreeMap<NodeId, Symptom> {
+    /// The peers whose probes have been late for seconds.
+    pub fn suspects(&self) -> BTreeSet<NodeId> {
         self.peers.lock().iter().flat_map(|peers| peers.suspicion.suspects()).collect()
     }
 
@@ -154,22 +125,12 @@ fn sample(map: &ClusterMap, prober: NodeId, role: Role, most: usize) -> Vec<Node
     others(map, prober, role).cycle().skip(first).take(count.min(most)).collect()
 }
 
-async fn judge(
-    env: Env,
-    own_role: Role,
-    own: Arc<Mutex<Own>>,
-    peers: Arc<Mutex<[Peers; ROLES.len()]>>,
-) {
+async fn judge(env: Env, peers: Arc<Mutex<[Peers; ROLES.len()]>>) {
     loop {
         sleep(PERIOD).await;
-        let waits = own.lock().waits;
-        for (role, Peers { probes, suspicion }) in ROLES.into_iter().zip(&mut *peers.lock()) {
-            let readings = probes.iter().map(|(&peer, probe)| (peer, probe.reading(env.now())));
-            suspicion.note_round(&readings.collect(), (role == own_role).then_some(waits));
-            let suspects = BTreeMap::from_iter(suspicion.suspects());
-            for (peer, probe) in probes {
-                probe.exchange.lock().symptom = suspects.get(peer).copied();
-            }
+        for Peers { probes, suspicion } in &mut *peers.lock() {
+            let delays = probes.iter().map(|(&peer, probe)| (peer, probe.delay(env.now())));
+            suspicion.note_round(&delays.collect());
         }
     }
 }
@@ -182,11 +143,9 @@ impl Probe {
         let task = tokio::spawn(async move {
             loop {
                 let since = *shared.lock().unanswered_since.get_or_insert(env.now());
-                let symptom = shared.lock().symptom;
-                if let Ok((waits, _)) = remote.call(&symptom, Bytes::from_static(&LOAD)).await {
-                    let mut exchange = shared.lock();
-                    exchange.last = Reading { delay: env.now() - since, waits };
-                    exchange.unanswered_since = None;
+                if remote.call(&(), Bytes::from_static(&LOAD)).await.is_ok() {
+                    *shared.lock() =
+                        Exchange { last_delay: env.now() - since, unanswered_since: None };
                 }
                 sleep(PERIOD).await;
             }
@@ -194,8 +153,9 @@ impl Probe {
         Self { target, exchange, _task: AbortOnDropHandle::new(task) }
     }
 
-    fn reading(&self, now: Time) -> Reading {
-        let Exchange { last, unanswered_since, .. } = *self.exchange.lock();
-        Reading { delay: last.delay.max(now - unanswered_since.unwrap_or(now)), ..last }
+    /// How long the latest probe took, or has taken so far.
+    fn delay(&self, now: Time) -> Duration {
+        let Exchange { last_delay, unanswered_since } = *self.exchange.lock();
+        last_delay.max(now - unanswered_since.unwrap_or(now))
     }
 }

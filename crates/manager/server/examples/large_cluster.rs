@@ -103,7 +103,7 @@ impl World {
             seen,
             space: Space { total_bytes: 20 << 40, free_bytes: 10 << 40 },
             suspects: (1..=self.suspicions)
-                .map(|step| (NodeId((id + step * 97) % SERVERS), Symptom::LateProbes))
+                .map(|step| NodeId((id + step * 97) % SERVERS))
                 .collect(),
             report: Report::Object(report),
         };

@@ -6,7 +6,7 @@ use shoal_proto::manager::{ReplicaState, Resource, ServerStatus, ShardStatus, St
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
-use crate::links::{self, BadLinks};
+use crate::faults::Faults;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::watch::Watch;
@@ -15,7 +15,7 @@ use crate::watch::Watch;
 /// missing, however lately they were heard.
 pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &State) -> Status {
     let (map, holdings) = (&cluster.map, cluster.holdings());
-    let slow = links::slow_servers(map, fresh.servers.values().copied());
+    let faults = Faults::reported(map, fresh.servers.values().copied());
     let servers: Vec<_> = (map.nodes.iter())
         .map(|(&id, node)| ServerStatus {
             id,
@@ -23,7 +23,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             has_answered: fresh.servers.contains_key(&id),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
             disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
-            slow: slow.get(&id).copied(),
+            slow: faults.slow.get(&id).copied(),
             holds: holdings.get(&id).copied().unwrap_or(0),
             inodes: watch.last_heartbeat(id).map_or(0, |heartbeat| heartbeat.inodes()),
             served_bytes: fresh.objects.get(&id).map_or(0, |(_, report)| report.served_bytes),
@@ -46,14 +46,13 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
-    for (culprit, peers) in BadLinks::reported(map, fresh.servers.values().copied()).culprits(map) {
+    for (&server, resource) in &faults.slow {
+        let name = cluster.names(&[server]);
+        problems.push(format!("the {} of {name} is slower than its peers'", resource.name()));
+    }
+    for (culprit, peers) in faults.bad_links.culprits(map) {
         let (name, peers) = (cluster.names(&[culprit]), cluster.names(&Vec::from_iter(peers)));
-        problems.push(match slow.get(&culprit) {
-            Some(resource) => {
-                format!("the {} of {name} is slower than its peers'", resource.name())
-            }
-            None => format!("packets are lost or slow between {name} and {peers}"),
-        });
+        problems.push(format!("packets are lost or slow between {name} and {peers}"));
     }
     for &server in map.stood_down.iter().filter(|&&server| map.is_up(server)) {
         let name = cluster.names(&[server]);

@@ -5,9 +5,9 @@
 
 mod capacity;
 mod cluster;
+mod faults;
 mod health;
 mod lead;
-mod links;
 mod machine;
 mod review;
 mod roll;

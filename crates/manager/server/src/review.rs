@@ -5,7 +5,7 @@ use shoal_proto::map::Role;
 use shoal_proto::{NodeId, Position, ShardId, Time};
 
 use crate::cluster::Cluster;
-use crate::links::BadLinks;
+use crate::faults::Faults;
 use crate::survey::Survey;
 use crate::watch::{Presence, Watch};
 
@@ -34,7 +34,7 @@ pub fn stand_down(cluster: &mut Cluster, watch: &Watch) {
     // A new leader must hear them all first, or it would restore a server for want of reports.
     let reports: Option<Vec<_>> = metas.map(|(&id, _)| watch.last_heartbeat(id)).collect();
     if let Some(reports) = reports {
-        cluster.map_mut().stood_down = BadLinks::reported(map, reports.into_iter()).stood_down(map);
+        cluster.map_mut().stood_down = Faults::reported(map, reports.into_iter()).stood_down(map);
     }
 }
 

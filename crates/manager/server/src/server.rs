@@ -72,11 +72,7 @@ pub async fn serve(
             // A leader that works badly could not log its own standing down, so each manager goes
             // by its own probes.
             let prober = reporter.prober();
-            place(if prober.is_cut_off() {
-                [config.id].into()
-            } else {
-                prober.suspects().into_keys().collect()
-            });
+            place(if prober.is_cut_off() { [config.id].into() } else { prober.suspects() });
             let state =
                 replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
             reporter.report(space(), Report::Manager(state)).await;

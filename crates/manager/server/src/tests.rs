@@ -174,7 +174,7 @@ impl World {
             profile: profile(id),
             seen: server.seen,
             space: server.space,
-            report: Report::Meta(MetaReport { sessions, replicas }),
+            report: Report::Meta(MetaReport { sessions, replicas, waits: Default::default() }),
         };
         self.send(Identity::Server(NodeId(id)), Request::Heartbeat(Box::new(heartbeat)));
         let Answer::Orders(orders) = self.replies.pop().unwrap()? else { panic!("not orders") };

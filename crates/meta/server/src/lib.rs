@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use host::{Host, Intake};
 use manager_agent::ManagerAgent;
+use monitor::Monitor;
 use server_disk::Directory;
 pub use server_disk::ServerDisk;
 use shoal_config::NodeConfig;
@@ -57,7 +58,7 @@ pub async fn serve(
     intake.connect(&replicas);
     tracing::info!(address = config.address(), "serving");
 
-    let gossip = Gossip::new(&endpoint);
+    let (gossip, monitor) = (Gossip::new(&endpoint), Monitor::default());
     let manager_agent = ManagerAgent::new(
         &endpoint,
         &listener,
@@ -71,8 +72,8 @@ pub async fn serve(
     let (calls, maps) =
         (proxy.serve(listener.open(Lane::ManagerProxy)), gossip.serve(listener.open(Lane::Gossip)));
     let prober = manager_agent.prober().clone();
-    let monitor = monitor::run(endpoint.env(), &prober, &replicas, &server_disk);
+    let measuring = monitor.run(endpoint.env(), &prober, &replicas, &server_disk);
     let peers = host.peers.serve(&listener, &replicas);
-    tokio::join!(biased; peers, manager_agent.run(), monitor, calls, maps);
+    tokio::join!(biased; peers, manager_agent.run(&monitor), measuring, calls, maps);
     Ok(())
 }

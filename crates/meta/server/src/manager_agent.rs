@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_config::NodeConfig;
-use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Space};
+use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Space, Waits};
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
@@ -14,6 +14,7 @@ use shoal_shard::{Input, Shard};
 
 use crate::ServerDisk;
 use crate::host::{Host, Told, group_of, shard_of};
+use crate::monitor::Monitor;
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
@@ -74,12 +75,13 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.reporter.prober()
     }
 
-    pub async fn run(mut self) {
+    pub async fn run(mut self, monitor: &Monitor) {
         loop {
             self.replicas.platform().expect_surge(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.host.meter.export(&self.host.relay);
             self.brief_replicas();
-            let report = Report::Meta(self.report());
+            monitor.set_stood_down(self.is_stood_down(self.host.me));
+            let report = Report::Meta(self.report(monitor.waits()));
             let orders = self.reporter.report(self.space(), report).await;
             if !orders.as_ref().is_some_and(|orders| orders.is_every_session_heard) {
                 self.tell_of_unheard_sessions();
@@ -102,14 +104,19 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         if is_short { Space { free_bytes: 0, ..space } } else { space }
     }
 
-    fn report(&mut self) -> MetaReport {
+    fn report(&mut self, waits: Waits) -> MetaReport {
         self.heard.extend(self.host.relay.take_heartbeats());
         let replicas = self.replicas.statuses().into_iter().map(|status| {
             let shard = shard_of(status.group);
             let Told { fences, inodes } = self.host.told(shard);
             ReplicaReport { shard, state: shoal_node::standing(status), fences, inodes }
         });
-        MetaReport { sessions: self.heard.iter().copied().collect(), replicas: replicas.collect() }
+        let sessions = self.heard.iter().copied().collect();
+        MetaReport { sessions, replicas: replicas.collect(), waits }
+    }
+
+    fn is_stood_down(&self, server: NodeId) -> bool {
+        self.kept.as_ref().is_some_and(|kept| kept.map.stood_down.contains(&server))
     }
 
     fn obey(&mut self, Orders { seen, map, fences, duties, .. }: Orders) {
@@ -150,10 +157,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         if born == 0 {
             self.shards = members.len() as u16;
         }
-        let is_stood_down =
-            |id: &NodeId| self.kept.as_ref().is_some_and(|kept| kept.map.stood_down.contains(id));
         for (shard, members) in (0..).zip(members) {
-            let stood_down = members.iter().copied().filter(is_stood_down).collect();
+            let stood_down = members.iter().copied().filter(|&id| self.is_stood_down(id)).collect();
             let placement = Placement { members, stood_down, is_new: shard >= born };
             self.replicas.place(group_of(ShardId(shard)), placement);
         }

@@ -1,11 +1,12 @@
-//! Measures how long this server's work waits for its CPU, its disk and its link. Its peers get
-//! the figures with their probes, and judge them against their own.
+//! Measures how long this server's work waits for its CPU, its disk and its link. The managers
+//! judge that against its peers.
 //!
 //! A thin link or disk keeps up while there is no work, and would get its leads back in time for the
-//! next checkpoint. So while a peer calls one slow it is given a load test, which counts as work.
+//! next checkpoint. So while the server is stood down for one it gives that a load test, which
+//! counts as work.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use bytes::Bytes;
 use metrics::gauge;
 use parking_lot::Mutex;
 use shoal_proto::Time;
-use shoal_proto::manager::Resource;
+use shoal_proto::manager::{Resource, Wait, Waits};
+use shoal_proto::timeouts::{RECOVERED_WAIT, SLOW_WAIT, fit, scale};
 use shoal_raft::{Replicas, Status};
 use shoal_rpc::Env;
-use shoal_session::{Prober, Waits};
+use shoal_session::Prober;
 use shoal_shard::Shard;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -24,53 +26,97 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ServerDisk;
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// How long a peak is remembered.
+const MEMORY: Duration = Duration::from_secs(5);
 /// How often the process tries whether it is run, and over how long it adds up the time that it is not.
 const CPU_TICK: Duration = Duration::from_millis(20);
-const CPU_WINDOW: Duration = Duration::from_secs(1);
-/// A link of 100 Mbit/s needs longer for this than a peer allows, and one of 1 Gbit/s a third of that.
+const CPU_WINDOW: Duration = scale(SLOW_WAIT, 2, 1);
+/// A link of 100 Mbit/s needs longer for this than the managers allow, and one of 1 Gbit/s a third of that.
 const TEST_BYTES: usize = 8 << 20;
 /// A link that takes so long is slow enough, and the test is ended.
 const TEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// Leaves most of a slow resource to replication, and fits two tests into the time that a suspect
-/// takes to be cleared.
+/// Leaves most of a slow resource to replication.
 const TEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// The latest load test.
-#[derive(Clone, Copy, Default)]
-struct Test {
-    resource: Option<Resource>,
-    /// The time of the last one that ended.
-    took: Duration,
-    running_since: Option<Time>,
+// The next test has failed before the last is forgotten.
+const _: () = assert!(fit(&[TEST_PAUSE, TEST_TIMEOUT], MEMORY));
+
+#[derive(Default)]
+pub struct Monitor {
+    /// One for each [`PERIOD`] of the last [`MEMORY`].
+    samples: RefCell<VecDeque<(Time, [Duration; Resource::ALL.len()])>>,
+    /// For each resource, when the load test that is under way began.
+    tests: [Cell<Option<Time>>; Resource::ALL.len()],
+    is_stood_down: Cell<bool>,
 }
 
-/// Runs until it is dropped.
-pub async fn run(
-    env: &Env,
-    prober: &Prober,
-    replicas: &Replicas<Shard>,
-    server_disk: &impl ServerDisk,
-) {
-    let (stalled, test) = (Arc::<Mutex<Duration>>::default(), Cell::new(Test::default()));
-    // On the heartbeat thread, since the others are also late when they are only busy.
-    let clock = env.heartbeat_thread().spawn(time_stalls(env.clone(), stalled.clone()));
-    let _clock = AbortOnDropHandle::new(clock);
-    let gauges = Resource::ALL.map(|it| gauge!("shoal_wait_seconds", "resource" => it.name()));
-    let report = async {
+impl Monitor {
+    pub fn waits(&self) -> Waits {
+        let samples = self.samples.borrow();
+        Resource::ALL.map(|resource| {
+            let mut waits = samples.iter().map(|(_, waits)| waits[resource as usize]);
+            let peak = waits.clone().max().unwrap_or_default();
+            Wait { present: waits.next_back().unwrap_or_default(), peak }
+        })
+    }
+
+    pub fn set_stood_down(&self, is_stood_down: bool) {
+        self.is_stood_down.set(is_stood_down);
+    }
+
+    /// Runs until it is dropped. The CPU's figure needs no load test.
+    pub async fn run(
+        &self,
+        env: &Env,
+        prober: &Prober,
+        replicas: &Replicas<Shard>,
+        server_disk: &impl ServerDisk,
+    ) {
+        // Only the time matters. Full disks and lost peers are noticed in other ways.
+        let write = async |load| drop(server_disk.write_and_discard(load).await);
+        let send = async |load| _ = timeout(TEST_TIMEOUT, prober.echo(load)).await;
+        tokio::join!(
+            biased;
+            self.sample(env, replicas),
+            self.test(env, Resource::Disk, write),
+            self.test(env, Resource::Link, send),
+        );
+    }
+
+    async fn sample(&self, env: &Env, replicas: &Replicas<Shard>) {
+        let stalled = Arc::<Mutex<Duration>>::default();
+        // On the heartbeat thread, since the others are also late when they are only busy.
+        let clock = env.heartbeat_thread().spawn(time_stalls(env.clone(), stalled.clone()));
+        let _clock = AbortOnDropHandle::new(clock);
+        let gauges = Resource::ALL.map(|it| gauge!("shoal_wait_seconds", "resource" => it.name()));
         loop {
             sleep(PERIOD).await;
-            let statuses = replicas.statuses();
+            let (now, statuses) = (env.now(), replicas.statuses());
             let sync_delay = statuses.iter().map(|it| it.sync_delay).max().unwrap_or_default();
-            let mut waits: Waits = [*stalled.lock(), sync_delay, lag(&statuses)];
-            if let Test { resource: Some(resource), took, running_since } = test.get() {
-                let so_far = running_since.map(|since| env.now() - since).unwrap_or_default();
-                waits[resource as usize] = waits[resource as usize].max(took).max(so_far);
+            let mut waits = [*stalled.lock(), sync_delay, lag(&statuses)];
+            for ((wait, test), gauge) in waits.iter_mut().zip(&self.tests).zip(&gauges) {
+                *wait = (now - test.get().unwrap_or(now)).max(*wait);
+                gauge.set(*wait);
             }
-            gauges.iter().zip(waits).for_each(|(gauge, wait)| gauge.set(wait));
-            prober.set_waits(waits);
+            let mut samples = self.samples.borrow_mut();
+            samples.retain(|(taken, _)| now - *taken < MEMORY);
+            samples.push_back((now, waits));
         }
-    };
-    tokio::join!(biased; report, run_tests(env, prober, server_disk, &test));
+    }
+
+    async fn test(&self, env: &Env, resource: Resource, carry: impl AsyncFn(Bytes)) {
+        loop {
+            sleep(TEST_PAUSE).await;
+            if self.is_stood_down.get() && self.waits()[resource as usize].peak > RECOVERED_WAIT {
+                // Random, since a disk or a link may compress.
+                let mut load = vec![0; TEST_BYTES];
+                fastrand::Rng::with_seed(env.random()).fill(&mut load);
+                self.tests[resource as usize].set(Some(env.now()));
+                carry(load.into()).await;
+                self.tests[resource as usize].set(None);
+            }
+        }
+    }
 }
 
 /// The replication lag behind two leaders at once. Behind one, it may be that leader's link.
@@ -94,28 +140,5 @@ async fn time_stalls(env: Env, stalled: Arc<Mutex<Duration>>) {
         let mut stalled = stalled.lock();
         let earlier = stalled.mul_f64(1.0 - took.div_duration_f64(CPU_WINDOW));
         *stalled = earlier + took.saturating_sub(CPU_TICK);
-    }
-}
-
-/// Tests whichever resource is complained of. The CPU's figure needs no load.
-async fn run_tests(env: &Env, prober: &Prober, server_disk: &impl ServerDisk, test: &Cell<Test>) {
-    loop {
-        sleep(TEST_PAUSE).await;
-        let complaint = prober.take_complaint().filter(|(_, resource)| *resource != Resource::Cpu);
-        let Some((peer, resource)) = complaint else {
-            test.take();
-            continue;
-        };
-        // Random, since a disk or a link may compress.
-        let mut load = vec![0; TEST_BYTES];
-        fastrand::Rng::with_seed(env.random()).fill(&mut load);
-        let (load, began) = (Bytes::from(load), env.now());
-        test.update(|last| Test { resource: Some(resource), running_since: Some(began), ..last });
-        // Only the time matters. Full disks and lost peers are noticed in other ways.
-        match resource {
-            Resource::Disk => drop(server_disk.write_and_discard(load).await),
-            _ => drop(timeout(TEST_TIMEOUT, prober.echo(peer, load)).await),
-        }
-        test.update(|it| Test { took: env.now() - began, running_since: None, ..it });
     }
 }
