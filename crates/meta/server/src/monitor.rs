@@ -31,6 +31,8 @@ const MEMORY: Duration = Duration::from_secs(5);
 /// How often the process tries whether it is run, and over how long it adds up the time that it is not.
 const CPU_TICK: Duration = Duration::from_millis(20);
 const CPU_WINDOW: Duration = scale(SLOW_WAIT, 2, 1);
+/// A pause counts for no more, or the first to wake from one that all had would be called slow.
+const LONGEST_STALL: Duration = scale(SLOW_WAIT, 1, 2);
 /// A link of 100 Mbit/s needs longer for this than the managers allow, and one of 1 Gbit/s a third of that.
 const TEST_BYTES: usize = 8 << 20;
 /// A link that takes so long is slow enough, and the test is ended.
@@ -136,7 +138,7 @@ async fn time_stalls(env: Env, stalled: Arc<Mutex<Duration>>) {
     loop {
         let before = env.now();
         sleep(CPU_TICK).await;
-        let took = (env.now() - before).min(CPU_WINDOW);
+        let took = (env.now() - before).min(LONGEST_STALL);
         let mut stalled = stalled.lock();
         let earlier = stalled.mul_f64(1.0 - took.div_duration_f64(CPU_WINDOW));
         *stalled = earlier + took.saturating_sub(CPU_TICK);

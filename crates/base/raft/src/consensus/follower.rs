@@ -32,12 +32,12 @@ impl Consensus {
         self.outbox.send(from, Body::Echo(echo));
     }
 
-    pub(super) fn lag(&self) -> Duration {
+    pub(super) fn lag(&self, now: Time) -> Duration {
         let is_following = self.leader().is_some_and(|leader| leader != self.me);
         let is_recovering = !self.is_whole() || self.incoming.is_some();
         let should_keep_up =
             is_following && !is_recovering && self.applied.membership.voters.contains(&self.me);
-        if should_keep_up { self.lag.get() } else { Duration::ZERO }
+        if should_keep_up { self.lag.get(now, self.last().index) } else { Duration::ZERO }
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {

@@ -15,8 +15,6 @@ const MOST_NOTED: usize = 100;
 pub struct Lag {
     /// Commit indexes that the log has yet to reach, in rising order, and when each was heard of.
     awaited: VecDeque<(u64, Time)>,
-    /// As of the last heartbeat. A leader's silence is no fault of this replica's.
-    latest: Duration,
 }
 
 impl Lag {
@@ -27,11 +25,12 @@ impl Lag {
             self.awaited.push_back((committed, now));
         }
         while self.awaited.pop_front_if(|(index, _)| *index <= last).is_some() {}
-        self.latest = self.awaited.front().map_or(Duration::ZERO, |&(_, since)| now - since);
     }
 
-    pub fn get(&self) -> Duration {
-        self.latest
+    /// It grows between heartbeats too, since a link that is full loses those as well.
+    pub fn get(&self, now: Time, last: u64) -> Duration {
+        let oldest = self.awaited.iter().find(|(index, _)| *index > last);
+        oldest.map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 }
 
@@ -45,8 +44,12 @@ mod tests {
         let lags = [(5, 5), (10, 6), (20, 9), (30, 9), (40, 20), (40, 40)].map(|(theirs, ours)| {
             now = now + Duration::from_secs(1);
             lag.note(now, theirs, ours);
-            lag.get().as_secs()
+            lag.get(now, ours).as_secs()
         });
         assert_eq!(lags, [0, 0, 1, 2, 1, 0]);
+
+        lag.note(now, 50, 40);
+        let later = now + Duration::from_secs(3);
+        assert_eq!([40, 50].map(|ours| lag.get(later, ours).as_secs()), [3, 0]);
     }
 }

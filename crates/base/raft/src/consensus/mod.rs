@@ -504,7 +504,7 @@ impl Consensus {
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
             sync_delay: self.raft.store().delay(now),
-            lag: self.lag(),
+            lag: self.lag(now),
             wait: self.salvage_wait().or(wait),
         })
     }
