@@ -108,6 +108,7 @@ struct Mailbox {
     placement: Option<Placement>,
     hearsay: Option<Membership>,
     is_vouched: bool,
+    is_stood_down: bool,
     is_stopped: bool,
     status: Option<Status>,
     heartbeat_repeater: HeartbeatRepeater,
@@ -186,6 +187,11 @@ impl<M: Machine> Replicas<M> {
         self.post(group, |mailbox| mailbox.is_vouched = true);
     }
 
+    /// Has every leader here hand over, on word that has come sooner than a placement.
+    pub fn stand_down(&self) {
+        self.running.read().values().for_each(|handle| handle.mailbox.lock().is_stood_down = true);
+    }
+
     /// Repeats the heartbeats of replicas that are late. Returns how soon to call again, which should be
     /// from a thread that does little else.
     pub fn stand_in(&self) -> Duration {
@@ -227,6 +233,7 @@ impl<M: Machine> Replicas<M> {
             placement: briefing.placements.get(&group).cloned(),
             hearsay: briefing.hearsay.get(&group).cloned(),
             is_vouched: false,
+            is_stood_down: false,
             is_stopped: false,
             status: None,
             heartbeat_repeater: HeartbeatRepeater::default(),
@@ -298,6 +305,9 @@ impl<M: Machine> Worker<M> {
         mailbox.message_bytes = 0;
         let (placement, hearsay) = (mailbox.placement.take(), mailbox.hearsay.take());
         let is_vouched = std::mem::take(&mut mailbox.is_vouched);
+        if std::mem::take(&mut mailbox.is_stood_down) {
+            replica.stand_down();
+        }
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.

@@ -60,6 +60,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.vouch(now);
     }
 
+    /// Its node is stood down, whatever the placement says. This holds for the present term.
+    pub fn stand_down(&mut self) {
+        self.consensus.stand_down();
+    }
+
     /// `now` is read after the message arrived.
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
         self.consensus.receive(now, from, message);

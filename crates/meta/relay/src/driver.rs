@@ -93,6 +93,9 @@ impl Driver {
         if leftovers.wants_reminder {
             self.reminder_wanted.notify_one();
         }
+        if leftovers.is_stood_down {
+            self.shards.stand_down();
+        }
         let mut refusals = Vec::new();
         for (shard, mut sender, payload) in leftovers.deliveries {
             if let Err(refusal) = self.deliver(shard, &mut sender, payload)
@@ -113,8 +116,8 @@ impl Driver {
             map.nodes.iter().filter(|(id, node)| node.role == Role::Meta && **id != self.me);
         let others = others.map(|(id, node)| (*id, node.address.as_str())).collect();
         let _runtime = self.runtime.enter();
-        self.turn(|router, _| {
-            if router.set_map(map) {
+        self.turn(|router, now| {
+            if router.set_map(now, map) {
                 router
                     .wires
                     .set_peers(&others, |server, address, lane| self.link(server, address, lane));

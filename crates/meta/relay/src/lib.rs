@@ -42,6 +42,9 @@ pub trait Shards: Send + Sync + 'static {
     /// Must not wait. Refuses with `NotLeader` if the shard is not here, and with `Overloaded` if
     /// its queue is full.
     fn deliver(&self, shard: ShardId, input: Inbound) -> Result<(), Refusal>;
+
+    /// This server is stood down, though its own map may not say so yet. Must not wait.
+    fn stand_down(&self) {}
 }
 
 /// What a relay has for a shard on this server.

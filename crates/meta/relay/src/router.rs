@@ -58,6 +58,9 @@ pub trait Wires {
 
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
+    /// Has this server's shards hand over.
+    fn stand_down(&mut self);
+
     /// Has [`Router::remember`] called within milliseconds.
     fn remind(&mut self);
 }
@@ -132,8 +135,8 @@ pub struct Router<W> {
     map: Option<Updates>,
     /// According to `map`.
     stood_down: BTreeSet<NodeId>,
-    /// It has been told so since the last tick.
-    is_stood_down: bool,
+    /// It has acted on word of its own standing down since the last tick.
+    has_stood_down: bool,
     fences: Arc<Fences>,
     manager_contact: ManagerContact,
     announced: Time,
@@ -155,7 +158,7 @@ impl<W: Wires> Router<W> {
             releases: 0,
             map: None,
             stood_down: BTreeSet::new(),
-            is_stood_down: false,
+            has_stood_down: false,
             fences: Arc::default(),
             manager_contact: ManagerContact::default(),
             announced: Time::default(),
@@ -312,7 +315,12 @@ impl<W: Wires> Router<W> {
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
             Hop::ManagersLost => self.manager_contact.hear_complaint(now, server),
-            Hop::StoodDown { epoch } => self.is_stood_down |= epoch >= self.epoch(),
+            Hop::StoodDown { epoch } => {
+                if epoch >= self.epoch() && !std::mem::replace(&mut self.has_stood_down, true) {
+                    self.wires.tell_clients(|_| true, FromRelay::StoodDown);
+                    self.wires.stand_down();
+                }
+            }
         }
     }
 
@@ -396,7 +404,8 @@ impl<W: Wires> Router<W> {
         if self.manager_contact.is_lost(now) {
             self.tell_all(now, Hop::ManagersLost, Bytes::new());
         }
-        self.shed_clients(now);
+        self.has_stood_down = false;
+        self.tell_stood_down(now);
         let stranded =
             self.front.select(|_, held| !self.leaders.is_heard(now, held.envelope.shard));
         for session in BTreeSet::from_iter(stranded.into_iter().map(|(session, _)| session)) {
@@ -404,14 +413,11 @@ impl<W: Wires> Router<W> {
         }
     }
 
-    /// Reminds each server that is stood down of it and, if this is one, sends its clients away.
-    fn shed_clients(&mut self, now: Time) {
+    /// Every server tells each that is stood down. Its link may lose much, but not all of these.
+    fn tell_stood_down(&mut self, now: Time) {
         for server in self.stood_down.clone() {
             let hop = Hop::StoodDown { epoch: self.epoch() };
             self.pass(now, Wire::Dialled(server, Lane::Control), hop, Bytes::new(), None);
-        }
-        if std::mem::take(&mut self.is_stood_down) {
-            self.wires.tell_clients(|_| true, FromRelay::StoodDown);
         }
     }
 
@@ -420,11 +426,12 @@ impl<W: Wires> Router<W> {
     }
 
     /// Returns whether it was news.
-    pub fn set_map(&mut self, map: &Arc<ClusterMap>) -> bool {
+    pub fn set_map(&mut self, now: Time, map: &Arc<ClusterMap>) -> bool {
         let is_news = self.map.as_ref().is_none_or(|known| map.epoch > known.map().epoch);
         if is_news {
             self.map = Some(Updates::new(map.clone()));
             self.stood_down.clone_from(&map.stood_down);
+            self.tell_stood_down(now);
             self.manager_contact.set_map(map);
             let relays = map.nodes.values().filter(|it| it.role == Role::Meta && !it.gone).count();
             self.credit.set_cluster_size(map.groups.servers.len(), relays);

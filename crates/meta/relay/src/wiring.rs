@@ -38,6 +38,7 @@ pub struct Leftovers {
     /// The kinds of linger whose first message has been queued.
     pub begun: Vec<Linger>,
     pub wants_reminder: bool,
+    pub is_stood_down: bool,
 }
 
 impl Wiring {
@@ -154,6 +155,10 @@ impl Wires for Wiring {
             head,
             payload,
         );
+    }
+
+    fn stand_down(&mut self) {
+        self.leftovers.is_stood_down = true;
     }
 
     fn remind(&mut self) {

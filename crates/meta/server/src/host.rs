@@ -66,6 +66,10 @@ impl Shards for Intake {
             Rejected::Full(_) => Refusal::Overloaded,
         })
     }
+
+    fn stand_down(&self) {
+        self.0.get().and_then(Weak::upgrade).iter().for_each(|replicas| replicas.stand_down());
+    }
 }
 
 /// Makes the shards, and takes what they put out.

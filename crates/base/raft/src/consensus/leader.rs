@@ -19,6 +19,8 @@ pub struct Leadership {
     elected: Time,
     /// Once set, it never again trusts its lease: the successor's election may come at any time.
     left_office: Option<Time>,
+    /// Its node has been told that it is stood down, ahead of any placement.
+    is_stood_down: bool,
     /// Chosen, and not yet told.
     successor: Option<NodeId>,
     pub next_heartbeat: Time,
@@ -59,6 +61,7 @@ impl Leadership {
             term: last.term,
             elected: now,
             left_office: None,
+            is_stood_down: false,
             successor: None,
             next_heartbeat: now,
             followers: BTreeMap::new(),
@@ -145,6 +148,11 @@ impl Consensus {
         };
         let voters = &self.applied.membership.voters;
         voters.len() - voters.iter().filter(is_short).count() < quorum(voters.len())
+    }
+
+    /// Has a leader hand over as soon as a fit member answers.
+    pub fn stand_down(&mut self) {
+        self.leadership.iter_mut().for_each(|leadership| leadership.is_stood_down = true);
     }
 
     /// Who is to take over, if that was decided in this turn. [`Self::transfer`] must follow.
@@ -280,7 +288,7 @@ impl Consensus {
         }
     }
 
-    /// Who should take over, if this leader is stood down by its own placement or by a quorum's.
+    /// Who should take over, if this leader is stood down by its node's word or by a quorum's.
     fn relief(&self, now: Time, leadership: &Leadership) -> Option<NodeId> {
         let voters = &self.applied.membership.voters;
         let fit = leadership.followers.iter().filter(|(node, it)| {
@@ -290,7 +298,8 @@ impl Consensus {
                 && !it.is_short_of_space
         });
         let is_quorum = |count| count >= quorum(voters.len());
-        let is_wanted_out = self.is_stood_down(self.me)
+        let is_wanted_out = leadership.is_stood_down
+            || self.is_stood_down(self.me)
             || is_quorum(fit.clone().filter(|(_, it)| it.has_leader_stood_down).count());
         let (&successor, best) = fit.clone().max_by_key(|(_, it)| it.caught_up_since.is_some())?;
         // Entries may never reach them. The handover then fails, and a quorum elects its own.
