@@ -1,7 +1,7 @@
 //! Tries a server's links to its peers with something like work.
 //!
 //! A heartbeat is small and has a thread of its own, so it gets through where nothing else does. A
-//! probe is larger than a packet in both directions, and waits for the threads that serve requests.
+//! probe waits for the threads that serve requests, and some are larger than a packet both ways.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +21,9 @@ use crate::suspicion::Suspicion;
 const PERIOD: Duration = Duration::from_millis(500);
 /// More than a jumbo frame holds.
 static LOAD: [u8; 16 << 10] = [0; _];
+/// One round in so many carries the load, and every round while a peer is in question. It is all of a
+/// role's probes or none, since they are compared with each other.
+const LOADED_EVERY: u64 = 4;
 /// How many servers of a role are probed, unless any two of them have work together.
 const SAMPLE: usize = 8;
 /// Each samples its own role and those after it, so that no manager is probed by hundreds.
@@ -52,6 +55,7 @@ struct Probe {
 
 #[derive(Default)]
 struct Exchange {
+    is_load_due: bool,
     last_delay: Duration,
     /// A probe that fails is sent again, and counts as one that is still on its way.
     unanswered_since: Option<Time>,
@@ -126,11 +130,14 @@ fn sample(map: &ClusterMap, prober: NodeId, role: Role, most: usize) -> Vec<Node
 }
 
 async fn judge(env: Env, peers: Arc<Mutex<[Peers; ROLES.len()]>>) {
-    loop {
+    for round in 0_u64.. {
         sleep(PERIOD).await;
         for Peers { probes, suspicion } in &mut *peers.lock() {
             let delays = probes.iter().map(|(&peer, probe)| (peer, probe.delay(env.now())));
             suspicion.note_round(&delays.collect());
+            if round.is_multiple_of(LOADED_EVERY) || !suspicion.is_all_clear() {
+                probes.values().for_each(|probe| probe.exchange.lock().is_load_due = true);
+            }
         }
     }
 }
@@ -143,9 +150,11 @@ impl Probe {
         let task = tokio::spawn(async move {
             loop {
                 let since = *shared.lock().unanswered_since.get_or_insert(env.now());
-                if remote.call(&(), Bytes::from_static(&LOAD)).await.is_ok() {
-                    *shared.lock() =
-                        Exchange { last_delay: env.now() - since, unanswered_since: None };
+                let load = if shared.lock().is_load_due { &LOAD[..] } else { &[] };
+                if remote.call(&(), Bytes::from_static(load)).await.is_ok() {
+                    let mut exchange = shared.lock();
+                    (exchange.last_delay, exchange.unanswered_since) = (env.now() - since, None);
+                    exchange.is_load_due &= load.is_empty();
                 }
                 sleep(PERIOD).await;
             }
@@ -155,7 +164,7 @@ impl Probe {
 
     /// How long the latest probe took, or has taken so far.
     fn delay(&self, now: Time) -> Duration {
-        let Exchange { last_delay, unanswered_since } = *self.exchange.lock();
+        let Exchange { last_delay, unanswered_since, .. } = *self.exchange.lock();
         last_delay.max(now - unanswered_since.unwrap_or(now))
     }
 }

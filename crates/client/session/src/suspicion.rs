@@ -25,7 +25,7 @@ const PROMPT_ROUNDS: u32 = 10;
 #[derive(Default)]
 pub struct Suspicion(BTreeMap<NodeId, Standing>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     /// The score is a cumulative sum (CUSUM) of the rounds, which never falls below zero.
     Trusted {
@@ -73,6 +73,11 @@ impl Suspicion {
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
         let suspects = self.0.iter().filter(|(_, it)| matches!(it, Standing::Suspect { .. }));
         suspects.map(|(&peer, _)| peer)
+    }
+
+    /// Whether no late round counts against any peer.
+    pub fn is_all_clear(&self) -> bool {
+        self.0.values().all(|standing| *standing == Standing::CLEAR)
     }
 
     /// If so, the fault is more likely this server's own.
