@@ -57,6 +57,8 @@ impl Consensus {
 
     /// Lets the election begin at once. It leaves the term, since entries that were queued on a slow
     /// link go on arriving for seconds, and each would renew the promise.
+    ///
+    /// No promise to a later leader is voided: hearing one raises the term, and so does rejoining.
     pub(super) fn handle_resignation(&mut self, now: Time, resignation: Resignation) {
         if resignation.term == self.raft.term && self.leadership.is_none() {
             mark!("a leader resigned");

@@ -1,5 +1,7 @@
 //! A member that is stood down leads only while no other can.
 
+use std::time::Duration;
+
 use crate::cluster::Cluster;
 
 fn leader(cluster: &Cluster) -> Option<usize> {
@@ -53,4 +55,24 @@ fn a_member_that_is_stood_down_is_elected_if_it_alone_has_the_whole_log() {
     cluster.run(6000);
     assert!(cluster.run(1000) > 0);
     assert_eq!(leader(&cluster), Some(2));
+}
+
+#[test]
+fn a_handover_that_fails_costs_its_own_time_and_no_election_timeout_or_lease_besides() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::found(seed, 3, &[0, 1, 2]);
+        cluster.run(1000);
+        // It never learns that a successor has every entry, and its heartbeats renew the promises.
+        cluster.cuts.extend([(1, 0), (2, 0)]);
+        cluster.run(200);
+        cluster.stand_down(0, &[0]);
+        let stood_down = cluster.now;
+        cluster.run(1500);
+
+        let (successor, status) = cluster.leader().unwrap_or_else(|| panic!("seed {seed}"));
+        assert_ne!(successor, 0);
+        let vacancy = cluster.terms[&status.term] - stood_down;
+        assert!(vacancy < Duration::from_millis(400), "seed {seed}: {vacancy:?}");
+        assert_eq!(cluster.breach, None);
+    }
 }
