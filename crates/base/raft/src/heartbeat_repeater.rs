@@ -60,6 +60,7 @@ mod tests {
         let heartbeat = Heartbeat {
             term: 2,
             committed: 1,
+            leader_has: 1,
             quorum_has: 1,
             everyone_has: 1,
             sent: Duration::ZERO,

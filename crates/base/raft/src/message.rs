@@ -149,6 +149,8 @@ pub(crate) struct Heartbeat {
     pub term: u64,
     /// As far as the receiver is known to have it.
     pub committed: u64,
+    /// The end of the leader's log.
+    pub leader_has: u64,
     /// The leader's commit index.
     pub quorum_has: u64,
     /// No member needs the log up to here.

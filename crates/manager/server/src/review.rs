@@ -1,6 +1,6 @@
 //! How the leader brings the cluster's record into line with what it hears.
 
-use shoal_proto::manager::Heartbeat;
+use shoal_proto::manager::{Heartbeat, MetaReport, Report};
 use shoal_proto::map::Role;
 use shoal_proto::{NodeId, Position, ShardId, Time};
 
@@ -33,9 +33,19 @@ pub fn stand_down(cluster: &mut Cluster, watch: &Watch) {
     let metas = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta && node.up);
     // A new leader must hear them all first, or it would restore a server for want of reports.
     let reports: Option<Vec<_>> = metas.map(|(&id, _)| watch.last_heartbeat(id)).collect();
-    if let Some(reports) = reports {
-        cluster.map_mut().stood_down = Faults::reported(map, reports.into_iter()).stood_down(map);
+    let Some(reports) = reports else { return };
+    let stood_down = Faults::reported(map, reports.iter().copied()).stood_down(map);
+    for Heartbeat { id, suspects, report, .. } in &reports {
+        if let Report::Meta(MetaReport { waits, .. }) = report
+            && stood_down.contains(id)
+            && !map.stood_down.contains(id)
+        {
+            let accusers = reports.iter().filter(|it| it.suspects.contains(id)).count();
+            let (server, suspects) = (cluster.names(&[*id]), suspects.len());
+            tracing::warn!(server, ?waits, accusers, suspects, "standing a server down");
+        }
     }
+    cluster.map_mut().stood_down = stood_down;
 }
 
 /// Puts each change of a shard's members on the map, where it outlasts the members' own disks.

@@ -13,12 +13,12 @@ use crate::message::{Body, Echo, Heartbeat, Piece, Raft};
 
 impl Consensus {
     pub(super) fn handle_heartbeat(&mut self, now: Time, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, committed, quorum_has, everyone_has, sent } = heartbeat;
+        let Heartbeat { term, committed, everyone_has, sent, .. } = heartbeat;
         if !self.hear_leader(now, from, term, committed) {
             return;
         }
         self.everyone_has = everyone_has;
-        self.lag.note(now, quorum_has, self.last().index);
+        self.lag.note(now, &heartbeat, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
         let echo = Echo {

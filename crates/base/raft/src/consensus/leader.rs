@@ -255,11 +255,11 @@ impl Consensus {
         self.everyone_has = members.iter().map(|node| self.matched(*node)).min().unwrap_or(0);
         for node in members {
             if node != self.me {
-                let quorum_has = self.raft.raft_log.committed;
+                let (leader_has, quorum_has) = (self.last().index, self.raft.raft_log.committed);
                 let committed = quorum_has.min(self.matched(node));
-                let (term, everyone_has) = (self.raft.term, self.everyone_has);
+                let (term, everyone_has, sent) = (self.raft.term, self.everyone_has, now.0);
                 let heartbeat =
-                    Heartbeat { term, committed, quorum_has, everyone_has, sent: now.0 };
+                    Heartbeat { term, committed, leader_has, quorum_has, everyone_has, sent };
                 self.send_once_ballot_is_synced(node, Body::Heartbeat(heartbeat));
             }
         }
