@@ -474,11 +474,13 @@ fn a_write_after_a_close_that_was_cancelled_takes_the_lock_again() {
         });
         let file = writer.run(cluster, async move |client| {
             let (session, mut close) = (client.session(), Box::pin(file.flush()));
-            // The commit, and then the compaction's request for the extents.
-            let compacting = session.sent() + 2;
+            // The commit, and then the compaction's request for the extents. The session may send a
+            // heartbeat meanwhile, so the count alone does not show that the commit is through.
+            let (compacting, uncommitted) = (session.sent() + 2, file.version());
             poll_fn(|context| {
                 assert!(close.poll_unpin(context).is_pending());
-                if session.sent() < compacting { Poll::Pending } else { Poll::Ready(()) }
+                let is_compacting = session.sent() >= compacting && file.version() != uncommitted;
+                if is_compacting { Poll::Ready(()) } else { Poll::Pending }
             })
             .await;
             drop(close);
