@@ -85,6 +85,14 @@ def last_one_out(ranks):
         yield rank, "rmdir", "/scratch", ANY
 
 
+def open_up(ranks):
+    """Each rank writes its file, and lets the group read the output directory."""
+    yield "timed"
+    for rank in ranks:
+        yield rank, "create", f"/restart.{rank}", EMPTY
+        yield rank, "chmod", "", {"mode": 0o750}
+
+
 def combine(ranks):
     """As FMS's mppnccombine: one rank in twenty reads its neighbours' pieces, joins and deletes them."""
     yield from checkpoint("earlier", ranks)
@@ -98,7 +106,7 @@ def combine(ranks):
 
 SHAPES = {
     shape.__name__.replace("_", "-"): shape
-    for shape in (rotate, overwrite, rank_directories, pointer, sentinel, last_one_out, combine)
+    for shape in (rotate, overwrite, rank_directories, pointer, sentinel, last_one_out, open_up, combine)
 }
 
 

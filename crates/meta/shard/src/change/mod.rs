@@ -66,6 +66,8 @@ pub struct ChangeOp {
     attempts: u32,
     /// What it stands in line for.
     line: Option<Subject>,
+    /// What an equal change came to while this one stood in line.
+    shared: Option<Box<Outcome>>,
     inquiry: Option<Box<Inquiry>>,
     /// The end of the log when it took its claims.
     claimed_at: u64,
@@ -145,6 +147,7 @@ impl Turn<'_, '_> {
             logged: self.cx.now,
             attempts: 0,
             line: None,
+            shared: None,
             inquiry: None,
             claimed_at: 0,
         }
@@ -188,6 +191,11 @@ impl Turn<'_, '_> {
         if request.is_some() && self.cx.now >= op.began + CHANGE_LIFETIME {
             return self.on_change_applied(id, op, Applied::Superseded);
         }
+        // It is logged all the same, so that a delayed copy of the request does nothing. That record
+        // also shows that no later leader had ended the transaction before this request came.
+        if let Some(outcome) = op.shared.take() {
+            return Err(self.log_change(id, op, Vec::new(), *outcome, None));
+        }
         let bulk_bytes = op.task.bulk_bytes();
         if bulk_bytes > 0 && !is_admitted && !self.leader.log.ask_room(id, bulk_bytes) {
             self.unclaim(&mut op.holdings);
@@ -199,7 +207,10 @@ impl Turn<'_, '_> {
 
         let Plan { steps, outcome } = match self.plan(op) {
             Ok(plan) => plan,
-            Err(Halt::Needs(probes)) => return Err(self.fetch(id, op, probes)),
+            Err(Halt::Needs(probes)) => {
+                self.await_equals(id, op)?;
+                return Err(self.fetch(id, op, probes));
+            }
             // This needs no record. Any copy of the request that was logged before the split has
             // left its outcome, which we looked for above, and none can apply after it.
             Err(Halt::Moved(stripes)) => {
@@ -215,6 +226,9 @@ impl Turn<'_, '_> {
                 .push(step);
         }
 
+        if !elsewhere.is_empty() {
+            self.await_equals(id, op)?;
+        }
         let footprint = Footprint::of(&here, self.config.name_key);
         if let Some((file, purpose)) = footprint.follows_writes {
             self.follow_writes(id, &mut op.holdings, file, purpose)
@@ -349,6 +363,9 @@ impl Turn<'_, '_> {
         if decision.is_none() && matches!(outcome, Outcome::Refused(_)) {
             steps.clear();
         }
+        if decision.is_none() && steps.is_empty() {
+            self.leave_line(op);
+        }
         (op.stage, op.logged) = (Stage::Logging(decision.clone()), self.cx.now);
         let bulk_bytes = if steps.is_empty() { 0 } else { op.task.bulk_bytes() };
         let handling = Handling { bulk_bytes, lingers_until: op.began + op.task.linger() };
@@ -379,7 +396,12 @@ impl Turn<'_, '_> {
                 mark!("a logged change found its facts outdated");
                 return Err(self.retry(id, op, Duration::ZERO));
             }
-            Applied::Fresh(outcome) => self.succeed(op, outcome, txn),
+            Applied::Fresh(outcome) => {
+                if txn.is_some() {
+                    self.share_outcome(op, &outcome);
+                }
+                self.succeed(op, outcome, txn)
+            }
             // The store may have moved on since this outcome, so it comes without locks.
             Applied::Repeat(outcome) => {
                 mark!("a repeated change got its stored reply");
@@ -412,6 +434,37 @@ impl Turn<'_, '_> {
         }
         op.attempts += 1;
         self.block_until(id, not_before)
+    }
+
+    /// Called before other shards are troubled. One that has stepped out of line does not join again
+    /// until its next attempt.
+    fn await_equals(&mut self, id: OpId, op: &mut ChangeOp) -> Result<(), Blocked> {
+        let Task::Request { change, .. } = &op.task else { return Ok(()) };
+        let is_new = op.line.is_none() && op.attempts == 0 && op.inquiry.is_none();
+        let subject = Lines::shared_subject(change, self.config.name_key).filter(|_| is_new);
+        let Some(subject) = subject else { return Ok(()) };
+        self.let_go(&mut op.holdings);
+        op.line = Some(subject);
+        self.leader.lines.join(subject, id);
+        if self.leader.lines.is_first(subject, id) { Ok(()) } else { Err(Blocked) }
+    }
+
+    /// All that a transaction rests on held when its record was pushed, and until that applied. So
+    /// whoever waited throughout may have come just after it.
+    fn share_outcome(&mut self, op: &ChangeOp, outcome: &Outcome) {
+        let Task::Request { caller, change, .. } = &op.task else { return };
+        let subject = Lines::shared_subject(change, self.config.name_key);
+        let Some(subject) = subject.filter(|_| *outcome != Outcome::Done) else { return };
+        for id in self.leader.lines.members(subject) {
+            if let Some(Op::Change(other)) = self.leader.ops.get_mut(&id).map(|op| &mut **op)
+                && let Task::Request { caller: their_caller, change: their_change, .. } =
+                    &other.task
+                && (their_caller, their_change) == (caller, change)
+                && other.began <= op.logged
+            {
+                other.shared = Some(Box::new(outcome.clone()));
+            }
+        }
     }
 
     /// Every change ends here.

@@ -131,3 +131,43 @@ fn a_crowd_is_told_all_at_once_that_a_directory_is_not_empty() {
     assert_eq!(removals + usize::from(world.change(rmdir).is_ok()), 1);
     world.assert_sound();
 }
+
+/// The files are gone from all stripes but one, so it takes them all to tell.
+#[test]
+fn a_crowd_that_removes_one_split_directory_costs_a_few_transactions() {
+    let mut world = World::new(8, 1);
+    let dir = world.split_dir(ROOT, "scratch");
+    let is_away = |at: &u32| world.locate(dir, &name(&at.to_string())) != dir.shard();
+    let last = (0..).find(is_away).unwrap();
+    world.make(dir, &last.to_string(), Kind::File);
+    let rmdir = Change::RemoveDir { dir: ROOT, name: name("scratch"), only: None };
+
+    world.peer_messages = 0;
+    let (results, _) = at_a_barrier(&mut world, vec![rmdir.clone(); 300]);
+    assert!(results.iter().all(|result| *result == Err(Errno::NotEmpty.into())));
+    world.change(unlink(dir, last)).unwrap();
+    let (results, ticks) = at_a_barrier(&mut world, vec![rmdir; 300]);
+    let too_late = results.iter().filter(|result| **result == Err(Errno::NotFound.into()));
+    assert_eq!((results.iter().flatten().count(), too_late.count()), (1, 299));
+    assert!(ticks < 20 && world.peer_messages < 200, "{ticks}, {}", world.peer_messages);
+    world.assert_sound();
+}
+
+#[test]
+fn equal_changes_of_a_split_directorys_mode_share_a_transaction_and_others_do_not() {
+    let mut world = World::new(8, 1);
+    let dir = world.split_dir(ROOT, "output");
+    let chmod = |mode| {
+        let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+        Change::SetAttr { file: dir, set, capability: None }
+    };
+    let modes = Vec::from_iter([0o750, 0o770].into_iter().cycle().take(300));
+
+    world.peer_messages = 0;
+    let (results, ticks) = at_a_barrier(&mut world, modes.iter().copied().map(chmod));
+    for (result, mode) in results.into_iter().zip(modes) {
+        assert!(matches!(result, Ok(Answer::Node(node)) if node.attr.access.mode == mode));
+    }
+    assert!(ticks < 30 && world.peer_messages < 200, "{ticks}, {}", world.peer_messages);
+    world.assert_sound();
+}
