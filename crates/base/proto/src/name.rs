@@ -2,20 +2,27 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::{Errno, FileId, ShardId};
 
 /// One component of a path: 1 to 255 bytes, without `/` or NUL, and neither `.` nor `..`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "bytes::Bytes")]
-pub struct Name(bytes::Bytes);
+///
+/// A request's name is copied and hashed at every stop on its way, so most are kept in place.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(SmallVec<[u8; 32]>);
 
 impl Name {
     pub const MAX_LEN: usize = 255;
 
     pub fn new(name: impl AsRef<[u8]>) -> Result<Self, Errno> {
-        bytes::Bytes::copy_from_slice(name.as_ref()).try_into()
+        match name.as_ref() {
+            long if long.len() > Self::MAX_LEN => Err(Errno::NameTooLong),
+            b"" | b"." | b".." => Err(Errno::Invalid),
+            odd if odd.contains(&b'/') || odd.contains(&0) => Err(Errno::Invalid),
+            name => Ok(Self(SmallVec::from_slice(name))),
+        }
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -23,16 +30,22 @@ impl Name {
     }
 }
 
-impl TryFrom<bytes::Bytes> for Name {
-    type Error = Errno;
+// A derived one would copy byte by byte.
+impl Clone for Name {
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
-    fn try_from(name: bytes::Bytes) -> Result<Self, Errno> {
-        match &name[..] {
-            long if long.len() > Self::MAX_LEN => Err(Errno::NameTooLong),
-            b"" | b"." | b".." => Err(Errno::Invalid),
-            odd if odd.contains(&b'/') || odd.contains(&0) => Err(Errno::Invalid),
-            _ => Ok(Self(name)),
-        }
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::new(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }
 
