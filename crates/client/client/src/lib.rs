@@ -87,8 +87,10 @@ struct Shared {
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
+    /// By their fingerprints.
+    first_changes: SingleFlight<u64, ()>,
     /// By their encoding, with what a repeat of each would come to.
-    changes: SingleFlight<(Caller, Vec<u8>), Result<Answer, Errno>>,
+    repeats: SingleFlight<(Caller, Vec<u8>), Result<Answer, Errno>>,
     /// The requests that are finding out whether a directory has split.
     probes: SingleFlight<FileId, ()>,
     silent: SilentWriters,
@@ -120,7 +122,8 @@ impl Client {
             reports: Reports::default(),
             space: Mutex::default(),
             questions: SingleFlight::default(),
-            changes: SingleFlight::default(),
+            first_changes: SingleFlight::default(),
+            repeats: SingleFlight::default(),
             probes: SingleFlight::default(),
             silent: SilentWriters::default(),
         })))

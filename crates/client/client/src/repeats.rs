@@ -3,14 +3,17 @@
 //! If a change is made twice at one instant, the second does nothing, and its answer follows from
 //! the first's. So it need be neither sent nor logged.
 
-use std::future::ready;
-use std::pin::pin;
+use std::hash::BuildHasher;
+use std::mem::discriminant;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use shoal_proto::meta::{Answer, Change, Node, SetAttr};
 use shoal_proto::{Caller, Errno, Kind, Rights, codec, mark};
+use tokio::task::yield_now;
 
 use crate::Client;
+use crate::flight::Seat;
 
 impl Client {
     /// Has `send` make the change, unless the cache or an equal change of the same user answers it.
@@ -20,20 +23,37 @@ impl Client {
         change: &Change,
         send: impl FnOnce() -> F,
     ) -> Result<Answer, Errno> {
+        if let Some(errno) = self.refusal_by_cache(caller, change) {
+            return Err(errno);
+        }
+        // Nearly all changes are of different names. One that is alone pays only for a number in a table.
+        let _until_answered =
+            match fingerprint(caller, change).map(|it| self.0.first_changes.board(&it)) {
+                Some(Seat::Passenger { answer, .. }) => {
+                    let _over = answer.await;
+                    return Box::pin(self.repeat(caller, change, send)).await;
+                }
+                alone => alone,
+            };
+        send().await
+    }
+
+    /// The answer to the first change came too early for those who have waited behind it, so unless it
+    /// left what they need in the cache, they share a second.
+    async fn repeat<F: Future<Output = Result<Answer, Errno>>>(
+        &self,
+        caller: &Caller,
+        change: &Change,
+        send: impl FnOnce() -> F,
+    ) -> Result<Answer, Errno> {
         let cached = || self.refusal_by_cache(caller, change).map(Err);
         if let Some(refused) = cached() {
             return refused;
         }
-        if !is_idempotent(change) {
-            return Box::pin(send()).await;
-        }
         let mut own = None;
-        let shared = {
-            let ask = pin!(async { repeated(change, own.insert(send().await)) });
-            // Nearly all changes are of different names, and would wait for company in vain.
-            let (key, boarding) = ((caller.clone(), codec::encode(change)), ready(()));
-            self.0.changes.share(key, cached, boarding, ask).await
-        };
+        let ask = async { repeated(change, own.insert(send().await)) };
+        let key = (caller.clone(), codec::encode(change));
+        let shared = self.0.repeats.share(key, cached, yield_now(), ask).await;
         own.unwrap_or_else(|| {
             mark!("a change was answered by an equal one");
             shared
@@ -52,16 +72,19 @@ impl Client {
     }
 }
 
-fn is_idempotent(change: &Change) -> bool {
-    match change {
+/// The same for equal changes of one user, and seldom for others. `None` unless it is idempotent.
+fn fingerprint(caller: &Caller, change: &Change) -> Option<u64> {
+    let (file, name) = match change {
         // The new mode may forbid a second truncation.
-        Change::SetAttr { set: SetAttr { size, mode, .. }, .. } => size.is_none() || mode.is_none(),
-        Change::Create { .. }
-        | Change::Link { .. }
-        | Change::Unlink { .. }
-        | Change::RemoveDir { .. } => true,
-        _ => false,
-    }
+        Change::SetAttr { set: SetAttr { size: Some(_), mode: Some(_), .. }, .. } => return None,
+        Change::SetAttr { file, .. } => (file, None),
+        Change::Create { dir, name, .. }
+        | Change::Link { dir, name, .. }
+        | Change::Unlink { dir, name }
+        | Change::RemoveDir { dir, name, .. } => (dir, Some(name)),
+        _ => return None,
+    };
+    Some(FixedState::default().hash_one((caller.uid, discriminant(change), file, name)))
 }
 
 /// What an idempotent change comes to, right after an equal one has come to `first`.
