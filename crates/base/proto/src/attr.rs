@@ -115,6 +115,8 @@ pub struct Access {
     /// The low 12 bits of `st_mode`.
     pub mode: u16,
     pub acls: Acls,
+    /// Whose quota it counts against, beside its owner's and its group's. Children inherit it.
+    pub project: u32,
 }
 
 impl Access {
@@ -123,7 +125,7 @@ impl Access {
     pub const STICKY: u16 = 0o1000;
 
     pub fn new(uid: u32, gid: u32, mode: u16) -> Self {
-        Self { uid, gid, mode, acls: Acls::default() }
+        Self { uid, gid, mode, acls: Acls::default(), project: 0 }
     }
 
     /// Whether `caller` has all of `wanted` on an inode of this `kind`.

@@ -57,4 +57,6 @@ errnos! {
     Io = EIO, "input/output error";
     NoMemory = ENOMEM, "the user's listings take too much memory";
     TooManyOpen = ENFILE, "the user has too many files open";
+    OverQuota = EDQUOT, "the quota is used up";
+    OtherProject = EXDEV, "the directory is of another project";
 }

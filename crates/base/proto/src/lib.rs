@@ -21,6 +21,7 @@ mod membership;
 pub mod meta;
 mod name;
 pub mod object;
+pub mod quota;
 pub mod relay;
 mod time;
 pub mod timeouts;

@@ -14,6 +14,7 @@ use crate::lock::{
     Ahead, FencingToken, FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp,
     WriteLock,
 };
+use crate::quota::{Account, SetLimit, Usage};
 use crate::{
     Access, Acl, AclKind, Attr, Caller, Capability, Entry, Errno, FileId, Kind, Name, RequestSeq,
     Rights, SessionId, ShardId, Slot, Stripes, Timestamp,
@@ -197,6 +198,9 @@ pub enum Query {
     Garbage,
     /// A page of what the shard stores, for root's checks. Answer: `Rows`.
     Scan { table: Table, after: Option<Bytes> },
+    /// Up to `count` accounts from `first` on, of those that use anything here or have a limit. Others
+    /// than root are told only of their own, and of projects. Answer: `Usage`.
+    Usage { first: Account, count: u16 },
     /// Answer: `Report`.
     Report,
 }
@@ -240,6 +244,8 @@ pub enum Change {
     Split { dir: FileId, stripes: u16 },
     /// These objects from [`Query::Garbage`] are deleted. Answer: `Done`.
     Swept(Vec<ObjectId>),
+    /// To the [`QUOTA_MASTER`](crate::quota::QUOTA_MASTER), which then tells the others. Answer: `Done`.
+    SetLimit(SetLimit),
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -304,6 +310,7 @@ pub struct SetAttr {
     pub layout: Option<Layout>,
     /// Sets a list, or with `None` removes it.
     pub acl: Option<(AclKind, Option<Acl>)>,
+    pub project: Option<u32>,
 }
 
 /// `Now` is by the leader's clock, and takes less permission than naming a time.
@@ -401,6 +408,7 @@ pub enum Answer {
         next: Option<Bytes>,
     },
     Report(Box<Report>),
+    Usage(Vec<Usage>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -449,6 +457,8 @@ pub struct Opened {
     /// Segment 0, which for a small file is all its bytes. Left out if it is large, or the file
     /// is opened only to write.
     pub head: Option<Segment>,
+    /// As in [`Committed`].
+    pub room: Option<u64>,
     /// Another session seems to have it open to write, so it is not worth caching. Only a hint.
     pub has_writers: bool,
 }
@@ -459,6 +469,8 @@ pub struct Committed {
     pub attr: Attr,
     /// Segments that this commit touched and that are due for compaction.
     pub scattered: Vec<Scattered>,
+    /// Under a quota, how many more bytes the shard could take at once. It is not set aside.
+    pub room: Option<u64>,
 }
 
 /// A segment that its writer should compact.
@@ -579,7 +591,7 @@ impl Body {
                 Query::TestLock { .. } => "testlock",
                 Query::Renew { .. } => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
-                Query::Scan { .. } | Query::Report => "inspect",
+                Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",
             },
             Self::Change(_, change) => match change {
                 Change::Create { node, .. } if node.kind == Kind::Directory => "mkdir",
@@ -595,6 +607,7 @@ impl Body {
                 Change::Lock { .. } => "lock",
                 Change::Split { .. } => "split",
                 Change::Swept(_) => "collect",
+                Change::SetLimit(_) => "setquota",
             },
         }
     }

@@ -16,6 +16,7 @@ mod inspect;
 mod listing;
 mod lookup;
 mod path;
+mod quota;
 mod repeats;
 mod request;
 mod session_state;

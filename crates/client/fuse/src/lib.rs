@@ -54,7 +54,10 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use volume::Volume;
-pub use xattrs::{DISKS_XATTR, LAYOUT_XATTR, PROBLEMS_XATTR, STRIPES_XATTR};
+pub use xattrs::{
+    DISKS_XATTR, LAYOUT_XATTR, LIMIT_XATTR, PROBLEMS_XATTR, PROJECT_XATTR, STRIPES_XATTR,
+    usage_xattr,
+};
 
 /// Room for some eight million names.
 const LISTING_BYTES: usize = 256 << 20;

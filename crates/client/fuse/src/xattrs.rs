@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shoal_bypass::message::XATTR as BYPASS_XATTR;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
+use shoal_proto::quota::Account;
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
 use crate::acl;
@@ -27,8 +28,19 @@ pub const STRIPES_XATTR: &str = "shoal.stripes";
 pub const DISKS_XATTR: &str = "shoal.disks";
 /// Shows the cluster's problems, as an encoded list of strings.
 pub const PROBLEMS_XATTR: &str = "shoal.problems";
+/// Shows and sets the project, in decimal.
+pub const PROJECT_XATTR: &str = "shoal.project";
+/// Takes an encoded `SetLimit`. In `system.` the kernel asks for no right to the path.
+pub const LIMIT_XATTR: &str = "system.shoal.limit";
+/// Begins the names that [`usage_xattr`] makes.
+const USAGE_XATTR: &str = "system.shoal.usage.";
 /// What earlier releases of the preload library call [`BYPASS_XATTR`].
 const OLD_BYPASS_XATTR: &str = "shoal.bypass";
+
+/// The name that shows the encoded `Usage` of up to `count` accounts, from `first` on.
+pub fn usage_xattr(first: Account, count: u16) -> String {
+    format!("{USAGE_XATTR}{}", hex::encode(codec::encode(&(first, count))))
+}
 
 /// Refuses labels and capabilities, which nothing here would enforce. The kernel asks for
 /// the last before every write, so this must need no server.
@@ -40,9 +52,12 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
             | STRIPES_XATTR
             | DISKS_XATTR
             | PROBLEMS_XATTR
+            | PROJECT_XATTR
+            | LIMIT_XATTR
             | BYPASS_XATTR
             | OLD_BYPASS_XATTR)
-    ) || acl::kind(name).is_some();
+    ) || name.starts_with(USAGE_XATTR.as_bytes())
+        || acl::kind(name).is_some();
     let is_kept = name.starts_with(USER) || name.starts_with(TRUSTED) || is_ours;
     is_kept.then(|| Bytes::copy_from_slice(name)).ok_or(Errno::Unsupported)
 }
@@ -64,6 +79,14 @@ impl Volume {
                 codec::encode(&self.client().dir_stripes(caller, file).await?).into()
             }
             Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => self.door.address()?,
+            Ok(PROJECT_XATTR) => {
+                self.client().committed(caller, file).await?.access.project.to_string().into()
+            }
+            Ok(name) if let Some(page) = name.strip_prefix(USAGE_XATTR) => {
+                let page = hex::decode(page).ok().and_then(|page| codec::decode(&page).ok());
+                let (first, count) = page.ok_or(Errno::Invalid)?;
+                codec::encode(&self.client().usage(caller, first, count).await?).into()
+            }
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
             Ok(PROBLEMS_XATTR) => codec::encode(&self.client().problems().await?).into(),
             _ => self
@@ -105,6 +128,16 @@ impl Volume {
             }
             Ok(BYPASS_XATTR | OLD_BYPASS_XATTR) => {
                 self.vouch(thread, caller, file, &value.unwrap_or_default()).await
+            }
+            Ok(PROJECT_XATTR) => {
+                let id = value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
+                let set =
+                    SetAttr { project: Some(id.ok_or(Errno::Invalid)?), ..SetAttr::default() };
+                self.client().set_attr(caller, file, set).await.map(drop)
+            }
+            Ok(LIMIT_XATTR) => {
+                let set = value.and_then(|bytes| codec::decode(&bytes).ok());
+                self.client().set_limit(caller, set.ok_or(Errno::Invalid)?).await
             }
             Ok(DISKS_XATTR | PROBLEMS_XATTR) => Err(Errno::Unsupported),
             _ => self.client().set_xattr(caller, file, name, value, mode).await,

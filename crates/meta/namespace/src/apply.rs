@@ -17,12 +17,13 @@ use shoal_state_machine::{Read, Store};
 
 use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
+use crate::ledger::{Charge, adds_bytes};
 use crate::replies::Replies;
 use crate::step::{Obstacle, without_privileges};
 use crate::tables::*;
 use crate::{
-    Applied, Change, Discards, Fact, Inode, Outcome, Prepared, Record, Registration, RequestId,
-    Step, Ticket, TxnId, Update, View, WriterChange, writers,
+    Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
+    RequestId, Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
@@ -37,6 +38,7 @@ pub struct Namespace {
     fences: Arc<Fences>,
     replies: Replies,
     locks: FileLocks,
+    ledger: Ledger,
 }
 
 impl Namespace {
@@ -44,7 +46,8 @@ impl Namespace {
         let fences = Arc::new(FENCES.get(store, &()).unwrap_or_default());
         let replies = Replies::load(store, &fences);
         let locks = FileLocks::load(store, &fences);
-        Self { shard, name_key, header: HEADER.get(store, &()), fences, replies, locks }
+        let (header, ledger) = (HEADER.get(store, &()), Ledger::load(store));
+        Self { shard, name_key, header, fences, replies, locks, ledger }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -53,6 +56,10 @@ impl Namespace {
 
     pub fn fences(&self) -> &Fences {
         &self.fences
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
     }
 
     pub fn last_serial(&self) -> u64 {
@@ -108,6 +115,7 @@ impl Namespace {
         let applied = records.into_iter().map(|record| writer.apply(record)).collect();
         let Writer { header, discards, .. } = writer;
         self.replies.delete_forgotten(store);
+        self.ledger.save(store);
         if self.header.replace(header) != Some(header) {
             HEADER.put(store, &(), &header);
         }
@@ -150,6 +158,7 @@ impl Writer<'_> {
             Record::Reap(files) => files.into_iter().for_each(|file| self.reap(file)),
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
+            Record::Quotas(round) => self.shard.ledger.heed(self.store, round),
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -169,6 +178,11 @@ impl Writer<'_> {
         if let Some(past) = request.and_then(|id| self.shard.past_outcome(self.store, id)) {
             return past;
         }
+        // The leader looked too, but not at the records that were ahead of this one in the log.
+        if !self.shard.ledger.shortfall(self.view(), self.shard.shard, &steps, &outcome).is_empty()
+        {
+            return Applied::Outdated;
+        }
         match self.check(&steps) {
             Ok(()) => {
                 for step in steps {
@@ -186,6 +200,7 @@ impl Writer<'_> {
         }
         if let Outcome::Created { attr, .. } = &outcome {
             self.header.last_serial = self.header.last_serial.max(attr.file.serial());
+            self.charge_new(attr);
         }
         if let Some(request) = request {
             self.shard.replies.remember(self.store, request, &outcome);
@@ -243,8 +258,25 @@ impl Writer<'_> {
         if self.shard.shard == FileId::ROOT.shard() && self.view().inode(FileId::ROOT).is_none() {
             let root = Entry { file: FileId::ROOT, kind: Kind::Directory };
             let attr = Attr::new(root, Access::new(0, 0, 0o755), root.file, self.now);
+            self.charge_new(&attr);
             self.make(Inode::new(attr, Bytes::new()));
         }
+    }
+
+    fn charge_new(&mut self, attr: &Attr) {
+        let charge = Charge::of_new(attr);
+        self.shard.ledger.recharge(charge.ended(), charge);
+    }
+
+    fn charge_of(&self, inode: &Inode) -> Charge {
+        Charge::of(inode, self.shard.shard)
+    }
+
+    /// Stores an inode whose charge was `before`.
+    fn restate(&mut self, before: Charge, inode: &Inode) {
+        let after = self.charge_of(inode);
+        self.shard.ledger.recharge(before, after);
+        INODES.put(self.store, &inode.attr.file, inode);
     }
 
     fn fence(&mut self, fences: Arc<Fences>) {
@@ -320,6 +352,10 @@ impl Writer<'_> {
             Step::RemoveStripe(dir) => self.remove(self.existing(dir)),
             Step::Swept(objects) => objects.iter().for_each(|id| GARBAGE.delete(self.store, id)),
             Step::Reclaim(file) => self.reclaim(file),
+            Step::SetLimit(set) => {
+                let limit = set.apply(self.view().limit(set.account));
+                LIMITS.put(self.store, &set.account, &(set.account, limit));
+            }
         }
         None
     }
@@ -331,9 +367,10 @@ impl Writer<'_> {
     /// Alters an inode, which moves its change time. Returns its new attributes.
     fn edit(&mut self, file: FileId, alter: impl FnOnce(&mut Self, &mut Inode)) -> Attr {
         let mut inode = self.existing(file);
+        let before = self.charge_of(&inode);
         inode.attr.changed = self.now;
         alter(self, &mut inode);
-        INODES.put(self.store, &file, &inode);
+        self.restate(before, &inode);
         inode.attr
     }
 
@@ -397,6 +434,8 @@ impl Writer<'_> {
         is_last: bool,
     ) -> Committed {
         let mut inode = self.existing(file);
+        let before = self.charge_of(&inode);
+        inode.is_written_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
         let attr = &mut inode.attr;
         let old_size = attr.size;
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
@@ -422,8 +461,8 @@ impl Writer<'_> {
         if is_last && writers::deregister(self.store, &mut inode, writer) {
             self.discards.writers.push(WriterChange::Deregistered(file, session));
         }
-        INODES.put(self.store, &file, &inode);
-        Committed { attr: inode.attr, scattered }
+        self.restate(before, &inode);
+        Committed { room: self.shard.ledger.room(&inode.attr.access), attr: inode.attr, scattered }
     }
 
     fn abandon(&mut self, inode: &mut Inode, session: SessionId, below: u64) {
@@ -491,8 +530,9 @@ impl Writer<'_> {
         match BACKLOGS.get(self.store, &file) {
             Some(Backlog::Dropped) => {
                 let mut inode = self.existing(file);
+                let before = self.charge_of(&inode);
                 self.edit_content(&mut inode, |editor| editor.reclaim());
-                INODES.put(self.store, &file, &inode);
+                self.restate(before, &inode);
             }
             Some(Backlog::Reaped(inode, session)) => self.dismantle(*inode, session),
             None => {}
@@ -509,6 +549,8 @@ impl Writer<'_> {
 
     fn remove(&mut self, mut inode: Inode) {
         let Attr { file, size, stored, version, .. } = inode.attr;
+        let charge = self.charge_of(&inode);
+        self.shard.ledger.recharge(charge, charge.ended());
         self.header.inodes -= 1;
         INODES.delete(self.store, &file);
         if inode.has_extras {

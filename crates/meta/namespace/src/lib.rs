@@ -9,6 +9,7 @@ mod apply;
 mod content;
 mod fact;
 mod file_locks;
+mod ledger;
 pub mod plan;
 mod record;
 mod replies;
@@ -20,6 +21,7 @@ mod writers;
 
 pub use apply::Namespace;
 pub use fact::{Fact, Probe, Summary};
+pub use ledger::{Count, Ledger, Round, Shortfall};
 pub use record::{
     Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,

@@ -10,7 +10,7 @@ use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
-use crate::{Registration, Step, WriterChange};
+use crate::{Registration, Round, Step, WriterChange};
 
 /// One entry of the log: all that the leader proposed in one turn.
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +52,7 @@ pub enum Record {
     Register(Registration),
     /// Ends these generations, or earlier ones.
     Deregister(Vec<Registration>),
+    Quotas(Round),
     /// Changes nothing, and is read only by the next leader.
     Handover(Handover),
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Layout, ObjectId};
 use shoal_proto::lock::{FencingToken, HeldLock, LockKey, LockMode};
 use shoal_proto::meta::{Commit, SetTime, XattrMode};
+use shoal_proto::quota::SetLimit;
 use shoal_proto::{Access, Attr, Entry, Errno, FileId, Name, SessionId, Stripes, Timestamp};
 
 use crate::fact::MAX_LINKS;
@@ -28,6 +29,8 @@ pub struct Inode {
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are first written, and deleted, without searching for any.
     pub(crate) has_extras: bool,
+    /// It has taken bytes since it lost its last name, and so counts against quotas until it is reaped.
+    pub(crate) is_written_unlinked: bool,
     /// What the first session to abandon objects would have in `ABANDONED`. Most files have no other.
     pub(crate) abandoned: Option<(SessionId, u64)>,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
@@ -101,6 +104,7 @@ pub enum Step {
     Swept(Vec<ObjectId>),
     /// Deletes some more of the rows that a truncation, a hole or reaping has left of this file.
     Reclaim(FileId),
+    SetLimit(SetLimit),
 }
 
 /// Attributes to set, already judged.
@@ -135,6 +139,7 @@ impl Inode {
             writers: Writers::default(),
             reserved_links: 0,
             has_extras: false,
+            is_written_unlinked: false,
             abandoned: None,
             dropped: RangeMap::new(),
         }
@@ -200,6 +205,7 @@ impl Step {
             | Self::Pin(_)
             | Self::Watch(_)
             | Self::Swept(_)
+            | Self::SetLimit(_)
             | Self::Reclaim(_) => Ok(()),
         }
     }

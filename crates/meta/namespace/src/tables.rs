@@ -8,13 +8,15 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::{Extent, Object, ObjectId};
-use shoal_proto::lock::{FencingToken, Generation, HeldLock};
+use shoal_proto::lock::{FencingToken, Generation, HeldLock, Stamp};
 use shoal_proto::map::Fences;
+use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Entry, FileId, Name, SessionId, Slot, codec};
 use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
 use crate::file_locks::Owner;
+use crate::ledger::Allowance;
 use crate::segment::Root;
 use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
 
@@ -48,6 +50,13 @@ pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
 pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 /// Objects that extents once referred to, until they are deleted.
 pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
+
+/// What the inodes of one user, group and project count for.
+pub const USAGE: Table<[Account; 3], ([Account; 3], Amount)> = Table::new(b'U');
+pub const ALLOWANCES: Table<Account, (Account, Allowance)> = Table::new(b'A');
+pub const QUOTA_ROUND: Table<(), Stamp> = Table::new(b'Q');
+/// On the quota master. A limit that is lifted keeps its row, so that every shard comes to hear of that.
+pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
 
 /// The last change in each slot of each session, and what came of it.
 pub const REPLIES: Table<(SessionId, Slot), (RequestId, Outcome)> = Table::new(b'r');
@@ -98,6 +107,8 @@ keys! {
     u64 => |number| [number];
     FileId => |file| [file.0];
     SessionId => |session| [session.0];
+    Account => |account| [account.kind().as_bytes()[0], account.id()];
+    [Account; 3] => |accounts| [accounts[0].id(), accounts[1].id(), accounts[2].id()];
     Slot => |slot| [slot.0];
     ObjectId => |id| [id.file.0, id.session.0, id.serial];
     Owner => |owner| [owner.session.0, owner.file.0, owner.family as u8, owner.id];

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use shoal_proto::data::{Object, ObjectId, SEGMENT_BYTES, Segment, Verdict};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{PAGE_ITEMS, Row, Table};
+use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Entry, FileId, Name, SessionId};
 use shoal_state_machine::Read;
 
@@ -123,6 +124,16 @@ impl View<'_> {
 
     pub fn strikes(self) -> Vec<(SessionId, u32)> {
         STRIKES.all(self.0, &())
+    }
+
+    /// Only the quota master knows.
+    pub fn limit(self, account: Account) -> Amount {
+        LIMITS.get(self.0, &account).map_or(Amount::UNLIMITED, |(_, limit)| limit)
+    }
+
+    /// Those that have ever had a limit.
+    pub fn limited_accounts(self) -> impl Iterator<Item = Account> + use<> {
+        LIMITS.all(self.0, &()).into_iter().map(|(account, _)| account)
     }
 
     pub fn prepared(self) -> Vec<Prepared> {

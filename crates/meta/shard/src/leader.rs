@@ -33,6 +33,7 @@ use crate::openers::Openers;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
 use crate::query::QueryOp;
+use crate::quota::Quotas;
 use crate::tally::Tally;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
@@ -88,6 +89,7 @@ pub struct Leader {
     pub collector: Collector,
     pub watches: Watches,
     pub atimes: PendingAtimes,
+    pub quotas: Quotas,
     fences_proposed: u64,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
     locks_freed_at: u64,
@@ -130,6 +132,7 @@ impl Leader {
             collector: Collector::default(),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
+            quotas: Quotas::default(),
             fences_proposed: namespace.fences().version,
             locks_freed_at: 0,
             tally: Tally::default(),
@@ -208,7 +211,12 @@ impl Turn<'_, '_> {
         if barrier > self.namespace.fences().version {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
-        if self.config.squash_root && caller.is_root() && !is_inspection {
+        let is_operators = is_inspection
+            || matches!(
+                body,
+                Body::Query(Query::Usage { .. }) | Body::Change(_, Change::SetLimit(_))
+            );
+        if self.config.squash_root && caller.is_root() && !is_operators {
             caller = Caller { job: caller.job, ..Caller::new(Caller::NOBODY, Caller::NOBODY) };
         }
         let id = self.new_op();
@@ -260,6 +268,11 @@ impl Turn<'_, '_> {
             Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
             Message::Resolved(txn) => self.leader.deliveries.acknowledge(txn, from),
             Message::Inquire(txn) => self.on_inquiry(from, txn),
+            Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
+            Message::Allotment(allotment) => self.on_allotment(allotment),
+            Message::Holdings(round, holdings) => {
+                self.leader.quotas.master.on_holdings(from, round, holdings);
+            }
         }
     }
 
@@ -306,6 +319,7 @@ impl Turn<'_, '_> {
         self.leader.openers.pass_time(now);
         self.leader.listings.pass_time(now);
         self.leader.watches.pass_time(now);
+        self.advance_quotas();
         self.admit_bulk();
         for _ in 0..self.config.thresholds.wakes_per_turn {
             // An operation that lets go of its locks may have cleared the way for the next.

@@ -11,6 +11,7 @@
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `writers` | grants write locks, and gets others past unflushed writes |
 //! | `participant` | plays a part in another shard's transaction |
+//! | `quota` | gets allowances, and on one shard shares the limits out |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
 //! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
@@ -30,6 +31,7 @@ mod openers;
 mod participant;
 mod peer;
 mod query;
+mod quota;
 mod tally;
 mod thresholds;
 mod waits;

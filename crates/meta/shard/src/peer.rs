@@ -3,8 +3,11 @@
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
 use shoal_proto::SessionId;
+use shoal_proto::lock::Stamp;
+use shoal_proto::quota::Account;
 
 use crate::claims::Age;
+use crate::quota::{Allotment, Holding, Want};
 use crate::waits::OpId;
 
 /// A message between shards, which their hosts carry without looking into it.
@@ -25,4 +28,9 @@ pub enum Message {
     Resolved(TxnId),
     /// Asks for an `Outcome`.
     Inquire(TxnId),
+    /// To the quota master.
+    Wants(Vec<(Account, Want)>),
+    Allotment(Allotment),
+    /// Answers the `Allotment` of this round.
+    Holdings(Stamp, Vec<Holding>),
 }

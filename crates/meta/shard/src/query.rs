@@ -224,6 +224,9 @@ impl Turn<'_, '_> {
                 let (rows, next) = self.view().rows(table, after.as_deref(), PAGE_ITEMS);
                 Answer::Rows { rows, next }
             }
+            Query::Usage { first, count } => {
+                Answer::Usage(self.usage(&reader.caller, first, count))
+            }
             Query::Report => Answer::Report(Box::new(self.report())),
         })
     }
@@ -351,6 +354,7 @@ impl Turn<'_, '_> {
             Opened {
                 capability: self.config.capability_key.issue(session, file, rights),
                 head: head.flatten(),
+                room: self.namespace.ledger().room(&attr.access),
                 has_writers: self.is_open_to_other_writers(&inode, session)
                     || riders().any(|it| self.leader.openers.has_other(file, it)),
             }

@@ -35,7 +35,7 @@ impl Cache {
                 self.give_up_inode(*file, false);
             }
             Change::Commit { capability, .. } => self.give_up_inode(capability.file, false),
-            Change::Lock { .. } | Change::Swept(_) => {}
+            Change::Lock { .. } | Change::Swept(_) | Change::SetLimit(_) => {}
         }
     }
 

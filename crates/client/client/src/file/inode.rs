@@ -55,6 +55,8 @@ struct Writing {
     wanted: RangeSet<u64>,
     /// How many commits are under way. Nobody has been told that those writes are visible.
     commits: usize,
+    /// Under a quota, how many more bytes may be left unflushed. A commit of more might be refused.
+    room: Option<u64>,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -108,6 +110,7 @@ impl OpenInode {
             requests: 0..0,
             wanted: RangeSet::new(),
             commits: 0,
+            room: None,
             is_recalled: false,
             has_closed: false,
         };
@@ -130,8 +133,11 @@ impl OpenInode {
         self.writing.lock().held.token()
     }
 
-    pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool) {
+    pub(super) fn admit_writer(&self, permit: &Permit, is_creator: bool, room: Option<u64>) {
         let mut writing = self.writing.lock();
+        if writing.permit.is_none() || writing.room.is_none() {
+            writing.room = room;
+        }
         writing.permit.get_or_insert_with(|| permit.clone());
         if is_creator {
             writing.held.expect_registration();
@@ -147,9 +153,41 @@ impl OpenInode {
         writing.held.may_be_registered().then(|| writing.held.deregister(next))
     }
 
+    pub(super) fn set_room(&self, room: Option<u64>) {
+        self.writing.lock().room = room;
+    }
+
+    /// Whether so many more bytes may be left unflushed. If so, they are counted.
+    pub(super) fn take_room(&self, bytes: u64) -> bool {
+        let room = &mut self.writing.lock().room;
+        let fits = room.is_none_or(|room| bytes <= room);
+        *room = room.map(|room| if fits { room - bytes } else { room });
+        fits
+    }
+
+    /// Makes a write that a quota may refuse, in a commit of its own. So the refusal comes from that very
+    /// call, and takes no earlier write along. The caller has the gate alone.
+    pub(super) async fn write_through<T>(
+        &self,
+        write: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
+        self.commit().await?;
+        let written = write.await?;
+        let committed = self.commit().await;
+        if committed == Err(Errno::OverQuota) {
+            self.data.discard();
+        }
+        committed.and(Ok(written))
+    }
+
     /// Waits until the session has the write lock on `span`, and keeps it while the result lives.
-    pub(super) async fn lock(&self, by: &Permit, span: Span) -> Result<SemaphorePermit<'_>, Errno> {
-        let shares = if let Span::Tail = span { ALONE } else { 1 };
+    pub(super) async fn lock(
+        &self,
+        by: &Permit,
+        span: Span,
+        is_alone: bool,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
+        let shares = if is_alone || matches!(span, Span::Tail) { ALONE } else { 1 };
         let mut gate = self.enter(shares).await;
         loop {
             let (bytes, ahead) = match span.clone() {

@@ -272,21 +272,35 @@ impl File {
         loop {
             let binding = self.binding().await?;
             let (data, link) = (&binding.inode.data, &binding.permit);
-            let _gate = match binding.inode.lock(link, span.clone()).await {
+            let has_room = match edit {
+                Edit::Write { bytes, .. } | Edit::Append(bytes) => {
+                    binding.inode.take_room(bytes.len() as u64)
+                }
+                Edit::Punch { .. } | Edit::Allocate { .. } => true,
+            };
+            let _gate = match binding.inode.lock(link, span.clone(), !has_room).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
-            let start = match edit {
-                Edit::Write { offset, bytes } => {
-                    data.write(link, offset, bytes).await.and(Ok(offset))
+            let apply = async {
+                match edit {
+                    Edit::Write { offset, bytes } => {
+                        data.write(link, offset, bytes).await.and(Ok(offset))
+                    }
+                    Edit::Append(bytes) => {
+                        let end = data.size();
+                        data.write(link, end, bytes).await.and(Ok(end))
+                    }
+                    Edit::Punch { offset, len } => {
+                        data.punch(link, offset, len).await.and(Ok(offset))
+                    }
+                    Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
                 }
-                Edit::Append(bytes) => {
-                    let end = data.size();
-                    data.write(link, end, bytes).await.and(Ok(end))
-                }
-                Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
-                Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
-            }?;
+            };
+            let start = match has_room {
+                true => apply.await?,
+                false => Box::pin(binding.inode.write_through(apply)).await?,
+            };
             // Another thread may have found nothing unflushed just before, and opened the file anew.
             if binding.has_ended() {
                 self.state.lock().is_lost = true;

@@ -181,7 +181,7 @@ impl Binding {
         row.handles += 1;
         if permit.may_write() {
             row.writers += 1;
-            row.inode.admit_writer(&permit, is_new);
+            row.inode.admit_writer(&permit, is_new, opened.room);
         }
         let inode = row.inode.clone();
         if !std::mem::replace(&mut table.has_keeper, true) {

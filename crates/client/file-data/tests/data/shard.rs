@@ -115,7 +115,7 @@ impl File {
             after.0 > before.0 || after.1 > before.1
         });
         let scattered = scattered.map(|segment| Scattered { segment, thin: Vec::new() }).collect();
-        Ok(Committed { attr: self.attr(), scattered })
+        Ok(Committed { attr: self.attr(), scattered, room: None })
     }
 }
 

@@ -69,7 +69,9 @@ impl Planner<'_> {
             None if is_tampered && node.kind != Kind::Directory => without_privileges(old.mode),
             None => old.mode,
         };
-        let mut access = Access { uid, gid, mode, ..old.clone() };
+        let project = set.project.unwrap_or(old.project);
+        require(caller.is_root() || project == old.project, Errno::NotPermitted)?;
+        let mut access = Access { uid, gid, mode, project, acls: old.acls.clone() };
         if let Some((kind, acl)) = &set.acl {
             self.may_set_acl(node, *kind, acl.as_ref())?;
             if *kind == AclKind::Access && acl.is_some() && !self.may_lend(gid) {

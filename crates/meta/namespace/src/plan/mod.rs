@@ -11,6 +11,7 @@ mod names;
 mod stripes;
 
 use shoal_proto::meta::Change;
+use shoal_proto::quota::QUOTA_MASTER;
 use shoal_proto::{
     Caller, CapabilityKey, Entry, Errno, FileId, HashMap, Kind, Name, NameKey, Rights, SessionId,
     ShardId, Stripes, Timestamp,
@@ -88,6 +89,11 @@ impl Setting<'_> {
             }
             Change::Lock { file, lock } => planner.lock(session, *file, *lock),
             Change::Split { dir, stripes } => planner.split(*dir, *stripes),
+            Change::SetLimit(set) => {
+                require(caller.is_root(), Errno::NotPermitted)?;
+                require(self.shard == QUOTA_MASTER && set.account.id() != 0, Errno::Invalid)?;
+                planner.here(Step::SetLimit(*set))
+            }
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
         })
     }

@@ -59,19 +59,21 @@ impl Planner<'_> {
     fn new_access(&self, dir: &Summary, node: &NewNode) -> Access {
         let inherited = dir.access.mode & Access::SETGID;
         let gid = if inherited == 0 { self.caller.gid } else { dir.access.gid };
+        let (uid, project) = (self.caller.uid, dir.access.project);
         let mode = match node.kind {
-            Kind::Symlink => return Access::new(self.caller.uid, gid, 0o777),
+            Kind::Symlink => return Access { project, ..Access::new(uid, gid, 0o777) },
             Kind::Directory => node.mode & 0o1777 | inherited,
             _ if self.may_lend(gid) => node.mode & 0o7777,
             _ => node.mode & 0o7777 & !Access::SETGID,
         };
         let (mode, acls) = dir.access.acls.bequeath(mode, node.umask, node.kind == Kind::Directory);
-        Access { uid: self.caller.uid, gid, mode, acls }
+        Access { uid, gid, mode, acls, project }
     }
 
     pub(super) fn link(&mut self, dir: FileId, name: &Name, file: FileId) -> Planned {
         let place = self.vacant_place(dir, name)?;
         let kind = ask!(self, file.shard(), Linkable(file))?;
+        self.require_project_of(&place, file)?;
         self.steps.push((file.shard(), Step::Link(file)));
         self.bind(&place, Some(Entry { file, kind }));
         Ok(Outcome::Done)
@@ -132,6 +134,10 @@ impl Planner<'_> {
         }
         self.may_alter(&from)?;
         self.may_alter(&to)?;
+        if from.dir != to.dir {
+            self.require_project_of(&to, moving.file)?;
+            returning.iter().try_for_each(|entry| self.require_project_of(&from, entry.file))?;
+        }
         if let (Some(replaced), None) = (to.entry, returning) {
             self.discard(replaced, moving.kind == Kind::Directory, Step::Replaced)?;
         }
@@ -154,6 +160,12 @@ impl Planner<'_> {
             }
         }
         Ok((file.shard(), Step::Renamed { file, parent }))
+    }
+
+    /// Or its quota could be dodged by making files elsewhere. On `EXDEV`, `mv` copies.
+    fn require_project_of(&mut self, place: &Place<'_>, file: FileId) -> Planned<()> {
+        let project = place.summary.access.project;
+        require(project == 0 || self.node(file)?.access.project == project, Errno::OtherProject)
     }
 
     /// Refuses to move a directory beneath itself. The plan comes to rest on the parent of each

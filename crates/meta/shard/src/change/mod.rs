@@ -25,7 +25,7 @@ use shoal_namespace::plan::{Halt, Heard, Plan, Setting};
 use shoal_namespace::{Applied, Decision, Fact, Outcome, Probe, Record, RequestId, Step};
 use shoal_proto::meta::{Change, Refusal};
 use shoal_proto::timeouts::{CHANGE_LIFETIME, RESEND_PERIOD};
-use shoal_proto::{Caller, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
+use shoal_proto::{Caller, Errno, FileId, HashSet, ShardId, Slot, Time, Timestamp, mark};
 use smallvec::SmallVec;
 
 use crate::claims::{Age, ClaimSet, Subject};
@@ -226,6 +226,14 @@ impl Turn<'_, '_> {
                 .push(step);
         }
 
+        let ledger = self.namespace.ledger();
+        let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);
+        if !shortfall.is_empty() {
+            self.retire(op);
+            self.await_allowance(id, &shortfall)?;
+            let refused = Outcome::Refused(Errno::OverQuota);
+            return Err(self.log_change(id, op, Vec::new(), refused, None));
+        }
         if !elsewhere.is_empty() {
             self.await_equals(id, op)?;
         }
@@ -467,7 +475,7 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// Every change ends here.
+    /// Every change ends here. One that waits for an allowance comes by too, lest it hold others up.
     fn retire(&mut self, op: &mut ChangeOp) {
         self.let_go(&mut op.holdings);
         self.leave_line(op);

@@ -37,6 +37,9 @@ impl Turn<'_, '_> {
                 self.leader.tally.note_wait(WaitKind::CreatePlan, op.logged - op.began);
                 self.leader.tally.note_wait(WaitKind::CreateLog, self.cx.now - op.logged);
             }
+            Task::Request { change: Change::SetLimit(set), .. } if is_done => {
+                self.leader.quotas.master.announce(set.account);
+            }
             Task::Request { .. } => {}
         }
         let (answer, locks) = self.answer(&op.task, outcome);
@@ -67,6 +70,7 @@ impl Turn<'_, '_> {
                 let opened = open.map(|rights| Opened {
                     capability: self.config.capability_key.issue(asker.session, file, rights),
                     head: Some(Default::default()),
+                    room: self.namespace.ledger().room(&attr.access),
                     has_writers: false,
                 });
                 let node = Some(Node { opened, ..Node::new(attr, new.target.clone()) });

@@ -7,5 +7,6 @@ mod limits;
 mod locks;
 mod names;
 mod purge;
+mod quotas;
 mod world;
 mod writers;

@@ -335,6 +335,7 @@ impl World {
             | Change::Lock { file, .. }
             | Change::Split { dir: file, .. } => file.shard(),
             Change::Swept(objects) => objects[0].file.shard(),
+            Change::SetLimit(_) => quota::QUOTA_MASTER,
         };
         self.send(shard, Body::Change(Slot(self.last_seq as u16), change))
     }

@@ -34,10 +34,13 @@ mod manpages;
 mod meta;
 mod mount;
 mod object;
+mod project;
 mod purge;
+mod quota;
 mod rm;
 mod server;
 mod setdirstripe;
+mod setquota;
 mod setstripe;
 mod status;
 mod top;
@@ -53,6 +56,9 @@ commands! {
     Setstripe => setstripe,
     Getdirstripe => getdirstripe,
     Setdirstripe => setdirstripe,
+    Quota => quota,
+    Setquota => setquota,
+    Project => project,
     Status => status,
     Top => top,
     Evict => evict,

@@ -9,6 +9,7 @@ mod locks;
 pub mod page_cache;
 pub mod programs;
 mod queue;
+mod quotas;
 pub mod readers;
 pub mod suites;
 mod users;

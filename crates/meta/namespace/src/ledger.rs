@@ -1,0 +1,233 @@
+//! What each account uses on this shard, and how much more it may.
+//!
+//! Invariant: no change is applied that needs more than is left of an allowance, and what an account
+//! uses here plus what it has left rises only by a grant. So the sum that the quota master has
+//! counted stays a bound, however old it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shoal_proto::data::Extent;
+use shoal_proto::lock::Stamp;
+use shoal_proto::meta::{Commit, CommitMode};
+use shoal_proto::quota::{Account, Amount, Usage};
+use shoal_proto::{Access, Attr, HashMap, ShardId};
+use shoal_state_machine::{Read, Store};
+use smallvec::SmallVec;
+
+use crate::tables::{ALLOWANCES, QUOTA_ROUND, USAGE};
+use crate::{Inode, Outcome, Step, View};
+
+/// One message of the quota master's, and the record that a shard makes of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Round {
+    pub stamp: Stamp,
+    /// The round whose counts the grants rest on. They are void if another has come between.
+    pub follows: Stamp,
+    pub grants: Vec<(Account, Amount)>,
+    pub counts: Vec<Count>,
+}
+
+/// Asks what an account uses and has left, and tells its limit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Count {
+    pub account: Account,
+    pub limit: Amount,
+    /// What is left must be given up first. A new limit implies that.
+    pub is_recall: bool,
+}
+
+/// A shard's part of a limit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    limit: Amount,
+    left: Amount,
+}
+
+/// What an inode counts for, and against whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Charge([Account; 3], Amount);
+
+/// The accounts whose allowances do not cover a change, and what it needs of each.
+pub type Shortfall = SmallVec<[(Account, Amount); 1]>;
+
+#[derive(Default)]
+pub struct Ledger {
+    /// By all three accounts of an inode, so that a create alters one row.
+    used: HashMap<[Account; 3], Amount>,
+    /// Only of accounts that have a limit.
+    allowances: BTreeMap<Account, Allowance>,
+    round: Stamp,
+    /// The rows that the entry being applied has altered. Each is written once, at its end.
+    unsaved_use: BTreeSet<[Account; 3]>,
+    unsaved_allowances: BTreeSet<Account>,
+}
+
+impl Charge {
+    pub fn of_new(attr: &Attr) -> Self {
+        Self(Account::all_of(&attr.access), Amount::new(0, 1))
+    }
+
+    /// Nothing for a stripe, or for a file that has lost its last name and not been written since. That
+    /// file is kept for possible readers, and a user who has made room should not have to wait for them.
+    pub fn of(inode: &Inode, shard: ShardId) -> Self {
+        let Inode { attr, is_written_unlinked, .. } = inode;
+        let counts = attr.file.shard() == shard && (attr.links > 0 || *is_written_unlinked);
+        let amount = if counts { Amount::new(attr.stored, 1) } else { Amount::ZERO };
+        Self(Account::all_of(&attr.access), amount)
+    }
+
+    pub fn ended(self) -> Self {
+        Self(self.0, Amount::ZERO)
+    }
+
+    /// How much more than `before` each of its accounts has to bear.
+    fn rise_from(self, before: Self) -> impl Iterator<Item = (Account, Amount)> {
+        self.0.into_iter().zip(before.0).map(move |(account, earlier)| {
+            (account, if account == earlier { (self.1 - before.1).positive() } else { self.1 })
+        })
+    }
+}
+
+impl Ledger {
+    pub(crate) fn load(store: &dyn Read) -> Self {
+        Self {
+            used: USAGE.all(store, &()).into_iter().collect(),
+            allowances: ALLOWANCES.all(store, &()).into_iter().collect(),
+            round: QUOTA_ROUND.get(store, &()).unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
+    /// The latest that it has applied.
+    pub fn round(&self) -> Stamp {
+        self.round
+    }
+
+    pub fn left(&self, account: Account) -> Amount {
+        self.allowances.get(&account).map_or(Amount::UNLIMITED, |allowance| allowance.left)
+    }
+
+    /// The bytes that a file of these owners could gain at once, if they are limited.
+    pub fn room(&self, access: &Access) -> Option<u64> {
+        let allowances = Account::all_of(access).map(|account| self.allowances.get(&account));
+        let limited = allowances.into_iter().flatten().filter(|it| it.limit.bytes < i64::MAX);
+        limited.map(|allowance| allowance.left.bytes.unsigned_abs()).min()
+    }
+
+    /// That of each `wanted` account that uses anything or has a limit.
+    pub fn usage(&self, wanted: impl Fn(Account) -> bool) -> BTreeMap<Account, Usage> {
+        let limited = self.allowances.keys().map(|account| (*account, Amount::ZERO));
+        let used = self.used.iter().flat_map(|(accounts, used)| accounts.map(|it| (it, *used)));
+        let mut all = BTreeMap::new();
+        for (account, used) in limited.chain(used).filter(|(account, _)| wanted(*account)) {
+            let limit = self.allowances.get(&account).map_or(Amount::UNLIMITED, |it| it.limit);
+            all.entry(account).or_insert(Usage { account, used: Amount::ZERO, limit }).used += used;
+        }
+        all
+    }
+
+    /// What the change with these steps on `shard` lacks. A new inode is charged to the shard that names
+    /// it, so only a coordinator's steps can need anything, and no prepared ones.
+    pub fn shortfall(
+        &self,
+        view: View<'_>,
+        shard: ShardId,
+        steps: &[Step],
+        outcome: &Outcome,
+    ) -> Shortfall {
+        if self.allowances.is_empty() {
+            return Shortfall::new();
+        }
+        let charges = match outcome {
+            Outcome::Created { attr, .. } => {
+                Some((Charge::of_new(attr).ended(), Charge::of_new(attr)))
+            }
+            _ => steps.iter().find_map(|step| foresee(view, shard, step)),
+        };
+        let needs = charges.into_iter().flat_map(|(before, after)| after.rise_from(before));
+        needs.filter(|(account, need)| !self.left(*account).covers(*need)).collect()
+    }
+
+    /// What is freed does not return to an allowance. The quota master finds it when it next counts.
+    pub(crate) fn recharge(&mut self, before: Charge, after: Charge) {
+        if before == after {
+            return;
+        }
+        for (accounts, change) in [(before.0, Amount::ZERO - before.1), (after.0, after.1)] {
+            if change != Amount::ZERO {
+                *self.used.entry(accounts).or_default() += change;
+                self.unsaved_use.insert(accounts);
+            }
+        }
+        for (account, rise) in after.rise_from(before) {
+            if let Some(allowance) = self.allowances.get_mut(&account) {
+                allowance.left = (allowance.left - rise).positive();
+                self.unsaved_allowances.insert(account);
+            }
+        }
+    }
+
+    /// Does nothing for a repeat, or for the round of a master that has been replaced.
+    pub(crate) fn heed(&mut self, store: &mut dyn Store, round: Round) {
+        if round.stamp <= self.round {
+            return;
+        }
+        let follows = std::mem::replace(&mut self.round, round.stamp) == round.follows;
+        QUOTA_ROUND.put(store, &(), &self.round);
+        for (account, more) in round.grants.into_iter().filter(|_| follows) {
+            self.allowances.entry(account).and_modify(|allowance| allowance.left += more);
+            self.unsaved_allowances.insert(account);
+        }
+        for Count { account, limit, is_recall } in round.counts {
+            if limit == Amount::UNLIMITED {
+                self.allowances.remove(&account);
+            } else if is_recall || self.allowances.get(&account).is_none_or(|it| it.limit != limit)
+            {
+                self.allowances.insert(account, Allowance { limit, left: Amount::ZERO });
+            }
+            self.unsaved_allowances.insert(account);
+        }
+    }
+
+    pub(crate) fn save(&mut self, store: &mut dyn Store) {
+        while let Some(accounts) = self.unsaved_use.pop_first() {
+            match self.used[&accounts] {
+                Amount::ZERO => {
+                    self.used.remove(&accounts);
+                    USAGE.delete(store, &accounts);
+                }
+                used => USAGE.put(store, &accounts, &(accounts, used)),
+            }
+        }
+        while let Some(account) = self.unsaved_allowances.pop_first() {
+            match self.allowances.get(&account) {
+                Some(allowance) => ALLOWANCES.put(store, &account, &(account, *allowance)),
+                None => ALLOWANCES.delete(store, &account),
+            }
+        }
+    }
+}
+
+/// The charge of the inode that `step` alters, and the most that it can be afterwards.
+fn foresee(view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charge)> {
+    let (Step::Commit { file, .. } | Step::Update(file, _)) = step else { return None };
+    let mut inode = view.inode(*file)?;
+    let before = Charge::of(&inode, shard);
+    match step {
+        Step::Commit { commit, .. } if adds_bytes(commit) => {
+            let Attr { size, stored, links, .. } = inode.attr;
+            let laid = commit.extents.iter().map(Extent::bytes).fold(stored, u64::saturating_add);
+            // So a file without holes can be overwritten even at the limit.
+            let size = commit.extents.iter().map(Extent::end).fold(size, u64::max);
+            (inode.attr.stored, inode.is_written_unlinked) = (laid.min(size), links == 0);
+        }
+        Step::Update(_, update) => inode.attr.access = update.access.clone(),
+        _ => {}
+    }
+    Some((before, Charge::of(&inode, shard)))
+}
+
+pub(crate) fn adds_bytes(commit: &Commit) -> bool {
+    commit.mode == CommitMode::Write && !commit.extents.is_empty()
+}

@@ -1,0 +1,143 @@
+//! A leader's part in quotas: holding a change back while an allowance does not cover it, asking the
+//! quota master for more, and logging its rounds.
+
+mod master;
+
+use std::collections::BTreeMap;
+
+pub use master::Master;
+use serde::{Deserialize, Serialize};
+use shoal_namespace::{Record, Round, Shortfall};
+use shoal_proto::lock::Stamp;
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, Usage};
+use shoal_proto::timeouts::RESEND_PERIOD;
+use shoal_proto::{Caller, HashMap, HashSet, Time};
+
+use crate::leader::{Blocked, Turn};
+use crate::peer::Message;
+use crate::waits::{Event, OpId};
+
+/// What a shard's waiting changes need of an account, together.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Want {
+    need: Amount,
+    /// The leader's term, and its latest operation when it asked.
+    asked: Stamp,
+}
+
+/// How much of a limit was unused, by a count that began after a [`Want`] was sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    free: Amount,
+    asked: Stamp,
+}
+
+/// A shard's answer to a count.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    used: Amount,
+    left: Amount,
+}
+
+/// A round, as one shard gets it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Allotment {
+    round: Round,
+    verdicts: Vec<(Account, Verdict)>,
+}
+
+#[derive(Default)]
+pub struct Quotas {
+    /// What waits for each account, and when to tell the master.
+    wants: BTreeMap<Account, (Amount, Time)>,
+    verdicts: HashMap<Account, Verdict>,
+    /// The round in the log, and the position after it.
+    logging: Option<(Allotment, u64)>,
+    /// It has work only on the [`QUOTA_MASTER`].
+    pub master: Master,
+}
+
+impl Turn<'_, '_> {
+    /// Waits for what a change lacks, unless it has to be refused. It is refused only by a count that
+    /// began after it came, and so has every deletion before it.
+    pub fn await_allowance(&mut self, id: OpId, shortfall: &Shortfall) -> Result<(), Blocked> {
+        let came = Stamp { term: self.leader.term(), serial: id.0 };
+        let quotas = &mut self.leader.quotas;
+        let is_refused = |(account, need): &(Account, Amount)| {
+            quotas
+                .verdicts
+                .get(account)
+                .is_some_and(|it| came <= it.asked && !it.free.covers(*need))
+        };
+        if shortfall.iter().any(is_refused) {
+            return Ok(());
+        }
+        for (account, need) in shortfall {
+            let (total, due) = quotas.wants.entry(*account).or_default();
+            (*total, *due) = (*total + *need, self.cx.now);
+        }
+        Err(self.block_on(id, Event::Allotted(shortfall[0].0)))
+    }
+
+    pub fn on_allotment(&mut self, allotment: Allotment) {
+        let (stamp, leader) = (allotment.round.stamp, &mut *self.leader);
+        if leader.quotas.logging.as_ref().is_none_or(|(logging, _)| logging.round.stamp < stamp) {
+            leader.log.note(Record::Quotas(allotment.round.clone()));
+            leader.quotas.logging = Some((allotment, leader.log.end()));
+        }
+    }
+
+    /// Call once a turn, before operations are woken.
+    pub fn advance_quotas(&mut self) {
+        let leader = &mut *self.leader;
+        if let Some((allotment, _)) =
+            leader.quotas.logging.take_if(|it| leader.log.has_applied(it.1))
+            && allotment.round.stamp == self.namespace.ledger().round()
+        {
+            self.answer_round(allotment);
+        }
+        self.send_wants();
+        self.advance_master();
+    }
+
+    fn answer_round(&mut self, Allotment { round, verdicts }: Allotment) {
+        let (ledger, quotas) = (self.namespace.ledger(), &mut self.leader.quotas);
+        for (account, verdict) in verdicts {
+            quotas.verdicts.insert(account, verdict);
+            // Whoever still has to wait asks again.
+            quotas.wants.remove(&account);
+            self.leader.waits.signal(Event::Allotted(account));
+        }
+        let counted = HashSet::from_iter(round.counts.iter().map(|count| count.account));
+        let usage = ledger.usage(|account| counted.contains(&account));
+        let holdings = round.counts.iter().map(|count| Holding {
+            used: usage.get(&count.account).map_or(Amount::ZERO, |usage| usage.used),
+            left: ledger.left(count.account),
+        });
+        self.send(QUOTA_MASTER, Message::Holdings(round.stamp, holdings.collect()));
+    }
+
+    fn send_wants(&mut self) {
+        let (now, asked) =
+            (self.cx.now, Stamp { term: self.leader.term(), serial: self.leader.last_op.0 });
+        let due = self.leader.quotas.wants.iter_mut().filter(|(_, (_, due))| *due <= now);
+        let wants = Vec::from_iter(due.map(|(account, (need, due))| {
+            *due = now + RESEND_PERIOD;
+            (*account, Want { need: *need, asked })
+        }));
+        if !wants.is_empty() {
+            self.send(QUOTA_MASTER, Message::Wants(wants));
+        }
+    }
+
+    pub fn usage(&self, caller: &Caller, first: Account, count: u16) -> Vec<Usage> {
+        let is_visible = |account| match account {
+            Account::User(uid) => caller.is_root() || caller.uid == uid,
+            Account::Group(gid) => caller.is_root() || caller.is_in(gid),
+            Account::Project(_) => true,
+        };
+        let usage = self.namespace.ledger().usage(|it| first <= it && is_visible(it));
+        usage.into_values().take(PAGE_ITEMS.min(count.into())).collect()
+    }
+}

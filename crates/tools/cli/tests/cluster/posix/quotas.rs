@@ -1,0 +1,157 @@
+//! Quotas, as users and operators meet them.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
+
+use super::users::as_user;
+use super::{errno, on_both};
+
+const USER: u32 = 1000;
+const MIB: usize = 1 << 20;
+
+/// `shoal ARGUMENTS PATH`.
+fn shoal(cluster: &TestCluster, arguments: &str, path: &Path) -> Command {
+    let mut command = Command::new(cluster.local().program());
+    command.args(arguments.split(' ')).arg(path);
+    command
+}
+
+fn quotas(cluster: &TestCluster, whose: &str) -> Value {
+    let said = run(&mut shoal(cluster, &format!("quota --json {whose}"), &cluster.mount(1)));
+    serde_json::from_str::<Value>(&said).unwrap()["quotas"].take()
+}
+
+/// A directory on all shards, that anybody may change.
+fn open_directory(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
+    cluster.json(&format!("setdirstripe /{name}"));
+    fs::set_permissions(cluster.mount(0).join(name), Permissions::from_mode(0o777)).unwrap();
+    on_both(cluster, name)
+}
+
+fn store(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+#[test]
+fn a_lone_writer_is_refused_at_the_limit_and_keeps_all_that_it_wrote_before() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 20M", &cluster.mount(0)));
+    let mut file = as_user(USER, || File::create(here.join("large")).unwrap());
+    for block in 0..20 {
+        file.write_all(&vec![block; MIB]).unwrap();
+    }
+    assert_eq!(errno(file.write_all(b"!")), libc::EDQUOT);
+    assert_eq!(errno(as_user(USER, || fs::write(there.join("small"), "!"))), libc::EDQUOT);
+    as_user(USER + 1, || store(&there.join("another's"), b"text")).unwrap();
+    let expected = Vec::from_iter((0..20).flat_map(|block| vec![block; MIB]));
+    assert!(fs::read(there.join("large")).unwrap() == expected);
+
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 21504", &cluster.mount(1)));
+    file.write_all(&vec![20; MIB]).expect("the refusal has not spoilt the descriptor");
+    file.sync_all().unwrap();
+    let table = run(&mut shoal(&cluster, "quota -q -u 1000", &here));
+    assert!(table.split_whitespace().skip(2).eq(["21504*", "21504", "2", "-"]), "{table}");
+
+    as_user(USER, || fs::remove_file(there.join("large"))).unwrap();
+    as_user(USER, || store(&there.join("next"), &expected)).unwrap();
+}
+
+#[test]
+fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
+    const WRITERS: usize = 24;
+    const BYTES: usize = 40_000;
+    let cluster = cluster!(meta: 4, mounts: 6);
+    let [dir, _] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, &format!("setquota -g 1000 -B {}B -I 500", 400 * BYTES), &dir));
+    let master = cluster.json("getdirstripe /")["stripes"][0]["server"].take();
+
+    let made = AtomicUsize::new(0);
+    let bytes = |writer: usize, number: usize| vec![(writer * 31 + number) as u8; BYTES];
+    // Goes on until it may make no more files, and returns those that have their bytes.
+    let write = |writer: usize| {
+        let (dir, mut kept) = (cluster.mount(writer % 6).join("run"), Vec::new());
+        for number in 0.. {
+            let path = dir.join(format!("{writer}.{number}"));
+            let mut file = match File::create_new(&path) {
+                Ok(file) => file,
+                Err(error) if error.raw_os_error() == Some(libc::EDQUOT) => break,
+                Err(error) => panic!("{error}"),
+            };
+            made.fetch_add(1, Ordering::Relaxed);
+            match file.write_all(&bytes(writer, number)).and_then(|()| file.sync_all()) {
+                Ok(()) => kept.push((format!("{writer}.{number}"), bytes(writer, number))),
+                refused => assert_eq!(errno(refused), libc::EDQUOT),
+            }
+        }
+        kept
+    };
+    let kept: Vec<_> = thread::scope(|scope| {
+        let writers =
+            Vec::from_iter((0..WRITERS).map(|it| scope.spawn(move || as_user(USER, || write(it)))));
+        eventually("they are under way", Duration::from_secs(60), || {
+            made.load(Ordering::Relaxed) > 100
+        });
+        cluster.kill(master.as_str().unwrap());
+        assert!(made.load(Ordering::Relaxed) < 500, "the fault came too late");
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+
+    assert_eq!((made.into_inner(), kept.len()), (500, 400));
+    assert!(kept.iter().all(|(name, bytes)| fs::read(dir.join(name)).unwrap() == *bytes));
+    let sizes = Vec::from_iter(
+        fs::read_dir(&dir).unwrap().map(|it| it.unwrap().metadata().unwrap().size()),
+    );
+    assert_eq!((sizes.len(), sizes.iter().sum()), (500, 400 * BYTES as u64));
+    let quota = &quotas(&cluster, "-g 1000")[0];
+    assert_eq!((&quota["inodes"], &quota["bytes"]), (&json!(500), &json!(400 * BYTES)));
+
+    as_user(USER, || fs::remove_file(dir.join(&kept[0].0))).unwrap();
+    as_user(USER, || store(&cluster.mount(3).join("run/again"), &kept[0].1)).unwrap();
+}
+
+#[test]
+fn a_project_is_limited_whoever_writes_and_only_root_sees_or_sets_all() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    let ([ocean, _], [elsewhere, _]) =
+        (open_directory(&cluster, "ocean"), open_directory(&cluster, "else"));
+    as_user(USER, || store(&ocean.join("old"), &[1; 3000])).unwrap();
+    run(&mut shoal(&cluster, "project -p 17 -s -r", &ocean));
+    run(&mut shoal(&cluster, "setquota -p 17 -I 3", &ocean));
+    as_user(USER + 1, || store(&elsewhere.join("new"), &[2; 5000])).unwrap();
+    run(Command::new("mv").args([elsewhere.join("new"), ocean.clone()]));
+    assert!(run(&mut shoal(&cluster, "project", &ocean.join("new"))).starts_with("   17 "));
+    assert_eq!(errno(fs::create_dir(ocean.join("more"))), libc::EDQUOT);
+
+    let all = quotas(&cluster, "-a -u");
+    let uses =
+        all.as_array().unwrap().iter().map(|it| json!([it["id"], it["bytes"], it["inodes"]]));
+    assert_eq!(Value::from_iter(uses), json!([[1001, 5000, 1], [1000, 3000, 1], [0, 0, 3]]));
+    assert_eq!(quotas(&cluster, "-p 17")[0]["bytes"], 8000);
+
+    // Where other users can run it.
+    let program = cluster.scratch("shoal");
+    run(Command::new("cp").args([cluster.local().program(), &program]));
+    let user = |arguments: &str| {
+        let mut command = Command::new(&program);
+        let output = command.args(arguments.split(' ')).arg(&ocean).uid(USER).gid(USER).output();
+        output.ok().filter(|it| it.status.success()).map(|it| String::from_utf8(it.stdout).unwrap())
+    };
+    assert_eq!(user("quota -q").unwrap().lines().count(), 2);
+    assert_eq!(user("quota -q -a -u").unwrap().lines().count(), 1);
+    for forbidden in ["quota -u 1001", "setquota -p 17 -I 0", "project -p 0"] {
+        assert_eq!(user(forbidden), None, "{forbidden}");
+    }
+}
