@@ -231,3 +231,35 @@ fn foresee(view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charg
 pub(crate) fn adds_bytes(commit: &Commit) -> bool {
     commit.mode == CommitMode::Write && !commit.extents.is_empty()
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_proto::Term;
+    use shoal_state_machine::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn a_grant_counts_once_and_not_after_another_masters_count() {
+        let (account, limit, grant) = (Account::User(1), Amount::new(100, 100), Amount::new(7, 7));
+        let stamp = |(term, serial)| Stamp { term: Term(term), serial };
+        let mut store = MemoryStore::default();
+        let mut left_after = |round, follows| {
+            let (mut ledger, count) =
+                (Ledger::load(&store), Count { account, limit, is_recall: false });
+            let (grants, counts) = (vec![(account, grant)], vec![count]);
+            ledger.heed(
+                &mut store,
+                Round { stamp: stamp(round), follows: stamp(follows), grants, counts },
+            );
+            ledger.save(&mut store);
+            ledger.left(account).bytes
+        };
+        assert_eq!(left_after((1, 1), (0, 0)), 0);
+        assert_eq!(left_after((1, 2), (1, 1)), 7);
+        assert_eq!(left_after((1, 2), (1, 1)), 7, "a repeat");
+        assert_eq!(left_after((2, 1), (0, 0)), 7, "a new master's first");
+        assert_eq!(left_after((1, 3), (1, 2)), 7, "the old master's next");
+        assert_eq!(left_after((2, 2), (2, 1)), 14);
+    }
+}
