@@ -219,7 +219,8 @@ fn foresee(view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charg
             let Attr { size, stored, links, .. } = inode.attr;
             let laid = commit.extents.iter().map(Extent::bytes).fold(stored, u64::saturating_add);
             // So a file without holes can be overwritten even at the limit.
-            let size = commit.extents.iter().map(Extent::end).fold(size, u64::max);
+            let ends = commit.extents.iter().map(|it| it.offset.saturating_add(it.bytes()));
+            let size = ends.fold(size, u64::max);
             (inode.attr.stored, inode.is_written_unlinked) = (laid.min(size), links == 0);
         }
         Step::Update(_, update) => inode.attr.access = update.access.clone(),
