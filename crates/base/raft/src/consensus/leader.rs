@@ -291,9 +291,10 @@ impl Consensus {
     /// Who should take over, if this leader is stood down by its node's word or by a quorum's.
     fn relief(&self, now: Time, leadership: &Leadership) -> Option<NodeId> {
         let voters = &self.applied.membership.voters;
+        // Late echoes count, since this leader's own link may be what holds them up.
         let fit = leadership.followers.iter().filter(|(node, it)| {
             voters.contains(node)
-                && it.is_answering(now)
+                && it.heard.is_some_and(|heard| now < heard + timing::ABDICATION)
                 && !it.is_stood_down
                 && !it.is_short_of_space
         });

@@ -59,12 +59,12 @@ fn a_member_that_is_stood_down_is_elected_if_it_alone_has_the_whole_log() {
 
 #[test]
 fn a_handover_that_fails_costs_its_own_time_and_no_election_timeout_or_lease_besides() {
-    for seed in 0..20 {
+    for (seed, unanswered) in (0..20).flat_map(|seed| [(seed, 200), (seed, 1000)]) {
         let mut cluster = Cluster::found(seed, 3, &[0, 1, 2]);
         cluster.run(1000);
         // It never learns that a successor has every entry, and its heartbeats renew the promises.
         cluster.cuts.extend([(1, 0), (2, 0)]);
-        cluster.run(200);
+        cluster.run(unanswered);
         cluster.stand_down(0, &[0]);
         let stood_down = cluster.now;
         cluster.run(1500);
