@@ -105,7 +105,25 @@ took 0.43 s (0.26 to 0.55) and not 0.16. That may flatter the ratios. The counts
 | search-path | 1.30 | 0.23 | 1 | 0.6 | 17,826 and 8,754 |
 | housekeeping | 1.53 | 2.4 | 4 | 4.0 | 17,748 and 11,088 |
 
-The busiest server has at most four and a half requests for each client beyond the median. Nothing here was run on separate machines.
+The busiest server has at most four and a half requests for each client beyond the median.
+
+## Shapes of our own
+
+The cures above were made with the customer's shapes in view, so they prove little about others. `benchmarks/shapes.py` has eight more, after what OpenFOAM,
+CESM, FMS and plain Fortran do. On one machine seven of them cost 0.3 to 3.3 times a create for each operation, and looked harmless.
+
+At full scale, a run of four of them had not ended after 45 s. The servers' samples showed one shard's thread busy throughout, with 100 MB/s of messages, and all others
+nearly idle. It was `last-one-out`: each rank removes its file, and tries the directory. Once the home's stripe is empty, each node's `rmdir` asks all 64 shards, and asks again every 250 ms
+while the answers queue. Those that find all empty then prepare on all 64, against each other. With 2,000 clients and 16 shards it had taken 0.5 s.
+
+| option | why not, or why |
+|---|---|
+| Ask the stripes one at a time | A refusal is cheaper, but the last 19,200 all still find every stripe empty. |
+| Stand in line, as rival renames do | One succeeds at once. But while a name is left, 19,200 refusals would go one after another, where they now commute. |
+| **Stand in line, and share the outcome with the equal requests that waited** (5c93904) | It is what a node does for its ranks, done by the coordinator for its nodes. All that a transaction rests on holds from its decision until that applies, so whoever waits throughout may have come just after. |
+
+Each sharer still logs its outcome, with no steps: that stops a delayed copy, and proves that the leader was not deposed meanwhile. The same line serves a `chmod` of a split directory
+by every node (`open-up`), which was a transaction over all shards for each. In the shard's stories, 300 of either kind now take under 200 messages between shards in all.
 
 ## Left as it was
 
@@ -114,4 +132,3 @@ The busiest server has at most four and a half requests for each client beyond t
 - **Housekeeping is bound by its chains.** Its slowest rank makes 20 calls in a row, each behind the checkpoint's queue.
 - **A search path costs each node a request for each name.** One lock on all of a small directory's names would end that. But the
   first create there would then recall it from every client, and that is the main job.
-- **A `chmod` of a split directory by every node** is one transaction over all shards for each node, in turn. Each moves the change time.

@@ -17,7 +17,7 @@ A process that is stopped for 90 ms in every 100 answers within the 150 ms that 
 
 ## Seeing it
 
-Only the last was built. The others were judged on paper.
+Only the last was built at first, and the others were judged on paper. We [later went over](#a-quicker-verdict) to the third.
 
 | option | why not, or why |
 |---|---|
@@ -103,12 +103,56 @@ nobody was stood down until the first checkpoint. The stopping began early in it
 Each time the status named the right server and the right resource, and nobody else was stood down. In the plain checkpoints, samples of every server's waits twice a second
 passed 250 ms on 6 servers of 32, and the highest was 472 ms. A late round takes 500, and a verdict six of them.
 
+The thin link missed its 5 s, which the simulator had not shown, as its few creates are done before any data flows. The logs did. The verdict came about 3 s after the lag began,
+and the handover 0.8 s later. But a successor must first get every entry, through the very link that is full. So the handover failed after its second, and an election and a lease
+followed: some 2 s more.
+
+## A quicker verdict
+
+We first patched each delay where it lay. A wait of several times the limit counted as several late rounds (dd802a4), and a leader that was handing over fell silent, so
+that a failure cost no more than a crash (e258014). Both came out again in 5cffa06, and their figures were not kept. The delays had causes in the design:
+
+| delay | cause | now |
+|---|---|---|
+| Six late rounds, 3 s | The waits travelled in probes, and were counted like lost packets. But a wait of a second already is evidence of a second. | The managers judge the waits in the latest heartbeats (fdf1668). The memory that we had feared they would need is each server's own peak of 5 s. The probers know only of probes again. |
+| 0.8 s until the server heard of it | The map is large, and its link is full. | Every peer tells it in a few bytes, and the first word will do (a2dc1e1). |
+| An election timeout and a lease, after a failed handover | The followers knew nothing of it, and entries that had queued on the link went on renewing their promises. | The leader *resigns*, and says since when it has not trusted its lease (5ffc30a). They leave its term, stand at once, and count the lease from then. |
+
+**Is resigning safe?** It voids a promise, so it must void none that was made to a later leader. A follower heeds it only in that very term, and hearing a later
+leader raises the term. An echo does not wait for that term to be synced, so a crash could forget it; but a replica that restarts takes the highest term of a quorum before it heeds anything.
+Raft's seeded tests check every new leader's "vacant since" against the last read that any earlier one answered.
+
+**A wrong guess: "if all links are thin, nobody lags."** With the quicker verdict, the story in which all links have 100 Mbit/s stood a server down. Of two followers one is always
+the later, and it was the same one for both leaders: 1.2 s and then 2.1 s behind, while its peers showed nothing, since whoever is first *defines* the commit. Six late rounds had only hidden that.
+
+| option | why not, or why |
+|---|---|
+| A higher limit, or several rounds again | It gives back the seconds just won, and a thinner link would pass any limit. |
+| Count the leaders' time to commit among the peers' waits | Four times an ordinary checkpoint's commit is near 2 s, so every verdict would come later. |
+| **A follower has as long again as the commit took** (6af38b3) | One more index in the heartbeat. In eight seeds of that story no lag reached 0.3 s, and the lone thin link's checkpoint closed in 3.05 s with it and without. |
+
+### At full scale again
+
+The same kind of machines, with the changes up to 6af38b3, one run of each. The plain checkpoints' slowest creates took 0.71 and 1.08 s, and their closes 1.6.
+
+| one server | slowest create, s: first checkpoint | the next | slowest close, s: first | the next |
+|---|---|---|---|---|
+| link of 100 Mbit/s | 4.69, from 7.06 | 0.98 | 4.84 | 1.62 |
+| stopped 90 ms in 100 | 2.44, from 4.58 | 0.62 | 4.16 | **9.90** |
+
+- On the thin link the verdict came 2.1 s after the barrier. Both handovers failed, as expected, and a successor was elected 0.4 and 0.2 s after each resignation. But one shard
+  began a second after the other. A leader hands over only to a follower that answers, and its echoes were late too. Now any echo of the last 2 s will do.
+- The close of 9.9 s was not the starved server's doing. The last 500 commits all went to the server whose link had been thin half a minute before, and which had just got its leads back. They came 14 at a time, which is one packet
+  of that network, a few times a second, and then all at once. That is how BBR paces a connection that it has taken for policed, but we did not look at the socket.
+
+## Probes that cost less
+
+Each probe carried 16 KiB both ways, twice a second, and a [mount storm](full-scale-again.md) showed the managers sending four times the bytes that they used to. Only a link that drops large packets needs that load.
+So one round in four has it, and every round while a late probe counts against anybody (ac69a1b). Such a link is found up to 1.5 s later.
+
 ## What is left
 
-- **A thin link's first checkpoint misses its 5 s.** The simulator had not shown it, as its few creates are done before any data flows. The logs did: the verdict came about 3 s after the lag began,
-  and the handover 0.8 s later. But a successor must first get every entry, through the very link that is full. So the handover failed after its second, and an election and a lease
-  followed: some 2 s more. The server's other shard had given up by itself, for want of echoes. To try: have the better follower stand at once, and let the relays repeat what was not committed.
-- One later checkpoint beside the starved server had a create of 1.7 times the plain median, about the plain ones' worst.
-- **One server was stood down with no fault made,** for 6.6 s, in a further run with checkpoints beside a job that made 500,000 files a second, and then looked them up and removed them.
-  We did not keep its waits, so we cannot say whether they or late probes did it, nor whether its host was really slow. The managers' log should give the symptom, and does not.
+- **A connection may remember a thin link** after it is mended, as above. Dialling afresh when a server is restored should cure that.
+- **One server was stood down with no fault made,** for 6.6 s, in a run with checkpoints beside a job that made 500,000 files a second. We had not kept the symptom, and the managers now log it.
+  It happened again under the [crowd of `rmdir`s](hot-spots.md#shapes-of-our-own), for 5.4 s. That time one peer's probes of the swamped server were late.
 - A lag is believed only behind two leaders. A server that follows just one has a thin link noticed only by late probes.
