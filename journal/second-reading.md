@@ -61,6 +61,6 @@ Of seeds 0 to 1,999, 110 and 599 end so when leaders always go ahead, and 599 al
 Four that were listed here are gone: the [late change](eviction.md#the-barrier-after-all) of an evicted holder, and [three more](loose-ends.md).
 
 - **A lost table beside an old disk can lose acknowledged entries** if the third member is over 64 MiB of log behind. The group then waits, and gives no wrong answer. That is two bad disks, and one is
-  promised. The only cure is a log without a bound. The test plays seed 599, and now fails if none of its seeds reaches that wait.
+  promised. The only cure is a log without a bound. The test plays seed 599, and now fails if none of its seeds reaches that wait. It did when resignations dealt the schedules afresh, and so it plays seed 2670 too.
 - **The budget for locks is an entry's,** and a replica may apply several in one turn. Our first test measured a turn, and failed with the cure too.
 - **A `SIGKILL` to a mount's cgroup, or to `shoal-check` itself,** still takes `umount -f` or the abort file. The watchdog could outlive it only by leaving the cgroup.

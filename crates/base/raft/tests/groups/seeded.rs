@@ -170,11 +170,11 @@ fn one_who_has_missed_moves_is_never_elected_by_those_who_have_forgotten_them() 
 }
 
 /// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
-/// that table alone had some entries, as with seed 599, is there nothing to do but wait.
+/// that table alone had some entries, as with seed 2670, is there nothing to do but wait.
 #[test]
 fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
     let mut has_waited = false;
-    'seeds: for seed in seeds().chain([150, 599]) {
+    'seeds: for seed in seeds().chain([150, 599, 2670]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         cluster.mischief = cluster.rng.f64() / 20.0;
