@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use shoal_proto::Errno;
 use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{Role, cluster};
@@ -99,6 +100,23 @@ async fn the_ranks_of_a_client_share_one_lookup_for_each_component() {
         found.unwrap();
     }
     assert_eq!(Counts::take(&maker).await.since(&before), Counts::of([("lookup", 3)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ranks_of_a_client_that_all_make_one_change_send_it_twice_at_most() {
+    let cluster = cluster!();
+    let [client, observer] = clients(&cluster).await;
+    let file = root(&client).open("/input", OpenFlags::WRITE.create(0o644)).await.unwrap().id();
+    let (caller, set) = (Caller::root(), SetAttr { mode: Some(0o444), ..SetAttr::default() });
+
+    let before = Counts::take(&observer).await;
+    let made = join_all((0..21).map(|_| root(&client).mkdir("/out", 0o755))).await;
+    assert_eq!(Vec::from_iter(made.into_iter().filter_map(Result::err)), [Errno::Exists; 20]);
+    for attr in join_all((0..21).map(|_| client.set_attr(&caller, file, set.clone()))).await {
+        assert_eq!(attr.unwrap().access.mode, 0o444);
+    }
+    let counts = Counts::take(&observer).await.since(&before).0;
+    assert!(counts["mkdir"] <= 2 && counts["setattr"] == 2, "{counts:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
