@@ -25,7 +25,7 @@ use crate::{Corrupt, Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
 /// Of all that is sent on any lane. It rises whenever an encoded type changes.
-const VERSION: u16 = 9;
+const VERSION: u16 = 10;
 
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]

@@ -36,7 +36,7 @@ use writer::{BATCHES_AT_ONCE, Put};
 use crate::disk::{Disk, on_disk};
 
 /// Rises with any change to what is stored.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 /// Begins the name of an empty file. No flipped byte can reach a name.
 const FORMATION_PREFIX: &str = "formation-";
 /// The most bytes of puts that wait for the disk. The network holds large puts back sooner, which

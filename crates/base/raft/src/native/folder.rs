@@ -17,7 +17,7 @@ use shoal_proto::NodeId;
 use shoal_proto::manager::Space;
 
 /// Rises with any change to what is stored, a machine's rows and entries included.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";
