@@ -75,3 +75,16 @@ On the code of this page, the simulator caught all 19 that it can see, the slowe
 bugs into one copy, each behind a variable of the environment. With none set, that copy passed `shared-files`. Undoing this page's cures in the same way failed all six of their tests.
 
 That shortcut gave one false miss: `answer-without-lease` passed `stale-caches` and about a thousand seeds, because we had planted it in the wrong one of two like lines. Its own patch is caught by seed 89.
+
+## Fresh seeds, and a silence that began before its fault
+
+Of 2,100 seeds that had never been run, 300 of each family and 300 that unlock, 2,099 passed on 67fb32b. In **4070258** a reader passed over a writer 1.24 s after a cut.
+We first took it for 4001039 again. A trace showed the writer acknowledging each recall, and none of that arriving: one of the simulated network's hiccups, which last up to 400 ms,
+had held its connection since 16,449 ms, and the cut came at 16,836. The reader went on at 18,072. So the writer had been silent for 1.62 s, and the judge, which counts from the fault, was wrong.
+
+| way | verdict |
+|---|---|
+| A longer deadline | It would need 1.7 s, and some readers would then wait over the 2 s. |
+| Let the judge allow 400 ms more | Weaker for every seed. |
+| Count from any hiccup at the fault's victim | Tried. But a hiccup on another client's connection would excuse this writer too. |
+| **Count from a hiccup that the fault overtook, on that writer's way to a shard** | Built. The limit of 1.3 s stays, and the network's record says when the silence began. |

@@ -137,7 +137,7 @@ impl SharedFiles {
         self.workload.stop();
         let is_idle = cluster.world.run_until(STALL_LIMIT, || self.threads() == 0);
         let has_audited = is_idle && self.audit(cluster);
-        let silences = Vec::from_iter(blows.iter().filter_map(|blow| silence(cluster, blow)));
+        let silences = Vec::from_iter(blows.iter().flat_map(|blow| self.silences(cluster, blow)));
 
         let Record { calls, failure, .. } = &*self.record.borrow();
         let mut total = Tally::default();
@@ -155,6 +155,21 @@ impl SharedFiles {
             None if has_audited => Ok(total),
             None => Err(Failure::Stalled("a call on a shared file".into())),
         }
+    }
+
+    /// A write that a hiccup still holds up when a fault strikes one of its ends does not arrive either.
+    /// If it was on a writer's way to a shard, that writer's silence began with it.
+    fn silences(&self, cluster: &Cluster, blow: &Blow) -> Vec<Silence> {
+        let Some(plain) = silence(cluster, blow) else { return Vec::new() };
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        let held_up = |ends: [Host; 2]| {
+            let writer = ends.into_iter().find(|end| !metas.contains(end));
+            let since = cluster.world.network.held_up_since(ends, blow.during.start)?;
+            let during = since as Nanos * MILLISECOND..plain.during.end;
+            Some(Silence { client: writer.map(|host| host.0 as u32), during })
+        };
+        let hops = metas.iter().chain(&self.hosts[..]).map(|peer| [blow.victim, *peer]);
+        hops.filter_map(held_up).chain([plain.clone()]).collect()
     }
 
     fn threads(&self) -> usize {

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -46,6 +47,8 @@ struct State {
     now: Arc<AtomicU64>,
     /// One write in this many is held up for a long time.
     hiccup_odds: u32,
+    /// The two ends of each such write, and its time on the way.
+    hiccups: Vec<([Host; 2], Range<Millis>)>,
     pipes: BTreeMap<PipeId, Pipe>,
     next_pipe: PipeId,
     arrivals: BTreeSet<(Millis, PipeId)>,
@@ -143,8 +146,9 @@ impl State {
     fn send(&mut self, id: PipeId, segment: Bytes) {
         let Some(pipe) = self.pipes.get_mut(&id).filter(|pipe| !pipe.is_closed) else { return };
         pipe.is_closed = segment.is_empty();
-        let longest = if self.rng.u32(..self.hiccup_odds) == 0 { 400 } else { 2 };
-        let due = self.now.load(Relaxed) + self.rng.u64(1..=longest);
+        let (now, is_hiccup) = (self.now.load(Relaxed), self.rng.u32(..self.hiccup_odds) == 0);
+        let due = now + self.rng.u64(1..=if is_hiccup { 400 } else { 2 });
+        self.hiccups.extend(is_hiccup.then_some(([pipe.from, pipe.to], now..due)));
         if pipe.in_flight.is_empty() {
             self.arrivals.insert((due, id));
         }
@@ -169,6 +173,7 @@ impl Network {
             rng,
             now,
             hiccup_odds: u32::MAX,
+            hiccups: Vec::new(),
             pipes: BTreeMap::new(),
             next_pipe: 0,
             arrivals: BTreeSet::new(),
@@ -189,6 +194,14 @@ impl Network {
 
     pub fn set_hiccup_odds(&self, odds: u32) {
         self.0.lock().hiccup_odds = odds;
+    }
+
+    /// Since when a hiccup had been holding up a write between these two at `time`, if one had.
+    pub fn held_up_since(&self, [one, other]: [Host; 2], time: Millis) -> Option<Millis> {
+        let hiccups = &self.0.lock().hiccups;
+        let between =
+            hiccups.iter().filter(|(ends, _)| [[one, other], [other, one]].contains(ends));
+        between.filter(|(_, span)| span.contains(&time)).map(|(_, span)| span.start).min()
     }
 
     pub fn set_cut(&self, from: Host, to: Host, is_cut: bool) {
