@@ -1,7 +1,7 @@
 # What write locks, credit and the rest cost the checkpoint
 
 **Problem.** Each change had been timed alone, and each had looked like noise. We timed their sum against c160246, and it is not noise.
-**The checkpoint of library clients is slower than it was, and we have not found out why.**
+**The checkpoint of library clients had become slower.** On one machine the cause was [the client's CPU](#the-cause); on separate machines it was mostly their noise.
 
 ## Separate machines
 
@@ -33,6 +33,26 @@ There the slowest create of three rounds took 0.9 to 3.7 s, the slowest close 11
 
 With write locks alone, empty files took [0.55 s against 0.52](write-locks.md#what-it-costs). Our suspects, none of them tested, are the record that
 deregisters an empty file's writer, the checksum on each frame, the replicas' digests, the probes between servers, and the messages that ask for credit.
+
+## The cause
+
+None of those suspects was it. On 32 idle cores, four runs of each in turns, 201,600 empty files took 0.46 s (0.45 to 0.50) at c160246 and 0.58 s (0.54 to 0.60) at 1bc021d.
+The busiest of the generator's 12 processes was busy for 0.49 s of that. So on one machine the clients' CPU is the critical path, and we had profiled only the servers.
+At half scale on separate machines the two builds did not differ: medians of 0.41 and 0.43 s in five rounds.
+
+We then kept only the samples that fall among the creates, and subtracted the old profile from the new, symbol by symbol. No line was over 0.6 µs, but ten of them
+belonged to one thing: the table by which a node's ranks [share an equal change](hot-spots.md). Every create encoded itself, cloned that twice and hashed it three times, to find that it was alone.
+
+| µs of CPU for a create, on a busy machine, in turns | client | shards | network |
+|---|---|---|---|
+| c160246 | 17.1 | 17.9 | 11.2 |
+| before | 19.4 | 19.8 | 12.4 |
+| A change first enters only a 64-bit fingerprint, and a name of up to 32 bytes lies in place | 17.4 | 18.6 | 11.7 |
+
+Only those who find their fingerprint taken go on to the full table, so a collision costs a wait and no wrong answer. A name used to be a shared buffer, which cost an
+allocation at each stop and a cache miss at each hash.
+
+Not built: a create's name is looked for in RocksDB four times, once by the plan and once by each replica, for 2.3 µs. A table that knew which directories it has no rows of would save that.
 
 ## Two late bugs
 
