@@ -38,7 +38,7 @@ Medians of 7 runs in turn, with their ranges, of an optimized test build at a lo
 | the daemon, for a create and close | 898 (868 to 989) | 932 (836 to 1,093) |
 | the daemon, for a cached `stat` | 150 (136 to 183) | 169 (149 to 193) |
 
-The first two are within the noise. The third is the two crossings.
+The first two are within the noise. The third is the two crossings. Counted in instructions, a shard's own work for a create [rose by 4%](quotas.md#cost).
 
 ## How we know that it is right
 

@@ -42,6 +42,27 @@ Bytes are charged at their commit, long after `write` has returned. Were that al
 48 writers on 8 mounts pressed against 200 MiB and 400 inodes for 50 s, deleting as they went, with files of 4 KiB to 3 MiB. The master's server was killed twice and paused twice, for 6 s each.
 1,051 files were stored. 1,978 creates were refused, 209 writes, and 9 closes. The longest file took 9.9 s. In the end the report equalled the files, to the byte, and all read back. So 4% of refusals of bytes came late.
 
+## Cost
+
+A create asks nobody, but counting is not free. One thread ran four shards over a store in memory, with 60,000 creates that each had a log entry to themselves, which is the worst case for the ledger's row.
+
+| for a create | before [ACLs](acls.md) | with them | and the ledger | under a limit |
+|---|---|---|---|---|
+| instructions, by cachegrind | 63,600 | 66,200 | 69,400 | 73,000 |
+| µs, the least of 9 | 10.0 | 10.0 | 10.9 | 10.9 |
+
+No one function has much of it: attributes are longer to copy and to encode, and there is one more row. On real servers it is lost in the noise. Checkpoints of 40,000 empty files from 200 clients, on 4 servers of
+an optimized test build, at a load average of 57; medians and ranges of 11, in turn:
+
+| | before quotas | no limit | far from its limit | room for one file more |
+|---|---|---|---|---|
+| the servers' CPU for a file, with its verifying, µs | 115 (95 to 149) | 118 (100 to 150) | 119 (97 to 162) | 121 (100 to 149) |
+| slowest create, ms | 393 (196 to 542) | 347 (197 to 1,868) | 281 (187 to 533) | 388 (275 to 586) |
+
+Nothing was measured with 64 shards, or with thousands of limited accounts.
+
 ## What went wrong
 
 The fuzzer panicked a shard within seconds. The estimate of a commit's growth came before the check of its offsets, and added them.
+
+Four bugs were planted, and the shard's stories caught each: no check on applying, a refusal by an old count, a master that counts half of what shards have left, and use that is not stored.

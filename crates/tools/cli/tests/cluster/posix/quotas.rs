@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Once;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -78,7 +79,7 @@ fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
     run(&mut shoal(&cluster, &format!("setquota -g 1000 -B {}B -I 500", 400 * BYTES), &dir));
     let master = cluster.json("getdirstripe /")["stripes"][0]["server"].take();
 
-    let made = AtomicUsize::new(0);
+    let (made, fault) = (AtomicUsize::new(0), Once::new());
     let bytes = |writer: usize, number: usize| vec![(writer * 31 + number) as u8; BYTES];
     // Goes on until it may make no more files, and returns those that have their bytes.
     let write = |writer: usize| {
@@ -90,7 +91,10 @@ fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
                 Err(error) if error.raw_os_error() == Some(libc::EDQUOT) => break,
                 Err(error) => panic!("{error}"),
             };
-            made.fetch_add(1, Ordering::Relaxed);
+            // On a fast machine they could be done before the fault.
+            if made.fetch_add(1, Ordering::Relaxed) >= 300 {
+                fault.wait();
+            }
             match file.write_all(&bytes(writer, number)).and_then(|()| file.sync_all()) {
                 Ok(()) => kept.push((format!("{writer}.{number}"), bytes(writer, number))),
                 refused => assert_eq!(errno(refused), libc::EDQUOT),
@@ -106,6 +110,7 @@ fn many_writers_get_no_more_than_the_quota_through_the_death_of_its_master() {
         });
         cluster.kill(master.as_str().unwrap());
         assert!(made.load(Ordering::Relaxed) < 500, "the fault came too late");
+        fault.call_once(|| {});
         writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
     });
 
