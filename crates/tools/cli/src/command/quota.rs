@@ -73,6 +73,9 @@ struct Row {
 #[derive(Serialize)]
 struct Report {
     quotas: Vec<Row>,
+    /// Absent from a list of all accounts.
+    #[serde(skip)]
+    path: Option<PathBuf>,
     #[serde(skip)]
     has_units: bool,
     #[serde(skip)]
@@ -128,7 +131,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     let quotas = usage.into_iter().map(Row::new).collect();
-    args.output.print(&Report { quotas, has_units: args.human_readable, is_quiet: args.quiet })
+    let path = (!args.all).then_some(path);
+    args.output.print(&Report {
+        quotas,
+        path,
+        has_units: args.human_readable,
+        is_quiet: args.quiet,
+    })
 }
 
 fn usage_of(path: &Path, account: Account) -> anyhow::Result<Usage> {
@@ -180,6 +189,7 @@ impl Row {
     }
 }
 
+/// The columns are those of `lfs quota`, which scripts read. Its soft limits and grace times stay empty.
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let size = |bytes: i64| match self.has_units {
@@ -188,18 +198,32 @@ impl fmt::Display for Report {
         };
         let star =
             |used, limit: Option<i64>| if limit.is_some_and(|it| used >= it) { "*" } else { "" };
-        let rows = self.quotas.iter().map(|row| {
-            [
-                row.kind.into(),
-                row.name.clone().unwrap_or(row.id.to_string()),
-                size(row.bytes) + star(row.bytes, row.byte_limit),
-                row.byte_limit.map_or("-".into(), size),
-                row.inodes.to_string() + star(row.inodes, row.inode_limit),
-                row.inode_limit.map_or("-".into(), |limit| limit.to_string()),
-            ]
-        });
-        let used = if self.has_units { "USED" } else { "KBYTES" };
-        let table = table(["KIND", "NAME", used, "LIMIT", "FILES", "LIMIT"], rows);
-        table.lines().skip(self.is_quiet.into()).try_for_each(|line| writeln!(f, "{line}"))
+        let cells = |first: String, row: &Row| {
+            let bytes = size(row.bytes) + star(row.bytes, row.byte_limit);
+            let files = row.inodes.to_string() + star(row.inodes, row.inode_limit);
+            let most_bytes = size(row.byte_limit.unwrap_or(0));
+            let most_files = row.inode_limit.unwrap_or(0).to_string();
+            [&first, &bytes, "0", &most_bytes, "-", &files, "0", &most_files, "-"].map(String::from)
+        };
+        let print = |f: &mut fmt::Formatter<'_>, first, rows: Vec<_>| {
+            let used = if self.has_units { "used" } else { "kbytes" };
+            let heading =
+                [first, used, "quota", "limit", "grace", "files", "quota", "limit", "grace"];
+            let table = table(heading, rows);
+            table.lines().skip(self.is_quiet.into()).try_for_each(|line| writeln!(f, "{line}"))
+        };
+        let name = |row: &Row| row.name.clone().unwrap_or(row.id.to_string());
+        let Some(path) = &self.path else {
+            let rows =
+                self.quotas.iter().map(|row| cells(format!("{}:{}", row.kind, name(row)), row));
+            return print(f, "Account", rows.collect());
+        };
+        for row in &self.quotas {
+            if !self.is_quiet {
+                writeln!(f, "Disk quotas for {} {} (id {}):", row.kind, name(row), row.id)?;
+            }
+            print(f, "Filesystem", vec![cells(path.display().to_string(), row)])?;
+        }
+        Ok(())
     }
 }
