@@ -85,6 +85,15 @@ def last_one_out(ranks):
         yield rank, "rmdir", "/scratch", ANY
 
 
+def makedirs(ranks):
+    """Python's makedirs with exist_ok: each rank that is refused checks that it is a directory."""
+    yield "timed"
+    for rank in ranks:
+        yield rank, "mkdir", "/output", ANY
+        yield rank, "stat", "/output", {}
+        yield rank, "create", f"/output/restart.{rank}", EMPTY
+
+
 def open_up(ranks):
     """Each rank writes its file, and lets the group read the output directory."""
     yield "timed"
@@ -106,7 +115,8 @@ def combine(ranks):
 
 SHAPES = {
     shape.__name__.replace("_", "-"): shape
-    for shape in (rotate, overwrite, rank_directories, pointer, sentinel, last_one_out, open_up, combine)
+    for shape in (rotate, overwrite, rank_directories, pointer, sentinel)
+    + (last_one_out, makedirs, open_up, combine)
 }
 
 

@@ -46,6 +46,7 @@ use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
 use lookup::Question;
+use lookup::StripeAttrs;
 pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
@@ -88,6 +89,8 @@ struct Shared {
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
+    /// The rounds of questions to a split directory's stripes, other than its home.
+    stripes: SingleFlight<(Caller, FileId), Result<StripeAttrs, Errno>>,
     /// By their fingerprints.
     first_changes: SingleFlight<u64, ()>,
     /// By their encoding, with what a repeat of each would come to.
@@ -123,6 +126,7 @@ impl Client {
             reports: Reports::default(),
             space: Mutex::default(),
             questions: SingleFlight::default(),
+            stripes: SingleFlight::default(),
             first_changes: SingleFlight::default(),
             repeats: SingleFlight::default(),
             probes: SingleFlight::default(),

@@ -1,6 +1,7 @@
 //! Questions about names and inodes, answered from the cache where a lock allows it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
@@ -12,6 +13,8 @@ use shoal_proto::{
 
 use crate::Client;
 use crate::request::unpack;
+
+pub type StripeAttrs = Arc<[(ShardId, Attr)]>;
 
 /// How often a name is looked up again because its inode went in between. Each time, somebody
 /// else has completed a change of that name, so only a dangling name should ever use them up.
@@ -91,7 +94,7 @@ impl Client {
         if home.kind != Kind::Directory {
             return Err(Errno::NotDirectory);
         }
-        let mut stripes = self.other_stripes(caller, &home).await?;
+        let mut stripes = self.other_stripes(caller, &home).await?.to_vec();
         stripes.insert(0, (dir.shard(), home));
         Ok(stripes)
     }
@@ -175,8 +178,8 @@ impl Client {
     /// Turns the attributes from an inode's shard into those that a program should see.
     pub(crate) async fn complete(&self, caller: &Caller, mut attr: Attr) -> Result<Attr, Errno> {
         if attr.stripes.is_split() {
-            for (_, stripe) in Box::pin(self.other_stripes(caller, &attr)).await? {
-                attr.merge_stripe(&stripe);
+            for (_, stripe) in Box::pin(self.other_stripes(caller, &attr)).await?.iter() {
+                attr.merge_stripe(stripe);
             }
         } else if attr.kind == Kind::File {
             self.current().files.reconcile(&mut attr);
@@ -184,15 +187,19 @@ impl Client {
         Ok(attr)
     }
 
-    async fn other_stripes(
-        &self,
-        caller: &Caller,
-        home: &Attr,
-    ) -> Result<Vec<(ShardId, Attr)>, Errno> {
-        try_join_all(home.stripes.shards(home.file).skip(1).map(|shard| async move {
+    /// A node's ranks share the whole round. Were they to share each question, every one of them
+    /// would still wait for each stripe, and a late one ask it again.
+    async fn other_stripes(&self, caller: &Caller, home: &Attr) -> Result<StripeAttrs, Errno> {
+        let ask = |shard| async move {
             Ok((shard, self.node_on(shard, caller, home.file, Intent::Walk).await?.attr))
-        }))
-        .await
+        };
+        let round = async {
+            try_join_all(home.stripes.shards(home.file).skip(1).map(ask)).await.map(Arc::from)
+        };
+        self.0
+            .stripes
+            .share((caller.clone(), home.file), || None, tokio::task::yield_now(), round)
+            .await
     }
 
     /// The inode that `name` stands for, in one request if both are on the same shard.
