@@ -109,7 +109,7 @@ The busiest server has at most four and a half requests for each client beyond t
 
 ## Shapes of our own
 
-The cures above were made with the customer's shapes in view, so they prove little about others. `benchmarks/shapes.py` has eight more, after what OpenFOAM,
+The cures above were made with the customer's shapes in view, so they prove little about others. `benchmarks/shapes.py` has nine more, after what OpenFOAM,
 CESM, FMS and plain Fortran do. On one machine seven of them cost 0.3 to 3.3 times a create for each operation, and looked harmless.
 
 At full scale, a run of four of them had not ended after 45 s. The servers' samples showed one shard's thread busy throughout, with 100 MB/s of messages, and all others
@@ -124,6 +124,23 @@ while the answers queue. Those that find all empty then prepare on all 64, again
 
 Each sharer still logs its outcome, with no steps: that stops a delayed copy, and proves that the leader was not deposed meanwhile. The same line serves a `chmod` of a split directory
 by every node (`open-up`), which was a transaction over all shards for each. In the shard's stories, 300 of either kind now take under 200 messages between shards in all.
+
+**A `stat` of a split directory asks every stripe,** and Python's `makedirs` does one in every rank. So does a `chmod`, for its answer. Ranks shared each question, but each still
+waited for 63 of them. Now they share the whole round. With 32 servers, 8,000 clients and 168,000 ranks on one machine, far too busy for its times to mean anything:
+
+| the clients' CPU, s | each question shared | the round shared | `sentinel`, with as many calls as any, for comparison |
+|---|---|---|---|
+| `makedirs` | 86, 81 | 17, 10 | 5.5 to 7 |
+| `open-up` | 127, 83 | 25 | |
+
+One further run of `open-up` with the round shared, at a load of 190, had not ended after 50 s. Each node still sends 63 requests. The home could gather them once for all who wait,
+but a probe may be answered by a deposed leader, so that needs a new kind of message. It is not built.
+
+With a release build from just before 178b16e and a load of 30, the customer's shapes are all within their limits on one machine, by medians of three rounds:
+
+| `same-mkdir` | `stat-first` | `listed-first` | `rename` | `one-inode` | `slabs` | `many-directories` | `search-path` | `housekeeping` |
+|---|---|---|---|---|---|---|---|---|
+| 0.41 of 1 | 0.77 of 1.5 | 0.76 of 1.5 | 1.38 of 2 | 3.35 of 5 | 9.25 of 10 | 0.85 of 2 | 0.38 of 1 | 2.79 of 4 |
 
 ## Left as it was
 
