@@ -5,7 +5,7 @@ and there are ten times fewer of them than object servers. A larger one was thre
 measurements of c160246, a rank of 60 KiB cost the metadata servers 729 to 1,114 µs, and one of 68 KiB still 195 to 250, against 27 to 43
 for an empty file. The aim, from 32 KiB on: at most 1.6 bytes on the wire for each one written, 100 µs, and 16 KiB of their disks.
 
-The plan was to pack a node's 21 files into one coded object. **We did not build that.** Each file keeps an object of its own, and
+The plan was to pack a node's 21 files into one coded object. **We did not build that** ([until later](packs.md)). Each file keeps an object of its own, and
 only the way to the disk is shared. The wire and the disks meet the aim. The CPU, as we measure it, does not.
 
 ## Why no shared object (reasoned, and its costs emulated)
