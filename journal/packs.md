@@ -22,7 +22,7 @@ the load generator has yet to touch its memory. Creates took under 0.5 s in ever
 
 | KiB | clients | stored as | close, s: first | later | read back | wire | metadata: µs | KiB written | object servers: µs | KiB |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 4 | 4,800 | inline | 1.04, 1.34 | 1.12, 1.16 | 0.5 to 0.7 | 4.2 | 108 to 119 | 13 | | |
+| 4 | 4,800 | **inline** | 1.04, 1.34 | 1.12, 1.16 | 0.5 to 0.7 | 4.2 | 108 to 119 | 13 | | |
 | | | pack | 2.51, 2.58 | 0.90, 0.97 | 2.3 to 3.1 | 1.8 | 93 to 100 | 1.1 | 31 | 6 |
 | 16 | 4,800 | inline | 4.13 | | 1.2 | 4.0 | 814 † | 108 † | | |
 | | | **pack** | 2.26, 3.55 | 1.47 | 3.2 to 3.6 | 1.5 | 104, and 157 † | 2.0 † | 43 | 23 |
@@ -46,6 +46,14 @@ A first round cost the generator 56 to 61 s of CPU, and a later one 24.
 **The metadata CPU** is about twice an empty file's, which is what two requests and two log entries would suggest, and over the aim of 100 µs. A profile is flat: no function of ours has 3%.
 The consistency check's thread has 7%. We tried giving it a quarter as much of the table at a time, and took that back: a pass would take 2.3 hours for each GiB, where it takes 34 minutes.
 What stayed: a file's first abandoning session lies in its inode, which saves each commit a row.
+
+## 4 KiB stays inline
+
+At first a crowd's files were packed from 2 KiB on (11c3315). With connections in place that closes a fifth sooner than inline, and spares the metadata servers' disks. But idle connections are
+closed after a minute, so every real checkpoint is a first round, and that took twice as long. Reading back took four times as long, and needs the object servers. It also took
+a second way for a commit to have its credit, and a rule of its own to keep such files as safe as before.
+
+Now what may be inline is. A site whose metadata servers are the limit can set `inline_bytes = 2048`.
 
 ## A change to the load generator
 

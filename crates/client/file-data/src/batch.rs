@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::dirty::{ChunkId, Dirty};
 use crate::memory::{Charge, Room};
-use crate::pack::{self, Fate};
+use crate::pack::MOST_SHARE_BYTES;
 use crate::{Data, place};
 
 /// A commit may linger at its shard for one part in this many of the time that it has waited for its
@@ -42,10 +42,6 @@ struct State {
     uploads: Vec<JoinHandle<()>>,
     /// Once one chunk is lost, the rest must never be committed.
     failed: Option<Errno>,
-    /// Some object may have been begun for it.
-    has_objects: bool,
-    /// What was granted for bytes that then stayed inline.
-    credit: Option<Credit>,
 }
 
 impl Batch {
@@ -102,16 +98,18 @@ impl Batch {
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let (data, began) = (&self.0.data, Instant::now());
         let logged = self.0.state.lock().dirty.logged_bytes();
-        if self.may_join_a_pack(logged) {
-            Box::pin(self.offer_to_a_pack(logged)).await;
-        } else if logged > data.inline_bytes() {
-            self.send().await;
+        if logged > data.inline_bytes() {
+            match self.may_join_a_pack() {
+                true => Box::pin(self.offer_to_a_pack(logged)).await,
+                false => self.send().await,
+            }
         }
         self.settle().await;
         let mut state = self.0.state.lock();
         state.failed.map_or(Ok(()), Err)?;
+        let has_objects = state.dirty.has_chunks();
         let mut commit = std::mem::take(&mut state.dirty).into_commit(self.0.mode);
-        if state.has_objects {
+        if has_objects {
             commit.abandon_below = data.next_serial();
             let linger_ms = began.elapsed().as_millis() / LINGER_SHARE;
             commit.linger_ms = linger_ms.min(LONGEST_LINGER_MS.into()) as u8;
@@ -119,44 +117,25 @@ impl Batch {
         Ok(commit)
     }
 
-    /// For the commit that [`Self::finish`] made, if it has stood in line already.
-    pub fn take_credit(&self) -> Option<Credit> {
-        self.0.state.lock().credit.take()
-    }
-
     /// Only one run in a file's first segment may, so that whoever empties the pack finds it there.
-    fn may_join_a_pack(&self, logged: usize) -> bool {
-        let (data, dirty) = (&self.0.data, &self.0.state.lock().dirty);
-        let must_stay_inline = || {
-            logged <= data.inline_bytes()
-                && (data.0.settings.inline_bytes.is_some()
-                    || !place::is_as_safe_as_a_shard(&data.0.objects.map()))
-        };
-        pack::SHARE_BYTES.contains(&logged)
+    fn may_join_a_pack(&self) -> bool {
+        let dirty = &self.0.state.lock().dirty;
+        dirty.logged_bytes() <= MOST_SHARE_BYTES
             && self.0.layout == Layout::default()
             && dirty.ranges() == 1
             && dirty.min_size() <= SEGMENT_BYTES
-            && !must_stay_inline()
     }
 
-    /// Stores the log in a pack if one forms. Otherwise it stays inline, or is an object by itself.
+    /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
     async fn offer_to_a_pack(&self, logged: usize) {
         let Shared { data, capability, state, .. } = &*self.0;
-        let room = match logged > data.inline_bytes() {
-            true => Some(data.0.memory.room_to_send(logged).await),
-            false => None,
-        };
+        let room = data.0.memory.room_to_send(logged).await;
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
-        let (fate, credit) = data.offer(*capability, bytes.clone()).await;
-        state.lock().has_objects |= !matches!(fate, Fate::Alone);
-        match (fate, room) {
-            (Fate::Packed(stored), room) => {
-                state.lock().dirty.stored(chunk, stored);
-                room.into_iter().for_each(|room| data.0.memory.sent(room));
-            }
-            (_, Some(room)) => self.upload(&mut state.lock(), chunk, bytes, room, credit),
-            (_, None) => state.lock().credit = credit,
-        }
+        let (stored, credit) = data.offer(*capability, bytes.clone()).await;
+        let state = &mut *state.lock();
+        let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
+        state.dirty.stored(chunk, stored);
+        data.0.memory.sent(room);
     }
 
     /// Waits for the uploads under way, however they end.
@@ -217,7 +196,6 @@ impl Batch {
         credit: Option<Credit>,
     ) {
         let Self(batch) = self.clone();
-        state.has_objects = true;
         state.uploads.retain(|upload| !upload.is_finished());
         state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;

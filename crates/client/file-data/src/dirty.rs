@@ -38,7 +38,7 @@ pub struct ChunkId(usize);
 
 #[derive(Debug)]
 enum Chunk {
-    Unstored(Bytes),
+    Sending(Bytes),
     Stored(Stored),
 }
 
@@ -129,7 +129,7 @@ impl Dirty {
         let (bytes, ranges) = self.take_log();
         let id = (!bytes.is_empty()).then_some(ChunkId(self.chunks.len()))?;
         self.settled.extend(ranges.into_iter().map(|(at, shift)| (at, Settled::Sealed(id, shift))));
-        self.chunks.push(Chunk::Unstored(bytes.clone()));
+        self.chunks.push(Chunk::Sending(bytes.clone()));
         Some((id, bytes))
     }
 
@@ -160,7 +160,11 @@ impl Dirty {
         extents
     }
 
+    /// # Panics
+    /// If a chunk is not yet stored.
     pub fn into_commit(mut self, mode: CommitMode) -> Commit {
+        let stored = self.chunks.iter().all(|chunk| matches!(chunk, Chunk::Stored(_)));
+        assert!(stored, "a commit may name only objects that are synced");
         let (log, logged) = self.take_log();
         let inline = logged.into_iter().map(|(range, shift)| Extent {
             offset: range.start,
@@ -203,7 +207,7 @@ impl Dirty {
         let Settled::Sealed(chunk, shift) = settled else { return None };
         let within = shift.apply(range);
         let source = match &self.chunks[chunk.0] {
-            Chunk::Unstored(bytes) => Source::Inline(bytes.slice(within)),
+            Chunk::Sending(bytes) => Source::Inline(bytes.slice(within)),
             &Chunk::Stored(Stored { object, skip, key }) => {
                 let (skip, len) = (skip + within.start as u32, within.len() as u32);
                 Source::Object { object, skip, len, key }

@@ -4,7 +4,6 @@
 //! have queued behind it. So packs form just when many sessions have data at once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use aes::Aes128;
 use bytes::Bytes;
@@ -21,17 +20,8 @@ use crate::dirty::Stored;
 use crate::objects::Objects;
 use crate::place::LEAST_CODED_BYTES;
 
-/// Less costs the shard no more than an extent does, and more fills fragments by itself.
-pub const SHARE_BYTES: RangeInclusive<usize> = 2 << 10..=1 << 20;
-
-/// What became of bytes that were offered to a pack.
-pub enum Fate {
-    Packed(Stored),
-    /// Too little had queued with them.
-    Alone,
-    /// Their pack met trouble. What is stored of it stays until their file abandons it.
-    GivenUp,
-}
+/// More fills fragments by itself.
+pub const MOST_SHARE_BYTES: usize = 1 << 20;
 
 /// The shares that wait for credit.
 #[derive(Default)]
@@ -89,31 +79,31 @@ impl Queue {
 }
 
 impl Data {
-    /// Also returns the credit for these bytes, if they have been granted any.
+    /// Where the bytes lie in a pack: `None` if too little had queued with them, or if the pack met trouble.
+    /// Also returns the credit for them, if they have been granted any.
     pub(crate) async fn offer(
         &self,
         capability: Capability,
         bytes: Bytes,
-    ) -> (Fate, Option<Credit>) {
+    ) -> (Option<Stored>, Option<Credit>) {
         let (packer, len) = (&self.0.packer, bytes.len() as u64);
         let (stored, mut outcome) = oneshot::channel();
         let place = Place(packer, packer.0.lock().push(Share { capability, bytes, stored }));
-        let fate = |outcome: Result<_, _>| outcome.map_or(Fate::GivenUp, Fate::Packed);
         let credit = tokio::select! {
             biased;
-            outcome = &mut outcome => return (fate(outcome), None),
+            outcome = &mut outcome => return (outcome.ok(), None),
             credit = self.0.objects.await_credit(len) => credit,
         };
         let shares = packer.0.lock().take(place.1);
         match shares.len() {
             0 => {}
-            1 => return (Fate::Alone, credit),
+            1 => return (None, credit),
             _ => {
                 let objects = self.0.objects.clone();
                 self.0.pool.spawn(async move { store(&objects, shares).await });
             }
         }
-        (fate(outcome.await), credit)
+        (outcome.await.ok(), credit)
     }
 }
 

@@ -81,11 +81,7 @@ pub enum Unplaceable {
 /// The most bytes that a commit should carry itself. Where an object would survive fewer losses
 /// than the shard does, that is as many as the shard takes.
 pub fn inline_bytes(map: &ClusterMap) -> usize {
-    (if is_as_safe_as_a_shard(map) { SMALL_COMMIT_BYTES } else { INLINE_BYTES }) as usize
-}
-
-pub fn is_as_safe_as_a_shard(map: &ClusterMap) -> bool {
-    parity(map) >= LOSSES_OF_A_SHARD
+    (if parity(map) < LOSSES_OF_A_SHARD { INLINE_BYTES } else { SMALL_COMMIT_BYTES }) as usize
 }
 
 /// How many bytes of a file make a full object.

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use shoal_proto::data::{Extent, ObjectId};
 use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
-use shoal_session::Credit;
 
 use super::{FileData, Link, Unflushed};
 use crate::batch::Batch;
@@ -54,7 +53,7 @@ impl FileData {
     async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
             Ok(mut commit) => {
-                let result = self.insist(link, &mut commit, batch.take_credit()).await;
+                let result = self.insist(link, &mut commit).await;
                 (commit.abandon_below > 0, result)
             }
             Err(errno) => (true, Err(errno)),
@@ -71,15 +70,10 @@ impl FileData {
     }
 
     /// Commits, making room for as long as other writers crowd the same segments.
-    async fn insist(
-        &self,
-        link: &impl Link,
-        commit: &mut Commit,
-        mut credit: Option<Credit>,
-    ) -> Result<Committed, Errno> {
+    async fn insist(&self, link: &impl Link, commit: &mut Commit) -> Result<Committed, Errno> {
         let mut crowded_version = None;
         loop {
-            match self.commit_on_credit(link, commit, credit.take()).await {
+            match self.commit_on_credit(link, commit).await {
                 Err(Errno::Busy) => {}
                 result => return result,
             }
@@ -102,11 +96,10 @@ impl FileData {
         &self,
         link: &impl Link,
         commit: &Commit,
-        credit: Option<Credit>,
     ) -> Result<Committed, Errno> {
-        let _credit = match (credit, commit.inline_bytes()) {
-            (credit @ Some(_), _) | (credit, 0) => credit,
-            (None, bytes) => self.data.0.objects.await_credit(bytes).await,
+        let _credit = match commit.inline_bytes() {
+            0 => None,
+            bytes => self.data.0.objects.await_credit(bytes).await,
         };
         link.commit(commit.clone()).await
     }

@@ -93,8 +93,7 @@ impl Objects {
         }
     }
 
-    /// Makes only one attempt. After trouble each file is better off by itself: a small one can do
-    /// without object servers.
+    /// Makes only one attempt. After trouble each file goes by itself, and has all of `put`'s patience.
     pub async fn put_pack(&self, serial: u64, bytes: Bytes, members: &[Member]) -> Option<Object> {
         let (map, layout, len) = (self.map(), Layout::default(), bytes.len());
         let (session, turn) = (self.cluster.session(), self.turn.lock().take(&map, layout, len));

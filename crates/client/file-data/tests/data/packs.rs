@@ -36,7 +36,7 @@ fn is_inline(shard: &Shard) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_s_files_make_one_object_and_each_is_read_for_little_more_than_its_size() {
-    for len in [4 * KIB, 16 * KIB, 68 * KIB] {
+    for len in [9 * KIB, 16 * KIB, 68 * KIB] {
         let (servers, sizes) = (busy_servers(12), [len; 21]);
         let shards = save_together(&servers, &sizes).await;
         assert!(servers.disks().map(|disk| disk.fragments.len()).sum::<usize>() <= 10, "{len}");
@@ -50,7 +50,7 @@ async fn a_node_s_files_make_one_object_and_each_is_read_for_little_more_than_it
 async fn shares_of_any_size_read_back_without_any_two_servers() {
     for seed in 0..20 {
         let (servers, mut rng) = (busy_servers(12), fastrand::Rng::with_seed(seed));
-        let sizes = Vec::from_iter((0..40).map(|_| 2 * KIB + rng.usize(..100 * KIB)));
+        let sizes = Vec::from_iter((0..40).map(|_| 9 * KIB + rng.usize(..100 * KIB)));
         let shards = save_together(&servers, &sizes).await;
         assert!(shards.iter().filter(|shard| shard.objects()[0].is_pack()).count() >= 39);
         (0..2).for_each(|_| servers.kill(rng.usize(..12)));
@@ -62,10 +62,9 @@ async fn shares_of_any_size_read_back_without_any_two_servers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_files_stay_inline_if_they_are_few_or_need_not_wait_or_would_be_less_safe() {
-    for (servers, files) in [(busy_servers(12), 7), (Servers::start(12), 21), (busy_servers(5), 21)]
-    {
-        let shards = save_together(&servers, &vec![4 * KIB; files]).await;
+async fn what_may_stay_inline_does_so_in_a_crowd_too() {
+    for (servers, len) in [(busy_servers(12), 8 * KIB), (busy_servers(5), 64 * KIB)] {
+        let shards = save_together(&servers, &[len; 21]).await;
         assert!(shards.iter().all(is_inline) && servers.bytes_written() == 0);
         assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below == 0));
     }
@@ -73,18 +72,23 @@ async fn small_files_stay_inline_if_they_are_few_or_need_not_wait_or_would_be_le
 
 #[tokio::test(start_paused = true)]
 async fn after_a_pack_has_met_trouble_each_file_goes_by_itself_and_abandons_the_pack() {
-    let (servers, sizes) = (busy_servers(12), [4 * KIB, 40 * KIB, 50 * KIB]);
+    let (servers, sizes) = (busy_servers(12), [9 * KIB, 40 * KIB, 50 * KIB]);
     (0..5).for_each(|server| servers.kill(server));
     let shards = save_together(&servers, &sizes).await;
-    assert!(is_inline(&shards[0]) && !shards[1].objects()[0].is_pack());
+    assert!(shards.iter().all(|shard| !shard.objects()[0].is_pack()));
     assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below > 1));
     assert_all_hold(&servers, &shards, &sizes).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn too_few_servers_for_a_code_get_no_packs() {
-    let (servers, sizes) = (busy_servers(2), [100 * KIB; 5]);
-    let shards = save_together(&servers, &sizes).await;
-    assert!(shards.iter().all(|shard| !shard.objects()[0].is_pack()));
-    assert_all_hold(&servers, &shards, &sizes).await;
+async fn there_is_no_pack_of_few_bytes_or_of_files_that_need_not_wait_or_without_a_code() {
+    for (servers, sizes) in [
+        (busy_servers(12), [10 * KIB; 3]),
+        (Servers::start(12), [100 * KIB; 3]),
+        (busy_servers(2), [100 * KIB; 3]),
+    ] {
+        let shards = save_together(&servers, &sizes).await;
+        assert!(shards.iter().all(|shard| !shard.objects()[0].is_pack()));
+        assert_all_hold(&servers, &shards, &sizes).await;
+    }
 }
