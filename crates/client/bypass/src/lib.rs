@@ -22,7 +22,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use link::Link;
-use message::{OpenDirectory, Removal, Reply, Request};
+use message::{OpenDirectory, Removal, Reply, Request, Stat};
 pub use open::open;
 use places::Place;
 pub use stat::Status;
@@ -55,6 +55,18 @@ pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>>
         Ok(stat) if follows && FileType::from_raw_mode(stat.mode.into()).is_symlink() => None,
         found => Some(found.map(|stat| Status::new(place.start, &stat))),
     }
+}
+
+/// Whether `getxattr(2)` would surely give `ENODATA`. `ls -l` asks for the ACLs of each name that it
+/// has just had the `stat` of, and the kernel would walk the whole path for that.
+pub fn lacks_acl(path: &CStr, xattr: &CStr) -> bool {
+    let is_acl = [c"system.posix_acl_access", c"system.posix_acl_default"].contains(&xattr);
+    let known = || {
+        let (_inside, place) = (Inside::enter()?, Place::of(path)?);
+        link::known(&place.start, place.rest)?.ok()
+    };
+    let lacks = |it: Stat| !it.has_acl && !FileType::from_raw_mode(it.mode.into()).is_symlink();
+    is_acl && known().is_some_and(lacks)
 }
 
 /// As `unlink(2)`.

@@ -115,6 +115,8 @@ pub struct Stat {
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,
+    /// Whether it has an access control list of either kind.
+    pub has_acl: bool,
 }
 
 /// Identifies this process's user namespace.

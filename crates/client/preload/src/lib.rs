@@ -87,6 +87,12 @@ replace! {
             _ => None,
         };
 
+    [getxattr, lgetxattr](path: Text, name: Text, to: *mut c_void, room: usize) -> isize =
+        c_path(path).zip(c_path(name)).filter(|it| shoal_bypass::lacks_acl(it.0, it.1)).map(|_| {
+            *libc::__errno_location() = libc::ENODATA;
+            -1
+        });
+
     [isatty](descriptor: c_int) -> c_int = shoal_bypass::is_regular_file(descriptor).then(|| {
         *libc::__errno_location() = libc::ENOTTY;
         0

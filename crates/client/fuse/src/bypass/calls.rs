@@ -235,5 +235,6 @@ fn stat(attr: &Attr) -> Stat {
         accessed: attr.accessed,
         modified: attr.modified,
         changed: attr.changed,
+        has_acl: crate::acl::XATTRS.iter().any(|(kind, _)| attr.access.acl(*kind).is_some()),
     }
 }

@@ -169,3 +169,16 @@ fn a_stat_that_came_along_with_anothers_leaves_a_reader_no_old_pages() {
         assert_eq!(number_at(&reader, 0), round);
     }
 }
+
+#[test]
+fn an_absent_acl_is_known_in_the_process_until_another_mount_sets_one() {
+    let cluster = with_a_file();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("dir/file"));
+    let path = CString::new(here.as_os_str().as_bytes()).unwrap();
+    let lacks = |name| size(&here).is_some() && shoal_bypass::lacks_acl(&path, name);
+    eventually("it is known", Duration::from_secs(60), || lacks(c"system.posix_acl_access"));
+    assert!(!lacks(c"user.label"));
+    shoal_testkit::run(std::process::Command::new("setfacl").args(["-m", "u:7:r"]).arg(there));
+    assert!(!shoal_bypass::lacks_acl(&path, c"system.posix_acl_access"));
+    assert!(!lacks(c"system.posix_acl_access"));
+}
