@@ -52,6 +52,11 @@ With pages the kernel's own idea of the size matters, and we set that only by re
 The first version watched each reader's lock for an eviction. That missed a reader of its own mount's unflushed writes, which went on
 showing them after they were dropped. One task for the mount now sees to both.
 
+## The checks
+
+`keep-stale-pages.patch` takes the pages of any committed version for current. With one fault or none, `contention`, `shared-files`, `live-writers` and `overlapping-writes` each catch it,
+153 to 433 times, as bytes that had been overwritten before the open. `stuck-holder` does not. With the chosen rule above, `overlapping-writes` passed nine short runs of nine, five of them preloaded.
+
 ## Listings
 
 `READDIRPLUS` was not built. Its attributes would be valid for no time, so the kernel would ask for each again, and it would make an inode for every name listed.
@@ -62,3 +67,23 @@ A listing brings the attributes into the daemon's cache, under locks, and the `s
 `SEEK_DATA` and `SEEK_HOLE` go by the extents that a read through the same descriptor would use, and fetch no bytes. One request passes over any run of
 empty segments. Two things are not in the extents: a mapping's stores, which are written back first, and the blocks of a file that has only unflushed writes.
 `tar -S` takes a file with no blocks for one hole, so `stat` now shows one.
+
+## Against the peers
+
+The customer's `everyday` on an idle machine of 32 cores with Linux 6.18, in seconds. Each system had two mounts, and Shoal 4 metadata and 6 object servers.
+Medians of six turns, and of three for CephFS and c160246. MooseFS kept two copies and CephFS three; all else was each system's default.
+
+| | c160246 | 6234838 | preloaded | MooseFS 3.0.117 | CephFS 16.2, by FUSE | times MooseFS: plain, preloaded | wanted |
+|---|---|---|---|---|---|---|---|
+| `small_reads` | 3.12 | 0.48 | 0.47 | 0.68 | 0.75 | 0.7, 0.7 | 2, 1.2 |
+| `random_reads_again` | 7.00 | 0.065 | 0.066 | 0.083 | 0.060 | 0.8, 0.8 | 2, 1.2 |
+| `mapping_beside_opens` | 2.34 | 0.045 | 0.062 | 0.046 | 0.046 | 1.0, within 50 ms | 2, 1.2 |
+| `ten_imports` | 5.44 | 10.47 | 5.17 | 4.09 | 9.56 | 2.6, **1.26** | 3, 1.2 |
+| `long_listing` | 0.78 | 4.67 | 2.35 | 1.31 | 5.20 | **3.6**, **1.8** | 2, 1.2 |
+| `removal` | 6.44 | 7.87 | 7.96 | 1.60 | 8.78 | 4.9, 5.0 | |
+
+MooseFS lets the kernel keep attributes and directories' names for a second, and answers a change from one server's memory. CephFS is coherent, and calls the kernel back for that.
+
+The reads are won, and **the two tasks that walk paths are slower on a plain mount than they were**. Since c160246 the kernel [checks permissions too](local-users.md#who-checks-permissions), which doubles the
+requests of a walk. One start of Python makes 7,800 of them, and 4,200 are for attributes; preloaded it makes 2,300, and 340 on the socket. We suspected the reading of kernel stacks, but that is a fifth
+of the daemon's time, and the rest is the crossing. And since Shoal has [ACLs](acls.md), `ls -l` asks for each file's, by a second walk. It used to give up at the first `EOPNOTSUPP`.
