@@ -87,3 +87,6 @@ MooseFS lets the kernel keep attributes and directories' names for a second, and
 The reads are won, and **the two tasks that walk paths are slower on a plain mount than they were**. Since c160246 the kernel [checks permissions too](local-users.md#who-checks-permissions), which doubles the
 requests of a walk. One start of Python makes 7,800 of them, and 4,200 are for attributes; preloaded it makes 2,300, and 340 on the socket. We suspected the reading of kernel stacks, but that is a fifth
 of the daemon's time, and the rest is the crossing. And since Shoal has [ACLs](acls.md), `ls -l` asks for each file's, by a second walk. It used to give up at the first `EOPNOTSUPP`.
+
+After that run the preload library learnt to answer this question from the `stat` that it knows. `ls -l` of 2,000 files at depth 3 then made 54 requests of the kernel's and 9 on the socket, and took 0.06 s on a busy machine.
+On a plain mount it makes 28,000, and took 0.54 s. Only a timeout in the kernel would spare those, which is `kernel_cache`. The peers were not run again.
