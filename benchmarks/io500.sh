@@ -22,7 +22,7 @@ segmentCount = 2000
 END
 
 # All ranks must use one path, so each has its mount bound there in a namespace of its own. IO500 takes
-# them for one node, and reads what the next rank wrote, which is so on another mount.
+# them for one node, so a rank may read through the mount that wrote.
 rank='mount --bind "$0/mnt/$((OMPI_COMM_WORLD_RANK % 4))" "$0/view" && LD_PRELOAD=$2 exec "$1" "$0/io500.ini"'
 mpirun --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 -np 8 \
     unshare --mount bash -c "$rank" "$dir" "$io500" "$preload"
