@@ -65,7 +65,7 @@ One machine of 32 cores with nothing else on it, release builds, 8 metadata serv
 | after, 4 KiB | 3 | 4.00 to 4.76 | 6.61 to 8.68 | 19,200 | 3.3 | 45 to 51 |
 | after, empty, library clients | 3 | 1.06 to 1.16 | the same | 19,200 | 1.1 | 9 |
 
-**The target of 4 s is missed, by 4 to 13%. Full scale was not run.**
+**The target of 4 s is missed, by 4 to 13%. Full scale was not run** until [later](mounts-at-scale.md), when dialling and deregistration were mended too.
 
 - At this size looking ahead was worse than useless: three and a half lookups for each name. Presumably the answers' leases lapsed while their threads queued. Creates without `O_EXCL` still
   go that way, so the first row is the nearest figure that we have for them.
