@@ -157,18 +157,18 @@ impl SharedFiles {
         }
     }
 
-    /// A write that a hiccup still holds up when a fault strikes one of its ends does not arrive either.
-    /// If it was on a writer's way to a shard, that writer's silence began with it.
+    /// A write that a hiccup holds up until a cut comes does not arrive either. If it was between a
+    /// writer and a metadata server, that writer's silence began with it.
     fn silences(&self, cluster: &Cluster, blow: &Blow) -> Vec<Silence> {
         let Some(plain) = silence(cluster, blow) else { return Vec::new() };
         let metas = cluster.hosts_of(Some(Role::Meta));
-        let held_up = |ends: [Host; 2]| {
-            let writer = ends.into_iter().find(|end| !metas.contains(end));
+        let held_up = |ends @ [writer, _]: [Host; 2]| {
             let since = cluster.world.network.held_up_since(ends, blow.during.start)?;
             let during = since as Nanos * MILLISECOND..plain.during.end;
-            Some(Silence { client: writer.map(|host| host.0 as u32), during })
+            Some(Silence { client: Some(writer.0 as u32), during })
         };
-        let hops = metas.iter().chain(&self.hosts[..]).map(|peer| [blow.victim, *peer]);
+        let hops = self.hosts.iter().flat_map(|writer| metas.iter().map(|meta| [*writer, *meta]));
+        let hops = hops.filter(|ends| ends.contains(&blow.victim));
         hops.filter_map(held_up).chain([plain.clone()]).collect()
     }
 

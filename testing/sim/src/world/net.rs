@@ -47,8 +47,10 @@ struct State {
     now: Arc<AtomicU64>,
     /// One write in this many is held up for a long time.
     hiccup_odds: u32,
-    /// The two ends of each such write, and its time on the way.
-    hiccups: Vec<([Host; 2], Range<Millis>)>,
+    /// When each such write was sent, by when and where it is due.
+    hiccups: BTreeMap<(Millis, PipeId), Millis>,
+    /// Those that came to a cut after that: their two ends, and their time on the way.
+    overtaken: Vec<([Host; 2], Range<Millis>)>,
     pipes: BTreeMap<PipeId, Pipe>,
     next_pipe: PipeId,
     arrivals: BTreeSet<(Millis, PipeId)>,
@@ -148,7 +150,7 @@ impl State {
         pipe.is_closed = segment.is_empty();
         let (now, is_hiccup) = (self.now.load(Relaxed), self.rng.u32(..self.hiccup_odds) == 0);
         let due = now + self.rng.u64(1..=if is_hiccup { 400 } else { 2 });
-        self.hiccups.extend(is_hiccup.then_some(([pipe.from, pipe.to], now..due)));
+        self.hiccups.extend(is_hiccup.then_some(((due, id), now)));
         if pipe.in_flight.is_empty() {
             self.arrivals.insert((due, id));
         }
@@ -173,7 +175,8 @@ impl Network {
             rng,
             now,
             hiccup_odds: u32::MAX,
-            hiccups: Vec::new(),
+            hiccups: BTreeMap::new(),
+            overtaken: Vec::new(),
             pipes: BTreeMap::new(),
             next_pipe: 0,
             arrivals: BTreeSet::new(),
@@ -196,11 +199,12 @@ impl Network {
         self.0.lock().hiccup_odds = odds;
     }
 
-    /// Since when a hiccup had been holding up a write between these two at `time`, if one had.
+    /// Since when a hiccup had been holding up a write between these two at `time`, if a cut then
+    /// stopped that write.
     pub fn held_up_since(&self, [one, other]: [Host; 2], time: Millis) -> Option<Millis> {
-        let hiccups = &self.0.lock().hiccups;
+        let overtaken = &self.0.lock().overtaken;
         let between =
-            hiccups.iter().filter(|(ends, _)| [[one, other], [other, one]].contains(ends));
+            overtaken.iter().filter(|(ends, _)| [[one, other], [other, one]].contains(ends));
         between.filter(|(_, span)| span.contains(&time)).map(|(_, span)| span.start).min()
     }
 
@@ -263,10 +267,12 @@ impl Network {
         const RETRANSMISSION: Millis = 100;
         let (state, mut receivers) = (&mut *self.0.lock(), Vec::new());
         let now = state.now.load(Relaxed);
-        while let Some(&(_, id)) = state.arrivals.first().filter(|(due, _)| *due <= now) {
+        while let Some(&(turn_at, id)) = state.arrivals.first().filter(|(due, _)| *due <= now) {
             state.arrivals.pop_first();
             let Some(pipe) = state.pipes.get(&id) else { continue };
+            let held_since = state.hiccups.remove(&(turn_at, id));
             if state.is_cut(pipe.from, pipe.to) {
+                state.overtaken.extend(held_since.map(|it| ([pipe.from, pipe.to], it..turn_at)));
                 state.arrivals.insert((now + state.rng.u64(1..2 * RETRANSMISSION), id));
                 continue;
             }
