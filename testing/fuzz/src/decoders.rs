@@ -93,6 +93,7 @@ pub fn fragments(input: &[u8]) {
         let spare = object.placement.fragments() - object.placement.needed;
         let last = fragments.skip(spare.into()).map(|(index, fragment)| (index, fragment.bytes));
         let mut pieces = shoal_erasure::decode(&object, &last.collect());
+        assert!(pieces.iter().all(|piece| piece.len() == object.fragment_bytes() as usize));
         pieces.iter_mut().for_each(|piece| piece.truncate(object.piece_bytes() as usize));
         assert!(pieces.concat().starts_with(&bytes));
     }

@@ -274,6 +274,11 @@ mod tests {
         HeldLock { session: SessionId(session), lock }
     }
 
+    fn change(wanted: HeldLock) -> Record {
+        let steps = [Step::Lock(FILE, wanted)].into_iter().collect();
+        Record::Change(Change { request: None, steps, outcome: Outcome::Done, decision: None })
+    }
+
     #[test]
     fn unlocking_the_middle_leaves_both_ends_and_locking_it_joins_them() {
         let (mut shard, whole) = (Shard::default(), lock(1, Exclusive, 0, u64::MAX));
@@ -307,10 +312,6 @@ mod tests {
     #[test]
     fn many_locks_are_replaced_over_several_entries_and_nobody_sees_that_half_done() {
         const LOCKS: u64 = 20_000;
-        let change = |wanted| {
-            let steps = [Step::Lock(FILE, wanted)].into_iter().collect();
-            Record::Change(Change { request: None, steps, outcome: Outcome::Done, decision: None })
-        };
         for mode in [Unlocked, Exclusive] {
             let mut store = MemoryStore::default();
             // Each entry is applied by a replica that has just started.
@@ -341,6 +342,26 @@ mod tests {
             };
             assert_eq!((verdict, rows), (Applied::Fresh(outcome), 3));
         }
+    }
+
+    /// Each unlock would fit in an entry by itself.
+    #[test]
+    fn the_unlocks_of_one_entry_share_its_budget() {
+        const LOCKS: u64 = 2000;
+        let mut store = MemoryStore::default();
+        let mut shard = Namespace::load(FILE.shard(), NameKey(0), &store);
+        let mut rows_after = |records| {
+            shard.apply(&mut store, Timestamp::default(), records);
+            FILE_LOCKS.all(&store, &()).len()
+        };
+        rows_after(vec![Record::Format]);
+        let locks = (0..3 * LOCKS).map(|nth| change(lock(nth % 3, Shared, nth, nth)));
+        let before = rows_after(locks.collect());
+        let unlock = |session| change(lock(session, Unlocked, 0, u64::MAX));
+        let deleted = before - rows_after((0..3).map(unlock).collect());
+        assert!((2000..3000).contains(&deleted), "{deleted}");
+        assert_eq!(rows_after(vec![Record::FreeLocks]), LOCKS as usize);
+        assert_eq!(rows_after(vec![unlock(2)]), 0);
     }
 
     #[test]

@@ -376,14 +376,14 @@ async fn steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not() {
     let mut world = World::start().await;
     let (session, _) = world.open(RoutePolicy::Auto).await;
     let before = world.net.packets_from(ip(0));
-    for _ in 0..60 {
-        let call = change(&session, SHARD);
+    for round in 0..3 * 60 {
+        let call = change(&session, ShardId(1 + round % 3));
         world.answer_next().await;
         call.await;
         sleep(MOMENT).await;
     }
-    let relayed = (world.net.packets_from(ip(0)) - before) / 2;
-    assert!((16..24).contains(&relayed), "{relayed}");
+    let relayed_to_each = (world.net.packets_from(ip(0)) - before) / 2 / 3;
+    assert!((16..24).contains(&relayed_to_each), "{relayed_to_each}");
 
     world.net.cut(ip(CLIENTS), Some(ip(0)));
     let _burst = Vec::from_iter((0..21).map(|_| change(&session, SHARD)));

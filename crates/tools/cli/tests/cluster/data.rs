@@ -234,6 +234,9 @@ fn a_layout_is_inherited_and_honoured() {
     assert_eq!(run(&mut shoal("getstripe -c", &there.join("new"))), "-1\n");
     run(&mut shoal("setstripe -d", &here));
     assert_eq!(run(&mut shoal("getstripe -S", &there)), "0\n");
+    for nonsense in ["-S 5Q", "-c -2"] {
+        assert!(!shoal(&format!("setstripe {nonsense}"), &here).output().unwrap().status.success());
+    }
     for (lustres, size) in [("-c 8 -S 16M", "4194304\n"), ("-E 4M -c 1 -E -1 -c -1 -i 3", "0\n")] {
         let said = shoal(&format!("setstripe {lustres}"), &here).output().unwrap();
         assert!(said.status.success() && said.stderr.starts_with(b"shoal: note:"), "{said:?}");
