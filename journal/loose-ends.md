@@ -87,4 +87,4 @@ had held its connection since 16,449 ms, and the cut came at 16,836. The reader 
 | A longer deadline | It would need 1.7 s, and some readers would then wait over the 2 s. |
 | Let the judge allow 400 ms more | Weaker for every seed. |
 | Count from any hiccup at the fault's victim | Tried. But a hiccup on another client's connection would excuse this writer too. |
-| **Count from a hiccup that the fault overtook, on that writer's way to a shard** | Built. The limit of 1.3 s stays, and the network's record says when the silence began. |
+| **Count from a hiccup that the fault overtook, on that writer's way to a shard** | Built. The limit of 1.3 s stays, and the network's record says when the silence began. It was [narrowed](second-reading.md#packs-eviction-and-resigning) on review. |

@@ -56,6 +56,28 @@ Seed 110 of `nothing_is_lost_with_a_table_while_another_disk_is_old` was played 
 The member that lost its table was a follower, and had cut its log at 686 in the ordinary way. The absent one's ended at 681, and the old disk's at 657.
 Of seeds 0 to 1,999, 110 and 599 end so when leaders always go ahead, and 599 alone as built.
 
+## Packs, eviction and resigning
+
+These were read later still, with every test that had changed since 9bf99ff. **We found no lost data and no wrong answer,** by reading alone.
+
+- **Packs.** A pack dies only when every share has had the verdict that would condemn an object, and a shard's silence is no verdict. Emptying one is an ordinary compaction, which a write or a
+  truncation spoils. A key is made from a serial that is never used again. A pack with no manifest passes for dead, but by then at most one fragment is left, of a code that needs two.
+- **Eviction.** A new leader of the managers may evict a session whose lease still runs. That is safe only because of the barrier. A shard's own fence never settles, so it frees no file lock and condemns no object.
+- **Resigning.** The leader leaves office in the turn in which it says so, and its followers date the vacancy no earlier than that. So cache leases are waited out as before.
+
+The judge's [new excuse](loose-ends.md#fresh-seeds-and-a-silence-that-began-before-its-fault) was needed: on 67fb32b seed 4070258 fails without it. But it was wider than its reason. Any hiccup between a stricken
+metadata server and another excused *every* writer, and so did for one writer a held write that arrived after all. Now only a write counts that was between that writer and a metadata server,
+and then met a cut. The seed passes by just one such, of 387 ms.
+
+| test | what it no longer checked, and does again |
+|---|---|
+| the large unlock | that several unlocks in one entry share a budget: `the_unlocks_of_one_entry_share_its_budget` |
+| `steady_traffic_goes_straight_to_the_leaders_but_a_burst_does_not` | three leaders. It had gone down to one, when each came to need 16 rounds of its own |
+| `a_layout_is_inherited_and_honoured` | that `setstripe` refuses anything at all |
+| the fuzzer of fragments | that no decoded piece is too long |
+
+Left: the judge may still blame a reader wrongly if a hiccup runs into a pause or a death, or lies between two servers. That is the safe side. No test has `F_GETLK` meet a half-done unlock.
+
 ## Left
 
 Four that were listed here are gone: the [late change](eviction.md#the-barrier-after-all) of an evicted holder, and [three more](loose-ends.md).
