@@ -85,7 +85,7 @@ the job that had lately had the *fewest requests* (2ddd350). That run overran it
 shown it wrong: interactive requests queued for up to 1.2 s on one server, presumably the root's. There the checkpoint's 9,600 cheap lookups
 would outnumber the flood's costly unlinks, and be starved. Now a job is charged the *time* that the shard's thread spends on its inputs.
 
-**Two targets are missed.**
+**Two targets were missed.** [Floods of changes](floods.md) goes on from here.
 
 - **Beside a flood of creates** the checkpoint takes 5 to 11 times its quiet time, where 2.5 was wanted. After a few seconds the flood itself falls from
   530,000 a second to as few as 63,000, and creates spend up to 0.5 s in some server's log. We suspect the work that the store
