@@ -74,10 +74,11 @@ One cluster, in turns: 314e900 with the trial of the next section, and the same 
 | unlinks | before | 40,000 | 0.49 (0.75) | 95, 437 |
 | | now | 43,000; 38,000 | 0.55 (0.67); 0.71 (1.10) | 108, 282; 81, 299 |
 
-- **Beside creates** the median is 1.1 to 2.2 times the quiet one in four runs, and the slowest close fell from 2.7 to 3.1 s at worst to 1.2 to 3.0.
+- **Beside creates** the median is 1.1 to 2.2 times the quiet one in four runs. A run's worst close was 1.2 to 3.0 s, against 2.7 to 3.1.
+- **Beside stats** it is 1.4 and 2.6 times, of two rounds each.
 - **Beside unlinks nothing is gained:** 1.9 and 2.8 times, and single rounds over 4. Our guess is that an unlink which waits for a recall has left the window before it enters the log.
 - **`mkdir` misses 100 ms** beside creates and unlinks. During a checkpoint its p99 is 150 ms and more with no flood at all.
-- No server was stood down in any run.
+- No log tells of a server that was stood down.
 - **A quiet checkpoint** took the same time: a median of 0.32 s against 0.30 in 15 rounds each. But all servers' CPU for a file, with its close, reading back, listing and saving, was 260 to 282 µs
   against 233 to 256, higher in each of three pairs. We have not found why. RocksDB's threads and the heartbeats, which are unchanged, rose as much as the shards', and only the new build had tracing in it.
   The buckets are the first suspect.
@@ -85,5 +86,5 @@ One cluster, in turns: 314e900 with the trial of the next section, and the same 
 ## Analysis during a checkpoint is not cured
 
 250 of the clients made 25,000 operations a second, with no flood. Their p99 during a checkpoint was about 500 ms with two machines for the clients, which were saturated, and 170 to 280 with three.
-A lone `ls` took 15 to 110 ms at such times, so the shards' queues are not the main cause. We suspected that a query lingers with its session's creates, and had the session class queries apart from changes.
+In other runs a lone `ls` had a p99 of 15 to 110 ms with the checkpoints included, so the shards' queues are not the main cause. We suspected that a query lingers with its session's creates, and had the session class queries apart from changes.
 That gave 110 to 470 ms, and `--like mount` 120 to 220 against 120 to 200. It is not kept.
