@@ -47,6 +47,10 @@ of one record. A run of 12,800 writes then sent under 200 requests.
 
 On the same busy machine that gave 170, 190 and 302 beside MooseFS's 238, 174 and 163, and a minute later 456 to 485 beside c160246's 463 to 584.
 
+We took that spread for noise, and it was not. Runs fell into two heaps, of about 200 and of 530 to 1,250. We suspected the other systems' write-back, and then the 2 s for which a client avoids a
+slow object server. The shard's counters showed 1,600 recalls in most runs, and 17 in one. The creator's mount holds the whole file, so its ranks run ahead. It then gave back
+only the gap between two of its own records at each recall, and there were 1,600 gaps. A writer that is asked for a gap within one lock now commits once and gives back everything. Six runs then had 10 to 18 recalls.
+
 ## Options that we reasoned about and did not build
 
 | option | why not |

@@ -368,14 +368,18 @@ impl OpenInode {
         let _ = timeout(RESEND_PERIOD, answers).await;
     }
 
-    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.
+    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file. Or if
+    /// they lie between unflushed bytes under one lock: each such gap would take a recall of its own.
     async fn give_way(
         &self,
         session_state: &SessionState,
         WriteLock { file, bytes, stamp }: WriteLock,
     ) -> Releases {
         let _gate = self.enter(ALONE).await;
-        let free = match self.data.clean_around(&bytes) {
+        let is_gap = |clean: &Range<u64>| {
+            clean.start > 0 && self.writing.lock().held.covers(&(clean.start - 1..clean.end + 1))
+        };
+        let free = match self.data.clean_around(&bytes).filter(|clean| !is_gap(clean)) {
             Some(clean) => Some(clean),
             None => self.commit().await.ok().map(|()| WHOLE_FILE),
         };

@@ -120,6 +120,22 @@ async fn the_ranks_of_a_client_that_all_make_one_change_send_it_twice_at_most() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_creator_that_has_run_ahead_is_not_recalled_for_each_record_between_its_own() {
+    let cluster = cluster!();
+    let [creator, other] = clients(&cluster).await;
+    let first = root(&creator).open("/shared", OpenFlags::WRITE.create(0o644)).await.unwrap();
+    let second = root(&other).open("/shared", OpenFlags::WRITE).await.unwrap();
+    let before = Counts::take(&other).await;
+    for (turn, file) in [(0, &first), (1, &second)] {
+        for round in 0..200 {
+            file.write((2 * round + turn) * 100, &[turn as u8; 100]).await.unwrap();
+        }
+    }
+    let counts = Counts::take(&other).await.since(&before).0;
+    assert!(counts["write"] <= 12, "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_one_create_goes_astray_in_a_directory_that_has_split() {
     let cluster = cluster!(meta: 4);
     let [client, maker] = clients(&cluster).await;
