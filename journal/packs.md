@@ -53,7 +53,8 @@ At first a crowd's files were packed from 2 KiB on (11c3315). With connections i
 closed after a minute, so every real checkpoint is a first round, and that took twice as long. Reading back took four times as long, and needs the object servers. It also took
 a second way for a commit to have its credit, and a rule of its own to keep such files as safe as before.
 
-Now what may be inline is. A site whose metadata servers are the limit can set `inline_bytes = 2048`.
+Now what may be inline is (ad51549). At full scale, at 4b3487a with three object servers and so inline, three rounds closed in 1.40 to 1.51 s, and c160246 in 1.50 to 1.60 on the same
+machines. So the 2.3 to 3.15 s that set us off were probably those of slower machines. Packs of 4 KiB have not run at full scale. A site whose metadata servers are the limit can set `inline_bytes = 2048`.
 
 ## A change to the load generator
 
@@ -69,7 +70,7 @@ It now looks after each mebibyte, and the same creates take 0.35 s. The closes a
 
 ## Checked
 
-Seeds from 5,000,000 run the main job with packs under all the simulator's faults, twice: while they are written, and while they are emptied. The first 440 passed.
+Seeds from 5,000,000 run the main job with packs under all the simulator's faults, twice: while they are written, and while they are emptied. The first 440 passed at 23e24f1, and the next 200 at ad51549.
 Two planted bugs, a pack that goes with its first file and one that is never emptied, each fail the first of them.
 Stories overwrite, cut and rename files while their pack is emptied, and have a stranger fetch every fragment and search it for the files' bytes.
 
