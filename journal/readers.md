@@ -57,6 +57,10 @@ showing them after they were dropped. One task for the mount now sees to both.
 `keep-stale-pages.patch` takes the pages of any committed version for current. With one fault or none, `contention`, `shared-files`, `live-writers` and `overlapping-writes` each catch it,
 153 to 433 times, as bytes that had been overwritten before the open. `stuck-holder` does not. With the chosen rule above, `overlapping-writes` passed nine short runs of nine, five of them preloaded.
 
+On Linux 6.1, in the emulator, no check got a wrong answer, and the tests of readers, pages, mappings and holes passed, as did a short run of fsx. **Two checks failed all the same**, on a host with a load of 100 to 180.
+`shared-files` judged 30,000 calls on its files, but broke `Heals` twice: the starved servers went on being called slow. (An earlier try never got a healthy cluster.) `contention` made 761 calls on names, where its test wants 2,000.
+`stuck-holder` and the preloaded checks were not run there.
+
 ## Listings
 
 `READDIRPLUS` was not built. Its attributes would be valid for no time, so the kernel would ask for each again, and it would make an inode for every name listed.
