@@ -108,11 +108,11 @@ impl Volume {
         access.is_ok_and(|access| u32::from(access.mode) & libc::S_ISVTX != 0)
     }
 
-    /// As `fsync`. A reader's brings other clients' writes, and so does its lock.
+    /// As `fsync`. It brings readers other clients' writes, and so does a lock.
     pub async fn sync(&self, thread: u32, handle: FileHandle) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
         open.file.sync().await?;
-        self.catch_up_reader(thread, &open).await
+        self.catch_up_readers(thread, &open).await
     }
 
     pub async fn after_lock(&self, thread: u32, handle: FileHandle) -> Result<(), Errno> {
@@ -121,7 +121,7 @@ impl Volume {
         if open.is_cached_reader() && open.file.is_lost() {
             return Err(Errno::Io);
         }
-        self.catch_up_reader(thread, &open).await
+        self.catch_up_readers(thread, &open).await
     }
 
     /// A cached reader asks us only for pages that are not there. So an eviction takes those that show
@@ -142,9 +142,17 @@ impl Volume {
         }
     }
 
-    /// After a call in which the client has caught up with the file's writers.
-    async fn catch_up_reader(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
-        if open.is_writable || !open.mapping.has_pages() {
+    fn has_cached_reader(&self, file: FileId) -> bool {
+        let is_one = |it: &FileHandle| self.files.get(*it).is_ok_and(|it| it.is_cached_reader());
+        let mapping = self.mappings.get(INodeNo(file.0)).filter(|it| it.has_pages());
+        mapping.is_some_and(|mapping| mapping.openers.lock().keys().any(is_one))
+    }
+
+    /// After a call in which the client has caught up with the file's writers, through any descriptor.
+    /// Pages that only writers have mapped stay, or each `msync` would cost them all.
+    async fn catch_up_readers(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
+        let may_read_pages = !open.is_writable && open.mapping.has_pages();
+        if !may_read_pages && !self.has_cached_reader(open.file.id()) {
             return Ok(());
         }
         match self.committed(open.mapping.inode).await {
@@ -217,6 +225,7 @@ impl Volume {
             mapping.overtaken.lock().expect_pages();
         }
         page_cache.drop_stale(&mapping, Freshness::Version(file.attr().version)).await?;
+        self.catch_up_past_alias(inode, file.attr()).await?;
         let handle = self.files.insert(OpenFile {
             file,
             opener,

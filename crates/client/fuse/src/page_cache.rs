@@ -26,6 +26,7 @@ use tokio::time::timeout;
 use crate::cached::{Cached, Freshness};
 use crate::convert::IO_BYTES;
 use crate::dispatch::Inode;
+use crate::inodes;
 use crate::mappings::Mapping;
 use crate::threads::first_argument;
 use crate::volume::Volume;
@@ -222,6 +223,7 @@ impl Volume {
         inode: INodeNo,
         mut attr: Attr,
     ) -> Result<Attr, Errno> {
+        self.catch_up_past_alias(inode, &attr).await?;
         let Some(mapping) = self.mappings.get(inode) else { return Ok(attr) };
         while self.correct_size(thread, &mapping, attr.size).await.is_some_and(|it| it < attr.size)
         {
@@ -229,6 +231,14 @@ impl Volume {
         }
         self.page_cache().drop_stale(&mapping, Freshness::Version(attr.version)).await?;
         Ok(attr)
+    }
+
+    /// A call through an alias is owed to the readers of the file's own number too.
+    pub async fn catch_up_past_alias(&self, inode: INodeNo, attr: &Attr) -> Result<(), Errno> {
+        match inodes::plain(inode) {
+            Some(_) => Ok(()),
+            None => Box::pin(self.drop_stale_pages(attr)).await,
+        }
     }
 
     /// For a `stat` that passes the kernel by.

@@ -168,6 +168,51 @@ fn a_reader_sees_its_mounts_changes_by_a_name_that_the_kernel_takes_for_another_
 }
 
 #[test]
+fn a_sync_or_lock_through_a_writers_descriptor_drops_a_readers_old_pages() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [0; 2 * PAGE]).unwrap();
+    // In this order, or the reader would pass the pages by.
+    let reader = File::open(&here).unwrap();
+    let writer = File::options().write(true).open(&here).unwrap();
+    let calls: [&dyn Fn(); 3] = [
+        &|| _ = fcntl(&writer, F_SETLK(&range(libc::F_WRLCK, 0, 1))).unwrap(),
+        &|| writer.lock().unwrap(),
+        &|| writer.sync_all().unwrap(),
+    ];
+    assert_eq!(number_at(&reader, 0), 0);
+    for (round, call) in (1..).zip(calls) {
+        overwrite(&there, round);
+        call();
+        assert_eq!(number_at(&reader, 0), round);
+    }
+}
+
+#[test]
+fn calls_by_a_name_that_the_kernel_takes_for_another_file_drop_a_readers_old_pages() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "first");
+    fs::write(&there, [0; 2 * PAGE]).unwrap();
+    fs::hard_link(&there, there.with_file_name("second")).unwrap();
+    let (dir, reader) = (File::open(cluster.mount(0)).unwrap(), File::open(&here).unwrap());
+    let twin = |flags| {
+        openat(&dir, "first", OFlag::O_PATH, Mode::empty()).unwrap();
+        File::from(openat(&dir, "second", flags, Mode::empty()).unwrap())
+    };
+    let old = twin(OFlag::O_RDONLY);
+    let calls: [&dyn Fn(); 3] =
+        [&|| drop(twin(OFlag::O_RDONLY)), &|| _ = old.metadata().unwrap(), &|| {
+            old.lock_shared().unwrap()
+        }];
+    assert_eq!(number_at(&reader, 0), 0);
+    for (round, call) in (1..).zip(calls) {
+        overwrite(&there, round);
+        call();
+        assert_eq!(number_at(&reader, 0), round);
+    }
+}
+
+#[test]
 fn sendfile_and_mappings_reach_the_end_that_another_mount_has_made() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
