@@ -87,7 +87,7 @@ impl Args {
         let top = Mount::item(&self.path.canonicalize()?)?;
         ensure!(top.entry.kind == Kind::Directory, "{} is no directory", self.path.display());
 
-        let (remover, shown) = (Remover::new(&top.path), progress("{human_pos} looked at; {msg}"));
+        let (remover, shown) = (Remover::new(&top.path)?, progress("{human_pos} looked at; {msg}"));
         let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
         let seems_old = |item: &Item| {
             item.entry.kind == Kind::File && item.facts.is_some_and(|it| it.latest() < since)

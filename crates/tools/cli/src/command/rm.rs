@@ -68,7 +68,7 @@ impl Args {
 
 /// Removes all that it can below `top`.
 async fn empty(top: &Path) -> anyhow::Result<()> {
-    let (remover, shown, mut dirs) = (Remover::new(top), progress("{human_pos} removed"), vec![]);
+    let (remover, shown, mut dirs) = (Remover::new(top)?, progress("{human_pos} removed"), vec![]);
     let remove = async |batch, how| {
         let outcomes = remover.remove(batch, how).await;
         shown.inc(outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count() as u64);

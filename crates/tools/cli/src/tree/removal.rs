@@ -1,10 +1,15 @@
 //! Has a mount's daemon remove many names at once, where the kernel would allow one in each directory.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use nix::libc::{O_DIRECTORY, O_NOFOLLOW, O_PATH};
 use shoal_bypass::message::{MOST_REMOVALS, PATH_BYTES, Removal};
 use tokio::sync::Semaphore;
 
@@ -43,23 +48,28 @@ impl Batch {
 /// a tree's owner cannot lead a removal out of it by changing it meanwhile.
 pub struct Remover {
     top: PathBuf,
+    /// The directory itself, whatever becomes of its path.
+    held: Arc<File>,
     turns: Semaphore,
 }
 
 impl Remover {
-    pub fn new(top: &Path) -> Self {
-        Self { top: top.into(), turns: Semaphore::new(BATCHES_AT_ONCE) }
+    pub fn new(top: &Path) -> io::Result<Self> {
+        let flags = O_PATH | O_DIRECTORY | O_NOFOLLOW;
+        let held = Arc::new(File::options().read(true).custom_flags(flags).open(top)?);
+        Ok(Self { top: top.into(), held, turns: Semaphore::new(BATCHES_AT_ONCE) })
     }
 
     /// What came of each path.
     pub async fn remove(&self, batch: Batch, how: Removal) -> Vec<(PathBuf, io::Result<()>)> {
-        let (_turn, top) = (self.turns.acquire().await, self.top.clone());
+        let (_turn, top, held) = (self.turns.acquire().await, self.top.clone(), self.held.clone());
         let ask = move || {
             let Batch(paths) = batch;
             let dir = paths[0].parent().and_then(|dir| dir.strip_prefix(&top).ok());
             let dir = dir.expect("a walk stays below its top");
             let names = Vec::from_iter(paths.iter().map(|path| name(path).as_bytes()));
-            let outcomes = shoal_bypass::remove(bytes(&top), bytes(dir), &names, how);
+            let start = format!("/proc/self/fd/{}", held.as_raw_fd());
+            let outcomes = shoal_bypass::remove(start.as_bytes(), bytes(dir), &names, how);
             let outcomes = outcomes.into_iter().map(|outcome| match outcome {
                 Some(outcome) => Ok(outcome?),
                 None => Err(io::Error::other(

@@ -5,7 +5,9 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
-use shoal_testkit::{cluster, run};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{cluster, eventually, run};
 
 use super::verbs::as_nobody;
 use super::*;
@@ -87,4 +89,37 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
     assert_eq!(gone, idle);
     assert_eq!(files_below(&there), &all - &idle);
     drop(held);
+}
+
+#[test]
+fn rm_stays_in_a_tree_whose_top_is_exchanged_for_a_symlink() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount));
+    fs::create_dir_all(here.join("kept/inner")).unwrap();
+    // An attempt counts if the exchange comes in time.
+    let is_in_time = |attempt: u32| {
+        let [top, moved] = ["top", "moved"].map(|name| format!("{name}{attempt}"));
+        let inner = here.join(&top).join("inner");
+        fs::create_dir_all(&inner).unwrap();
+        for name in ["free", "held"] {
+            File::create(inner.join(name)).unwrap();
+        }
+        // Directories go last, and this file only when the other mount's lease has ended.
+        fs::metadata(there.join(&top).join("inner/held")).unwrap();
+        cluster.pause("mount1");
+        let mut rm = shoal(&cluster, "rm -r").arg(here.join(&top)).spawn().unwrap();
+        let signal = |signal| kill(Pid::from_raw(rm.id() as i32), signal).unwrap();
+        eventually("it has begun", TIMEOUT, || !inner.join("free").exists());
+        signal(Signal::SIGSTOP);
+        cluster.resume("mount1");
+        let is_in_time = inner.exists() && fs::rename(here.join(&top), here.join(moved)).is_ok();
+        if is_in_time {
+            symlink("kept", here.join(&top)).unwrap();
+        }
+        signal(Signal::SIGCONT);
+        rm.wait().unwrap();
+        is_in_time
+    };
+    assert!((0..20).any(is_in_time));
+    assert!(there.join("kept/inner").exists());
 }
