@@ -6,6 +6,8 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::fs::{AtFlags, StatxFlags};
 use rustix::process::Resource;
 
+use crate::cancellation::Uncancellable;
+
 /// They are moved up to here, out of the way of programs that count on the lowest free number.
 const HIGH_NUMBER: u64 = 768;
 
@@ -38,6 +40,8 @@ impl AsFd for Hidden {
 impl Drop for Hidden {
     fn drop(&mut self) {
         if self.is_ours() {
+            // A thread's links also end when it does, outside of any call.
+            let _until_closed = Uncancellable::begin();
             // SAFETY: this is its last use.
             unsafe { ManuallyDrop::drop(&mut self.descriptor) };
         }

@@ -8,6 +8,7 @@
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
 mod answers;
+mod cancellation;
 mod hidden;
 mod link;
 pub mod message;
@@ -21,6 +22,7 @@ use std::ffi::{CStr, c_int};
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
+use cancellation::Uncancellable;
 use link::Link;
 use message::{OpenDirectory, Removal, Reply, Request, Stat};
 pub use open::open;
@@ -124,7 +126,7 @@ pub fn is_addressable<T>(pointer: *const T) -> bool {
 }
 
 /// Keeps a signal handler, or a call of our own, from entering a second time.
-struct Inside(());
+struct Inside(#[expect(dead_code, reason = "it acts when dropped")] Uncancellable);
 
 thread_local! {
     static IS_INSIDE: Cell<bool> = const { Cell::new(false) };
@@ -132,7 +134,7 @@ thread_local! {
 
 impl Inside {
     fn enter() -> Option<Self> {
-        (!IS_INSIDE.replace(true)).then(|| Self(()))
+        (!IS_INSIDE.replace(true)).then(|| Self(Uncancellable::begin()))
     }
 }
 

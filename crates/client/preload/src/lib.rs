@@ -32,7 +32,8 @@ static ON_LOAD: extern "C" fn() = {
 /// Defines each function to try `$bypass`, and failing that to call the one that it hides.
 ///
 /// `open`'s last argument is variadic, which on the 64-bit machines that Linux runs on is passed
-/// like any other. "C-unwind" lets `pthread_cancel` through.
+/// like any other. "C-unwind" lets `pthread_cancel` through. But where panics abort, as in a release,
+/// a call of such a function gets a handler that aborts for a cancellation too, and a plain call gets none.
 macro_rules! replace {
     ($([$($name:ident),+] $parameters:tt -> $result:ty = $bypass:expr;)*) => {
         $($(replace!(@one $name $parameters -> $result = $bypass);)+)*
@@ -47,7 +48,10 @@ macro_rules! replace {
                 if let Some(result) = $bypass {
                     return result;
                 }
+                #[cfg(panic = "unwind")]
                 type Function = unsafe extern "C-unwind" fn($($type),*) -> $result;
+                #[cfg(not(panic = "unwind"))]
+                type Function = unsafe extern "C" fn($($type),*) -> $result;
                 std::mem::transmute::<*mut c_void, Function>(HIDDEN.find())($($parameter),*)
             }
         }

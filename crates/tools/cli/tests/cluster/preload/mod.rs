@@ -181,6 +181,12 @@ fn programs_cannot_tell_that_it_is_there() {
 }
 
 #[test]
+fn a_cancelled_thread_ends_alone_and_leaves_no_descriptor() {
+    let cluster = cluster!(mounts: 1);
+    run(preloaded().command(compile(&cluster, "cc", "cancelled.c")).arg(cluster.mount(0)));
+}
+
+#[test]
 fn a_killed_rank_leaves_nothing_in_the_daemon_and_a_killed_daemon_hangs_no_rank() {
     let cluster = cluster!(mounts: 1);
     let program = compile(&cluster, "cc", "rank.c");
