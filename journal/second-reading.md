@@ -78,6 +78,24 @@ and then met a cut. The seed passes by just one such, of 387 ms.
 
 Left: the judge may still blame a reader wrongly if a hiccup runs into a pause or a death, or lies between two servers. That is the safe side. No test has `F_GETLK` meet a half-done unlock.
 
+## Pages, shared requests, preloaded stats and the purge
+
+| finding | what it could cost | cure, and the test that failed without it |
+|---|---|---|
+| A lock or `fsync` through a *writer's* descriptor dropped no pages. Nor did any call by a second name that the kernel took for another file | A program that locks through one descriptor and reads through another read old bytes under its lock | They drop the pages if the file has a cached reader. `a_sync_or_lock_through_a_writers_descriptor_drops_a_readers_old_pages`, `calls_by_a_name_that_the_kernel_takes_for_another_file_drop_a_readers_old_pages` |
+| `shoal rm -r` and `purge` followed the path of their top anew for each batch | Whoever could rename the top could put a symlink there, and root's removal went on in another's tree | The top is held open. `rm_stays_in_a_tree_whose_top_is_exchanged_for_a_symlink` |
+| `pthread_cancel` of a thread in `open` aborted a preloaded program: always with the release library, where panics abort, and otherwise if it came while the thread connected | The whole process | Cancellation is put off inside the library, and a release calls on with no handler. `a_cancelled_thread_ends_alone_and_leaves_no_descriptor` |
+
+The last is the likely cause of one failure of `programs_cannot_tell_that_it_is_there` under load, whose message was lost: its cancellation usually comes before the thread connects.
+Cargo's tests always unwind, so they never met the library that we ship. We ran that test and the new one against it by hand. The first failed before the cure, and both pass now.
+
+We found nothing wrong in shared queries, in shared changes, in the watch of a purge, or in the caches' checks of ACLs. Two things remain:
+
+- **A `read` across pages of two ages is a weakening.** From Linux 6.6 a read used to show a write whole or not at all. Unlike on ext4, the half can also be seen after the write has returned.
+  None of the seven promises forbids it, and [the page cache's section](../docs/use/semantics.md#the-page-cache) tells of it.
+- **An `open` that overlaps another client's close** may give the older version, though another thread's `stat` has meanwhile found the newer, while the file was not yet open.
+  The next `stat` that reaches the daemon mends that, and one that a preloaded thread answers by itself does not. It is argued, and was not seen.
+
 ## Left
 
 Four that were listed here are gone: the [late change](eviction.md#the-barrier-after-all) of an evicted holder, and [three more](loose-ends.md).
