@@ -142,6 +142,33 @@ With a release build from just before 178b16e and a load of 30, the customer's s
 |---|---|---|---|---|---|---|---|---|
 | 0.41 of 1 | 0.77 of 1.5 | 0.76 of 1.5 | 1.38 of 2 | 3.35 of 5 | 9.25 of 10 | 0.85 of 2 | 0.38 of 1 | 2.79 of 4 |
 
+## At full scale
+
+32 metadata and 6 object servers, and 19,200 library clients with 403,200 ranks, on virtual machines of 4 cores with a round trip of 2 ms. Files are empty. Each column is another set of machines,
+and some of the second were slow. No result was wrong. Shapes that ran in one replay had the same clients.
+
+| s | wanted | one round, with the changes up to 6af38b3 | three rounds at 57fd270 |
+|---|---|---|---|
+| `plain` | | 0.45 | 0.72, 0.42, 0.59 |
+| `same-mkdir` | 1 | 0.19 | 0.25, 0.16, 0.31 |
+| `stat-first` | 2 | 0.64 | 0.72, 0.96, 1.11 |
+| `listed-first` | 2 | 0.77 | 1.28, 0.91, 1.31 |
+| `rename` | 4 | 1.56 | 2.62, 2.88, 2.37 |
+| `one-inode` | 1 | 0.24 | 0.21, 0.13, 0.24 |
+| `slabs` | 4 | 3.66 | **4.71**, 2.08, **4.49** |
+| `many-directories` | 6 | 1.06 | 1.26, 1.23, 1.47 |
+| the slowest create beside `housekeeping` | 2 | 1.81 | 1.90, 1.55, 1.18 |
+| `search-path` | | 3.58 | not run |
+
+**`slabs` misses.** Its bytes do go round the file's shard: in the first run that server moved 133 MB in all, of 379 written. But every open and commit is that one shard's, and its thread was busy for 3.0 of the 3.7 s.
+So the time is that of whichever machine has the file.
+
+Our own, one round at 57fd270: `pointer` 0.15 s, `last-one-out` 0.72, `overwrite` 0.85, `sentinel` 0.88, `makedirs` 1.57, `open-up` 2.49 and `rotate` 2.92. `rank-directories` and `combine` were not run at this scale.
+
+**Saturated creates still do not scale.** 4 servers made 203,000 a second. 32 made 484,000, which is 30% of linear, on the other machines and with the clients of an abandoned run still knocking; a clean run failed to start.
+In its samples the slowest machine was 86% busy and had the rest stolen by its host, and 400 times the median server's queueing was there. The median one was 76% busy, and only half of that was our process:
+the rest is the kernel and the virtual network's tunnels. Among 4 servers, the busiest spent 72% of its time in our process. That points at the machines, and does not prove it.
+
 ## Left as it was
 
 - **A rename still asks about its target.** Guessing that it is vacant saves a round trip (1.4 to 1.3 in the customer's trial), and

@@ -141,7 +141,7 @@ The same kind of machines, with the changes up to 6af38b3, one run of each. The 
 | stopped 90 ms in 100 | 2.44, from 4.58 | 0.62 | 4.16 | **9.90** |
 
 - On the thin link the verdict came 2.1 s after the barrier. Both handovers failed, as expected, and a successor was elected 0.4 and 0.2 s after each resignation. But one shard
-  began a second after the other. A leader hands over only to a follower that answers, and its echoes were late too. Now any echo of the last 2 s will do.
+  began a second after the other. A leader hands over only to a follower that answers, and its echoes were late too. Now any echo of the last 2 s will do, which has not been timed at this scale.
 - The close of 9.9 s was not the starved server's doing. The last 500 commits all went to the server whose link had been thin half a minute before, and which had just got its leads back. They came 14 at a time, which is one packet
   of that network, a few times a second, and then all at once. That is how BBR paces a connection that it has taken for policed, but we did not look at the socket.
 
