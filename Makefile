@@ -27,7 +27,7 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb demo test test-kernel quick lint rocksdb test-tools
+.PHONY: build deb rpm demo test test-kernel quick lint rocksdb test-tools
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
@@ -35,6 +35,14 @@ build:
 
 deb: build
 	packaging/build-deb $(TARGET)/release $(TARGET)/shoal.deb
+
+# For Enterprise Linux 8 and later. Zig links against the symbols of its glibc, and brings its own libc++.
+PORTABLE := $(shell uname -m)-unknown-linux-gnu
+rpm:
+	$(call install-packages,$(BUILD_PACKAGES) python3-venv rpm)
+	python3 -m venv $(TARGET)/zig && $(TARGET)/zig/bin/pip install -q ziglang==0.17.1 cargo-zigbuild==0.24.1
+	PATH=$(TARGET)/zig/bin:$$PATH cargo zigbuild --release --locked --target $(PORTABLE).2.28
+	packaging/build-rpm $(TARGET)/$(PORTABLE)/release $(TARGET)/shoal.rpm
 
 demo: build
 	$(SHOAL) local up --dir $(DEMO_DIR) --meta 4 --object 6 --mounts 1

@@ -178,7 +178,7 @@ impl Folder {
 pub fn restart(reason: impl Display) -> ! {
     tracing::error!(%reason, "the disk has failed; restarting");
     // SAFETY: this only sets a flag on descriptors. raft-engine opens its files without it.
-    unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32) };
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
     let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
