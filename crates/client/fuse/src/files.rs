@@ -212,6 +212,8 @@ impl Volume {
                     // A cached read is put together from pages, which a write may leave of different ages.
                     file.has_writers()
                         || file.had_other_writers()
+                        // Writers are yet to come, and the shard may know of none, not even the creator.
+                        || file.attr().size == 0
                         || !is_sized
                         // Without a thread we could never correct a size.
                         || opener == 0

@@ -99,6 +99,28 @@ fn a_reader_that_opens_beside_another_mounts_writer_never_reads_half_of_a_write(
     });
 }
 
+#[test]
+fn a_reader_that_opens_an_empty_file_never_reads_half_of_a_write() {
+    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        File::create(&there).unwrap();
+        let (reader, mut found) = (File::open(&here).unwrap(), [0; 2]);
+        let mut writer = File::options().write(true).open(&there).unwrap();
+        writer.write_all(&[1; 200 * PAGE]).and_then(|()| writer.sync_all()).unwrap();
+        reader.metadata().unwrap();
+        number_at(&reader, 100 * PAGE as u64);
+        writer.write_all_at(&[2; 2], 101 * PAGE as u64 - 1).unwrap();
+        writer.sync_all().unwrap();
+        look_up(&here);
+        reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
+        assert_eq!(found[0], found[1]);
+    });
+}
+
 pub fn stat_drops_old_pages(launcher: &Launcher) {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
