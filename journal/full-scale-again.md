@@ -54,6 +54,24 @@ allocation at each stop and a cache miss at each hash.
 
 Not built: a create's name is looked for in RocksDB four times, once by the plan and once by each replica, for 2.3 µs. A table that knew which directories it has no rows of would save that.
 
+## What came back
+
+After ACLs, quotas, the floods' window and the relays' sharing, 201,600 empty files took 0.62 s (0.56 to 0.67) against 0.49 s on 32 idle cores. We suspected each of those.
+The same subtraction found none of them: no line was over 0.6 µs, and this time the lines had no common cause. Encoding and decoding on the shards had grown by 0.9 µs, as
+attributes have more fields. The overlay's buckets, the window and the ledger were not among the lines that had grown most.
+
+The clients' largest lines were copies, and the first touch of a rank's future. The compiler's table of type sizes showed five copies of a 232-byte change in a create's future,
+and a whole commit in that of every close.
+
+| 4,800 clients, a busy machine, in turns | bytes in an open's future | in a close's | µs of the clients' CPU for a create | rounds |
+|---|---|---|---|---|
+| 6a11370 | 1,984 | 2,504 | 17.3 (16.1 to 19.0) | 15 |
+| **A change is borrowed until it is sent, and a commit is boxed** | 1,320 | 784 | 16.8 (14.5 to 17.9) | 15 |
+| 6a11370 with fat LTO and one codegen unit | | | 15.9 (14.8 to 16.5) | 6 |
+
+The first gain is hardly more than the noise, so **the checkpoint is still slower than at c160246.** LTO was not adopted: the last step of each release build then took
+over 7 minutes on that machine, and it would speed up the old build too. Thin LTO was not tried.
+
 ## Two late bugs
 
 - **A write aged while it waited for its lock.** Its 30 s until a commit ran from the call, so after a wait for an eviction the first bytes of an overwrite were committed

@@ -95,7 +95,8 @@ impl Client {
             let (name, to_name) = (name.clone(), to_name.clone());
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode }
         };
-        self.at_stripe(dir, name, |shard| self.try_change(shard, caller, rename())).await.map(drop)
+        let send = |shard| async move { self.try_change(shard, caller, &rename()).await };
+        self.at_stripe(dir, name, send).await.map(drop)
     }
 
     /// Returns the attributes afterwards.
@@ -161,7 +162,7 @@ impl Client {
 
     async fn change_name(&self, caller: &Caller, change: &Change) -> Result<Answer, Errno> {
         let (dir, name) = change.name().expect("it changes a name");
-        let send = || self.at_stripe(dir, name, |at| self.try_change(at, caller, change.clone()));
+        let send = || self.at_stripe(dir, name, |at| self.try_change(at, caller, change));
         self.share_change(caller, change, send).await
     }
 }

@@ -50,7 +50,7 @@ impl Client {
         caller: &Caller,
         change: Change,
     ) -> Result<Answer, Errno> {
-        self.try_change(shard, caller, change).await.map_err(errno)
+        self.try_change(shard, caller, &change).await.map_err(errno)
     }
 
     /// A query changes nothing, so an eviction only means asking again in the next session.
@@ -72,7 +72,7 @@ impl Client {
         &self,
         shard: ShardId,
         caller: &Caller,
-        change: Change,
+        change: &Change,
     ) -> Result<Answer, Refusal> {
         self.session_state().await?.change(shard, caller, change).await
     }

@@ -79,18 +79,19 @@ impl SessionState {
         &self,
         shard: ShardId,
         caller: &Caller,
-        change: Change,
+        change: &Change,
     ) -> Result<Answer, Refusal> {
         let may_be_guarded = || !matches!(change, Change::Lock { .. }) && self.files.has_locks();
         if !self.session.has_lease() && may_be_guarded() {
             Box::pin(self.session.await_lease()).await?;
         }
-        let topic = Topic::of_change(&change);
+        let topic = Topic::of_change(change);
         let released = self.with_cache(|cache, _| {
-            cache.make_way_for(&change);
+            cache.make_way_for(change);
             cache.take_releases(shard)
         });
-        self.learn(shard, topic, self.session.change(shard, caller.clone(), released, change)).await
+        let outcome = self.session.change(shard, caller.clone(), released, change.clone());
+        self.learn(shard, topic, outcome).await
     }
 
     /// What the cache knows of a name. Leases are renewed only from here, so an idle client sends

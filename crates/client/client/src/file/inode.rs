@@ -296,7 +296,8 @@ impl OpenInode {
             Permit { is_closing, ..permit }
         };
         let _committing = Committing(&self.writing);
-        self.data.commit(&permit).await.map(|attr| attr.is_some())
+        // Boxed, or every close would carry its 2 KiB.
+        Box::pin(self.data.commit(&permit)).await.map(|attr| attr.is_some())
     }
 
     /// Whether a writer must [`commit`](Self::commit) before it leaves. It must also wait for

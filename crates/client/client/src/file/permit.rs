@@ -38,7 +38,7 @@ impl Permit {
 
     pub async fn change(&self, change: Change) -> Result<Answer, Errno> {
         self.session_state
-            .change(self.capability.file.shard(), &self.caller, change)
+            .change(self.capability.file.shard(), &self.caller, &change)
             .await
             .map_err(errno)
     }
