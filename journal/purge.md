@@ -15,6 +15,22 @@ documented, `find -atime | xargs rm`, judged a file long before it removed it, a
 
 One request has 256 names, and a user 2,048 under way. What the daemon declines, `shoal rm` then leaves to the kernel.
 
+## What limits a removal
+
+400,000 files took 10 s, where 5 are wanted, and no thread was busy. One or two runs of each, on a busy machine with 8 metadata servers:
+
+| | s |
+|---|---|
+| In the order of the listing | 10.1, 9.4 |
+| **Sorted by name** | 8.8, 8.6 |
+| In the order of the listing, and the relay sends each reply at once | 9.1 |
+| Sorted, and the relay sends each reply at once | 7.2 |
+| Sorted, and no message lingers anywhere | 6.4 |
+
+It is bound by round trips. A listing comes in pages of 1,024 names from one shard, and a session has 224 slots on each, so only two or three shards worked at a time.
+Sorting mixes them. That was our whole guess, and in a first pair of runs, under the profiler, it gained nothing. The other part is that a relay lets replies linger in proportion
+to the requests that it has under way, even if all are one client's. Every checkpoint's timing rests on that rule, so we left it, and the 5 s are missed.
+
 ## How a shard knows that a file is not open
 
 Opens are not logged, and a client opens from its cache with no request. Every 10 s it reports what it has open.

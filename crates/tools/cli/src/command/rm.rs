@@ -76,8 +76,11 @@ async fn empty(top: &Path) -> anyhow::Result<()> {
     let top = Mount::item(top)?;
     let files = tree::walk(&Mount, &top, u32::MAX, false).flat_map(|listing| {
         let children = listing.children.unwrap_or_default().into_iter();
-        let (below, files): (Vec<_>, _) = children.partition(|it| it.entry.kind == Kind::Directory);
+        let (below, mut files): (Vec<_>, _) =
+            children.partition(|it| it.entry.kind == Kind::Directory);
         dirs.extend(below.into_iter().map(|dir| dir.path));
+        // A listing comes a shard at a time. In the order of names, each batch keeps all shards busy.
+        files.sort_unstable_by(|one, other| one.path.as_os_str().cmp(other.path.as_os_str()));
         stream::iter(Batch::all(files.into_iter().map(|file| file.path)))
     });
     pin!(files).for_each_concurrent(BATCHES_READY, |batch| remove(batch, Removal::Unlink)).await;
