@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Extent;
 use shoal_proto::lock::Stamp;
@@ -223,10 +224,22 @@ fn foresee(view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charg
             let size = ends.fold(size, u64::max);
             (inode.attr.stored, inode.is_written_unlinked) = (laid.min(size), links == 0);
         }
+        Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
         Step::Update(_, update) => inode.attr.access = update.access.clone(),
         _ => {}
     }
     Some((before, Charge::of(&inode, shard)))
+}
+
+/// How many bytes a compaction lays where there were none, as it does in a segment with very many holes.
+fn filled_holes(view: View<'_>, inode: &Inode, commit: &Commit) -> u64 {
+    let CommitMode::Compact { segment, .. } = commit.mode else { return 0 };
+    let bytes = |extent: &Extent| extent.offset..extent.offset.saturating_add(extent.bytes());
+    let mut new = RangeSet::from_iter(commit.extents.iter().map(bytes).filter(|it| !it.is_empty()));
+    if let Some(root) = view.root(inode, segment) {
+        root.read(view.0, inode.attr.file).extents.iter().for_each(|old| new.remove(bytes(old)));
+    }
+    new.iter().map(|bytes| bytes.end - bytes.start).sum()
 }
 
 pub(crate) fn adds_bytes(commit: &Commit) -> bool {

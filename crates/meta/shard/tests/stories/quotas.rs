@@ -145,6 +145,28 @@ fn what_is_deleted_on_one_shard_can_be_used_at_once_on_another() {
 }
 
 #[test]
+fn a_compaction_needs_room_for_the_holes_that_it_fills_and_for_nothing_else() {
+    let (mut world, dir) = world_with_dir(2, 1);
+    limit(&mut world, ALICE, 1000, 0);
+    let file = world.make(dir, "riddled", Kind::File);
+    for offset in [0, 600, 2000, 3000] {
+        world.change(write(&file, offset, 200)).unwrap();
+    }
+    let mut compact = |offset, bytes| {
+        let (id, mut change) = (file.attr.file, write(&file, offset, bytes));
+        let view = world.view(id.shard());
+        let version = view.segments(&view.inode(id).unwrap(), 0, 1, u64::MAX).0[0].version;
+        let Change::Commit { commit, .. } = &mut change else { unreachable!() };
+        commit.mode = CommitMode::Compact { segment: 0, version };
+        world.change(change).map(drop)
+    };
+    assert_eq!(compact(0, 800), OVER.map(drop));
+    assert_eq!(compact(0, 400), Ok(()));
+    assert_eq!(compact(0, 400), Ok(()), "at the limit");
+    assert_eq!(stored(&world)[&ALICE], Amount::new(1000, 1));
+}
+
+#[test]
 fn a_file_that_is_written_after_its_unlink_counts_until_it_is_reaped() {
     let (mut world, dir) = world_with_dir(2, 1);
     limit(&mut world, ALICE, 1000, 0);
