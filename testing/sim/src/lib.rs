@@ -5,6 +5,8 @@
 
 #[cfg(test)]
 mod absence;
+#[cfg(test)]
+mod atimes;
 mod audit;
 mod cluster;
 #[cfg(test)]

@@ -98,6 +98,11 @@ impl Attr {
         self.access.check(self.kind, caller, rights)
     }
 
+    /// As with Linux's `relatime`, a read renews an access time that is a day old.
+    pub fn has_old_atime(&self, now: Timestamp) -> bool {
+        now.seconds.saturating_sub(self.accessed.seconds) >= 24 * 60 * 60
+    }
+
     /// Adds another stripe's share to the attributes from a directory's home.
     pub fn merge_stripe(&mut self, stripe: &Self) {
         self.size += stripe.size;

@@ -263,9 +263,15 @@ impl Client {
         file: FileId,
         intent: Intent,
     ) -> Result<Node, Errno> {
+        let renews_atime =
+            |attr: &Attr| !caller.leaves_atimes && attr.has_old_atime(self.session().env().wall());
         let cached = || {
             let node = self.peek(|cache, now| cache.inode(now, shard, file)?.answer(intent))?;
             let is_allowed = match intent {
+                // The shard must hear of it, or a purge would take a file that is read every day.
+                Intent::Open(_) if node.opened.is_some() && renews_atime(&node.attr) => {
+                    return None;
+                }
                 Intent::Open(rights) => node.attr.check_open(caller, rights),
                 Intent::Walk | Intent::WalkToRead | Intent::Stat => Ok(()),
             };

@@ -10,8 +10,6 @@ use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Attr, FileId, HashMap, Time, Timestamp};
 
 const LOG_PERIOD: Duration = Duration::from_secs(1);
-/// As with Linux's `relatime`, an access time is renewed at least this often.
-const RENEW_AFTER_SECONDS: i64 = 24 * 60 * 60;
 
 #[derive(Default)]
 pub struct PendingAtimes {
@@ -22,8 +20,7 @@ pub struct PendingAtimes {
 impl PendingAtimes {
     /// The file is opened for reading. Moves its access time if `relatime` would, and says so.
     pub fn note(&mut self, attr: &mut Attr, now: Timestamp) -> bool {
-        let is_due = attr.accessed <= attr.modified.max(attr.changed)
-            || now.seconds.saturating_sub(attr.accessed.seconds) >= RENEW_AFTER_SECONDS;
+        let is_due = attr.accessed <= attr.modified.max(attr.changed) || attr.has_old_atime(now);
         if is_due {
             attr.accessed = now;
             self.unlogged

@@ -1,0 +1,39 @@
+//! A purge goes by access times, so no reader may be left out of them.
+
+use shoal_client::{Client, OpenFlags};
+use shoal_proto::{Caller, Timestamp};
+
+use crate::cluster::Cluster;
+use crate::panics;
+use crate::user::User;
+
+const DAY_SECONDS: i64 = 24 * 60 * 60;
+
+/// Returns the access time that it leaves.
+async fn read(client: &Client) -> Timestamp {
+    let (root, flags) = (Caller::root(), OpenFlags::READ.create(0o644));
+    client.paths(&root).open("/input", flags).await.unwrap().close().await.unwrap();
+    client.paths(&root).stat("/input").await.unwrap().accessed
+}
+
+#[test]
+fn a_file_that_is_opened_from_the_cache_every_day_never_seems_old() {
+    let story = || {
+        let mut cluster = Cluster::boot(1);
+        cluster.world.run_for(15_000);
+        let host = cluster.clients[0];
+        let reader = User::start(&mut cluster, host);
+        reader.run(&mut cluster, read);
+        cluster.world.run_for(100);
+        let mut accessed = reader.run(&mut cluster, read);
+        for day in 1..=3 {
+            assert_eq!(reader.run(&mut cluster, read), accessed);
+            for host in cluster.world.hosts() {
+                cluster.world.step_wall_clock(host, DAY_SECONDS + 60);
+            }
+            let earlier = std::mem::replace(&mut accessed, reader.run(&mut cluster, read));
+            assert!(accessed.seconds > earlier.seconds + DAY_SECONDS, "day {day}");
+        }
+    };
+    assert_eq!(panics::catch(story), Ok(()));
+}
