@@ -48,6 +48,14 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// As overlapping-writes, under readers that came before the writers and use the page cache.
+    #[command(mut_arg("count", |it| it.default_value("18")))]
+    CachedReaders {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
     /// No faults: four mounts fight over the same names.
     Contention {
         #[command(flatten)]
@@ -279,6 +287,9 @@ fn main() -> anyhow::Result<()> {
     logs.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
     match args.check {
         Check::Attrition { stage, seed } => stage.play(|dir| scenario::attrition(dir, seed)),
+        Check::CachedReaders { stage, series } => {
+            stage.play(|dir| scenario::cached_readers(dir, &series))
+        }
         Check::Contention { stage, seconds, preload, seed } => stage.play(|dir| {
             scenario::contention(dir, Duration::from_secs(seconds), preload.as_deref(), seed)
         }),

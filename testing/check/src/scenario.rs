@@ -26,7 +26,7 @@ pub use self::faults::{Faults, faults};
 pub use self::flipped_bits::flipped_bits;
 pub use self::live_writers::live_writers;
 pub use self::managers_away::managers_away;
-pub use self::overlapping_writes::overlapping_writes;
+pub use self::overlapping_writes::{cached_readers, overlapping_writes};
 pub use self::partial_faults::partial_faults;
 pub use self::recovery_storm::{Storm, recovery_storm};
 pub use self::rush::{Rush, rush};

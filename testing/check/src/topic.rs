@@ -59,6 +59,8 @@ pub enum Topic {
     DisjointWrites,
     /// The same bytes of each file are written and read by all clients at once.
     OverlappingWrites,
+    /// The same, under readers that came first and so use the page cache.
+    CachedReaders,
 }
 
 /// Which topics are played.
@@ -75,6 +77,8 @@ pub enum Repertoire {
     Shared,
     /// Also overlapping writes, which a dead client holds up until it is evicted.
     Overlapping,
+    /// Also overlapping writes under cached readers.
+    Cached,
 }
 
 impl Repertoire {
@@ -87,6 +91,7 @@ impl Repertoire {
             Topic::LiveWriters => self == Self::Unflushed,
             Topic::OneMountThreads | Topic::DisjointWrites => self == Self::Shared,
             Topic::OverlappingWrites => self == Self::Overlapping,
+            Topic::CachedReaders => self == Self::Cached,
             _ => true,
         })
     }
@@ -133,7 +138,7 @@ impl Subject<'_> {
 }
 
 impl Topic {
-    const ALL: [Self; 15] = [
+    const ALL: [Self; 16] = [
         Self::Names,
         Self::LargeListings,
         Self::RenameCycles,
@@ -149,6 +154,7 @@ impl Topic {
         Self::OneMountThreads,
         Self::DisjointWrites,
         Self::OverlappingWrites,
+        Self::CachedReaders,
     ];
 
     pub fn directory(self) -> &'static str {
@@ -168,6 +174,7 @@ impl Topic {
             Self::OneMountThreads => "/check-one-mount-threads",
             Self::DisjointWrites => "/check-disjoint-writes",
             Self::OverlappingWrites => "/check-overlapping-writes",
+            Self::CachedReaders => "/check-cached-readers",
         }
     }
 
@@ -250,6 +257,7 @@ impl Topic {
                 |player| disjoint_writes::ORPHAN.play(player),
             ],
             Self::OverlappingWrites => &[overlapping_writes::play],
+            Self::CachedReaders => &[overlapping_writes::play_cached],
         }
     }
 
@@ -269,7 +277,7 @@ impl Topic {
             Self::LiveWriters => vec![Action::Inspect { path: format!("{path}/0") }],
             Self::OneMountThreads => one_mount_threads::audit(subject),
             Self::DisjointWrites => disjoint_writes::audit(subject),
-            Self::OverlappingWrites => overlapping_writes::audit(subject),
+            Self::OverlappingWrites | Self::CachedReaders => overlapping_writes::audit(subject),
         }
     }
 
@@ -283,7 +291,10 @@ impl Topic {
             | Self::Logs
             | Self::TruncateXattr
             | Self::LiveWriters => &["ENOENT"],
-            Self::OneMountThreads | Self::DisjointWrites | Self::OverlappingWrites => &["ENOENT"],
+            Self::OneMountThreads
+            | Self::DisjointWrites
+            | Self::OverlappingWrites
+            | Self::CachedReaders => &["ENOENT"],
             Self::Locks | Self::RangeLocks => &["EAGAIN"],
             Self::Permissions => &["ENOENT", "EACCES"],
             Self::ReplacedNames => &["ENOTEMPTY"],
@@ -310,7 +321,9 @@ impl Topic {
             Self::LiveWriters => live_writers::judge(subject, verdict),
             Self::OneMountThreads => one_mount_threads::judge(subject, verdict),
             Self::DisjointWrites => disjoint_writes::judge(subject, verdict),
-            Self::OverlappingWrites => overlapping_writes::judge(subject, verdict),
+            Self::OverlappingWrites | Self::CachedReaders => {
+                overlapping_writes::judge(subject, verdict)
+            }
         }
     }
 }

@@ -41,8 +41,17 @@ enum Fault {
 
 /// Plays the scenario in `dir`.
 pub fn overlapping_writes(dir: &Path, series: &Series) -> Result<Verdict, Error> {
+    play(dir, series, Repertoire::Overlapping)
+}
+
+/// As [`overlapping_writes`], with readers that use the page cache.
+pub fn cached_readers(dir: &Path, series: &Series) -> Result<Verdict, Error> {
+    play(dir, series, Repertoire::Cached)
+}
+
+fn play(dir: &Path, series: &Series, repertoire: Repertoire) -> Result<Verdict, Error> {
     let rig = Rig::start(dir, SHAPE)?;
-    let company = Company::start(&rig, series.cast(Repertoire::Overlapping, 2, Preload::Instead))?;
+    let company = Company::start(&rig, series.cast(repertoire, 2, Preload::Instead))?;
     let mut rng = fastrand::Rng::with_seed(series.seed);
     sleep(UNDISTURBED);
     for fault in FAULTS.into_iter().cycle().take(series.count) {

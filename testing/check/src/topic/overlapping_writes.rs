@@ -1,6 +1,7 @@
 //! All clients write, append, punch, truncate and read the same bytes of a file that they keep open.
 //! The calls and their judge are the simulator's too.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -27,11 +28,13 @@ use crate::verdict::{Promise, Verdict};
 pub const READS_OF_UNSYNCED: &str = "reads of what another client had written and not synced";
 const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
 const BETWEEN_FILES: Duration = Duration::from_secs(4);
+const PAGE_BYTES: u64 = 4096;
+const READERS_LEAD: Duration = Duration::from_millis(300);
 
 /// Starts threads on each new file, even while those on the last wait for somebody's eviction.
 pub fn play(player: &mut Player) {
-    let actor = player.actor;
-    actor.split(Topic::OverlappingWrites.directory());
+    let (actor, topic) = (player.actor, Topic::OverlappingWrites);
+    actor.split(topic.directory());
     thread::scope(|scope| {
         while player.tick(BETWEEN_FILES) {
             let era = player.era(BETWEEN_FILES);
@@ -39,17 +42,71 @@ pub fn play(player: &mut Player) {
             let may_write = !(era + u64::from(actor.number)).is_multiple_of(5);
             for _ in 0..player.random.random_range(1..=3) {
                 let rng = Rng::with_seed(player.random.random());
-                scope.spawn(move || work(actor, 3 * era + 1, may_write, rng));
+                scope.spawn(move || work(actor, topic, 3 * era + 1, may_write, rng));
             }
             // The second file of each era is written sparsely.
             let rng = Rng::with_seed(player.random.random());
-            scope.spawn(move || work(actor, 3 * era, true, rng));
+            scope.spawn(move || work(actor, topic, 3 * era, true, rng));
         }
     });
 }
 
-fn work(actor: &Actor, file: u64, may_write: bool, mut rng: Rng) {
-    let path = format!("{}/{file}", Topic::OverlappingWrites.directory());
+/// Each file is filled an era ahead, and its readers open it before its writers. So those on mounts
+/// read from the kernel's pages.
+pub fn play_cached(player: &mut Player) {
+    let (actor, topic) = (player.actor, Topic::CachedReaders);
+    actor.split(topic.directory());
+    thread::scope(|scope| {
+        while player.tick(BETWEEN_FILES) {
+            let era = player.era(BETWEEN_FILES);
+            let mut rng = Rng::with_seed(player.random.random());
+            let [reader, other_reader, writer] = [(); 3].map(|()| rng.fork());
+            scope.spawn(move || follow(actor, era, reader));
+            scope.spawn(move || follow(actor, era, other_reader));
+            if player.chance(0.5) {
+                scope.spawn(move || {
+                    sleep(READERS_LEAD);
+                    work(actor, topic, era, true, writer);
+                });
+            }
+            if era % u64::from(actor.company) == u64::from(actor.number) {
+                scope.spawn(move || prefill(actor, era + 1, rng));
+            }
+        }
+    });
+}
+
+fn prefill(actor: &Actor, file: u64, mut rng: Rng) {
+    let path = path(Topic::CachedReaders, file);
+    let mut descriptor = Descriptor::new(actor, &path, habit(&path).cell_bytes);
+    if descriptor.call(Op::Open { writes: true }).seen.error.is_none() {
+        descriptor.call(Op::Write { first: 0, len: 100, stamp: rng.u64(1 << 52..1 << 60) });
+        descriptor.call(Op::Close);
+    }
+}
+
+/// Reads through one descriptor for as long as the file may have writers.
+fn follow(actor: &Actor, file: u64, mut rng: Rng) {
+    let path = path(Topic::CachedReaders, file);
+    let (habit, until) = (habit(&path), actor.now() + crate::clock::nanos(2 * BETWEEN_FILES));
+    let mut descriptor = Descriptor::new(actor, &path, habit.cell_bytes);
+    if descriptor.call(Op::Open { writes: false }).seen.error.is_some() {
+        return;
+    }
+    let mut size = 0;
+    while actor.now() < until {
+        size = descriptor.call(habit.draw(&mut rng, false, size)).number.unwrap_or(size);
+        sleep(Duration::from_millis(rng.u64(..100) * rng.u64(..2)));
+    }
+    descriptor.call(Op::Close);
+}
+
+fn path(topic: Topic, file: u64) -> String {
+    format!("{}/{file}", topic.directory())
+}
+
+fn work(actor: &Actor, topic: Topic, file: u64, may_write: bool, mut rng: Rng) {
+    let path = path(topic, file);
     let (habit, longest_pause) = (habit(&path), [20, 100, 600][file as usize / 3 % 3]);
     let until = actor.now() + crate::clock::nanos(BETWEEN_FILES.mul_f64(0.5 + 1.5 * rng.f64()));
     let pause =
@@ -71,7 +128,11 @@ fn work(actor: &Actor, file: u64, may_write: bool, mut rng: Rng) {
 }
 
 pub fn habit(path: &str) -> Habit {
-    Habit::new(path.rsplit('/').next().and_then(|file| file.parse().ok()).unwrap_or(0))
+    let file = path.rsplit('/').next().and_then(|file| file.parse().ok()).unwrap_or(0);
+    match Topic::of(path) {
+        Some((Topic::CachedReaders, _)) => Habit::within_pages(file),
+        _ => Habit::new(file),
+    }
 }
 
 /// One thread's descriptor, whose calls are recorded.
@@ -153,8 +214,25 @@ pub fn audit(subject: &str) -> Vec<Action> {
     vec![Action::Shared { path: subject.into(), descriptor: 0, op: habit(subject).audit() }]
 }
 
+/// A cached read copies the pages that the kernel has, and may then find that the file has been cut
+/// below the next, as on ext4. It is then two looks: one found those bytes, and one none after them.
+fn part_at_missing_page(call: Call, cell_bytes: u64) -> Vec<Call> {
+    let (Op::Read { first, len }, Some(answer)) = (call.op, &call.answer) else {
+        return vec![call];
+    };
+    let found = answer.cells.len() as u64;
+    if found == 0 || found == len || !((first + found) * cell_bytes).is_multiple_of(PAGE_BYTES) {
+        return vec![call];
+    }
+    let rest = Op::Read { first: first + found, len: len - found };
+    let rest = Call { op: rest, answer: Some(Answer::default()), ..call };
+    vec![Call { op: Op::Read { first, len: found }, ..call }, rest]
+}
+
 pub fn judge(file: &Subject, verdict: &mut Verdict) {
     let (mut calls, mut records) = (Vec::new(), Vec::<&Record>::new());
+    let is_cached = matches!(Topic::of(file.path), Some((Topic::CachedReaders, _)));
+    let (mut cached, cell_bytes) = (BTreeSet::new(), habit(file.path).cell_bytes);
     for &record in &file.records {
         let Action::Shared { descriptor, op, .. } = record.action else { continue };
         let Record { client, start, ref outcome, .. } = *record;
@@ -165,10 +243,15 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
             let (op, answer) = (Op::Open { writes: true }, Some(Answer::default()));
             calls.push(Call { client, descriptor, op, start, end: start, answer });
         }
-        calls.push(Call { client, descriptor, op, start, end, answer });
+        let call = Call { client, descriptor, op, start, end, answer };
+        cached.extend((is_cached && op == Op::Open { writes: false }).then_some(descriptor));
+        match cached.contains(&descriptor) {
+            true => calls.extend(part_at_missing_page(call, cell_bytes)),
+            false => calls.push(call),
+        }
         records.resize(calls.len(), record);
     }
-    match shoal_shared_file::judge(&calls, habit(file.path).cell_bytes, &file.history.silences()) {
+    match shoal_shared_file::judge(&calls, cell_bytes, &file.history.silences()) {
         Ok(tally) => {
             verdict.count(READS_OF_UNSYNCED, tally.reads_of_unsynced);
             verdict.count(UNCONFIRMED, tally.unconfirmed);

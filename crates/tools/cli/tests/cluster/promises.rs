@@ -73,6 +73,11 @@ fn threads_and_mounts_that_share_a_file_read_what_was_written() {
 }
 
 #[test]
+fn cached_readers_miss_nothing_that_is_due_to_them_while_their_files_are_overwritten() {
+    check("cached-readers --count 2");
+}
+
+#[test]
 fn no_cache_outlives_a_deposed_leader_or_a_directory() {
     check("stale-caches --rounds 3");
 }
