@@ -1,14 +1,17 @@
 //! A server's directory on its disk: whose it is, and how full.
 //!
 //! The owner is written in the *name* of an empty file, which no flipped byte of a file can reach,
-//! and which needs no room on a full disk.
+//! and which needs no room on a full disk. So is the level that the directory is pledged to.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
 use shoal_proto::NodeId;
+use shoal_proto::level::{Level, Levels};
 use shoal_proto::manager::Space;
+
+const PLEDGE_PREFIX: &str = "shoal.level-";
 
 /// Whose a directory is. It is spelled the same for every role and version, or one could not say
 /// why it refuses another's.
@@ -16,7 +19,7 @@ use shoal_proto::manager::Space;
 pub struct Stamp {
     pub cluster: String,
     pub server: NodeId,
-    /// The version of all that this kind of server stores.
+    /// Tells the disks of builds from before levels, which cannot be carried forward.
     pub format: u32,
 }
 
@@ -68,6 +71,12 @@ pub enum Obstacle {
         "it has format {found}, and this program format {known}; run the release that wrote it"
     )]
     Format { found: u32, known: u32 },
+    #[error(
+        "level {0} has been switched on for it, and this program is for {ours}; run a release \
+         that is for level {0}, as the other servers do",
+        ours = Levels::OURS
+    )]
+    Level(Level),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -102,6 +111,9 @@ impl DataDir {
                 was_stamped = true;
             }
         }
+        if let Some(level) = pledged(path)?.filter(|&level| !Levels::OURS.contains(level)) {
+            return Err(Obstacle::Level(level));
+        }
         if !was_stamped {
             File::create_new(path.join(stamp.to_string()))?;
         }
@@ -131,6 +143,19 @@ impl DataDir {
     }
 }
 
+/// The highest level whose encodings a directory may hold.
+pub fn pledged(path: &Path) -> io::Result<Option<Level>> {
+    let parse = |name: &str| name.strip_prefix(PLEDGE_PREFIX)?.parse().ok().map(Level);
+    fs::read_dir(path)?
+        .try_fold(None, |most, entry| Ok(parse(&entry?.file_name().to_string_lossy()).max(most)))
+}
+
+/// From when this returns, no build that cannot read `level` can claim the directory.
+pub fn pledge(path: &Path, level: Level) -> io::Result<()> {
+    File::create(path.join(format!("{PLEDGE_PREFIX}{level}")))?;
+    File::open(path)?.sync_all()
+}
+
 /// The size of the file system that `path` is on, and what is left for any user.
 pub fn space(path: &Path) -> io::Result<Space> {
     let disk = rustix::fs::statvfs(path)?;
@@ -158,5 +183,18 @@ mod tests {
         assert!(matches!(claim("ours", 2, 1), Err(Obstacle::OtherServer(NodeId(1)))));
         assert!(matches!(claim("ours", 1, 2), Err(Obstacle::Format { found: 1, known: 2 })));
         assert!(claim("ours", 1, 1).unwrap().was_stamped());
+    }
+
+    #[test]
+    fn a_directory_is_refused_to_a_build_that_cannot_read_its_level() {
+        let dir = tempfile::tempdir().unwrap();
+        let stamp = Stamp { cluster: "ours".into(), server: NodeId(1), format: 1 };
+        let claim = || DataDir::claim(dir.path(), &stamp).map_err(|error| error.obstacle);
+        pledge(dir.path(), Levels::OURS.newest).unwrap();
+        assert!(claim().is_ok());
+
+        let later = Level(Levels::OURS.newest.0 + 1);
+        pledge(dir.path(), later).unwrap();
+        assert!(matches!(claim(), Err(Obstacle::Level(level)) if level == later));
     }
 }

@@ -38,6 +38,10 @@ id! {
     Slot(u16)
 }
 id! {
+    /// A set of encodings. See [`level`](crate::level).
+    Level(u16)
+}
+id! {
     /// A Raft term.
     Term(u64)
 }

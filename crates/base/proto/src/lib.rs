@@ -12,6 +12,7 @@ mod errno;
 pub mod flow;
 pub mod group;
 mod id;
+pub mod level;
 pub mod load;
 pub mod lock;
 pub mod manager;

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::level::{Level, Release, Switch};
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
 use crate::{Membership, NodeId, SessionId, ShardId, Term};
@@ -41,6 +42,8 @@ pub enum Request {
     Hosts(Vec<SessionId>),
     /// From an operator, about the server of this name. Answer: `Done`.
     Operate { server: String, verb: Verb },
+    /// From an operator. Answer: `Done`, once the level is the map's target.
+    SwitchOn(Level),
 }
 
 /// A client's wish for a session.
@@ -49,6 +52,8 @@ pub struct Application {
     pub nonce: Nonce,
     /// What operators see the session as.
     pub host: String,
+    /// The newest that its build knows. Only operators go by it.
+    pub level: Level,
 }
 
 /// Drawn by a client, so that however often it applies it gets one session, and leaves none behind
@@ -121,6 +126,12 @@ pub enum Refusal {
     Impostor,
     #[error("this server's disk is of an earlier file system than the managers' disks are")]
     Stranger,
+    #[error("the cluster works at level {0}, and this program cannot; install a release that can")]
+    OtherLevel(Level),
+    #[error("not every server is ready for that level: {}", .0.join("; "))]
+    HeldBack(Vec<String>),
+    #[error("the cluster has gone on to level {0}, and there is no way back")]
+    NoWayBack(Level),
 }
 
 /// A server's sign of life, and all that it has to tell.
@@ -128,6 +139,9 @@ pub enum Refusal {
 pub struct Heartbeat {
     pub id: NodeId,
     pub profile: Profile,
+    pub release: Release,
+    /// What its disk is durably marked with. See [`Switch`].
+    pub pledged: Option<Level>,
     /// Copied from the last [`Orders`] that the server had acted on when it looked at `report`.
     /// The default, until it has had some.
     pub seen: Seen,
@@ -330,6 +344,27 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// What keeps the cluster from being healthy, in words that name the culprit.
     pub problems: Vec<String>,
+    pub level: Switch,
+    pub next_level: Option<NextLevel>,
+    /// The same sessions, the oldest builds first.
+    pub clients: Vec<ClientsAt>,
+}
+
+/// A level that is not active yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextLevel {
+    pub level: Level,
+    /// What holds it back, in words that name the servers.
+    pub obstacles: Vec<String>,
+}
+
+/// The clients whose builds know no later level than this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientsAt {
+    pub level: Level,
+    pub count: u64,
+    /// That of the oldest session.
+    pub first_host: String,
 }
 
 impl Status {
@@ -350,6 +385,8 @@ pub struct ServerStatus {
     pub id: NodeId,
     pub node: Node,
     pub has_answered: bool,
+    /// As last reported to this leader.
+    pub release: Option<Release>,
     /// As last reported.
     pub space: Space,
     /// Why an object server's disk does not work, as last reported.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::update::{MapUpdate, Revisions, Updates};
 use crate::group::Groups;
+use crate::level::{Levels, Switch};
 use crate::{Membership, NameKey, NodeId, SessionId, ShardId};
 
 /// The servers, and what each holds. A copy may be old: servers correct those who act on one.
@@ -18,6 +19,7 @@ pub struct ClusterMap {
     /// Rises with every change.
     pub epoch: u64,
     pub name_key: NameKey,
+    pub level: Switch,
     pub nodes: BTreeMap<NodeId, Node>,
     /// The replicas of each shard, by shard id. The first should lead; one that is moving out
     /// comes last.
@@ -33,10 +35,11 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
-    /// A map of no servers.
+    /// A map of no servers. A new cluster has no earlier release to go back to.
     pub fn blank(epoch: u64, name_key: NameKey) -> Self {
         let (nodes, shards, moves, groups, stood_down, revisions) = Default::default();
-        Self { epoch, name_key, nodes, shards, moves, groups, stood_down, revisions }
+        let level = Switch::at(Levels::OURS.newest);
+        Self { epoch, name_key, level, nodes, shards, moves, groups, stood_down, revisions }
     }
 
     pub fn is_up(&self, server: NodeId) -> bool {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClientKeys, ClusterId, NodeConfig, ServerKeys, SessionSecret};
+use shoal_proto::level::Levels;
 use shoal_proto::{NodeId, SessionId};
 
-use crate::Env;
 use crate::keyring::{Keyring, Keys};
+use crate::{Env, Pledge};
 
 /// What a peer has proved itself to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +111,7 @@ pub struct Endpoint {
     pub(crate) session: Option<Arc<(SessionId, SessionSecret)>>,
     /// Whether it has those who dial it encrypt. A dialer does as the server asks.
     pub(crate) requires_tls: bool,
+    pub(crate) pledge: Arc<Pledge>,
 }
 
 pub(crate) struct Party {
@@ -124,7 +126,8 @@ impl Endpoint {
         let keys = Keys::Server(config.id, config.keys()?);
         let keyring = Keyring::new(keys, Some(config.key_file.clone()));
         let endpoint = Self::new(Env::system(config.source), config.cluster, keyring);
-        Ok(Self { requires_tls: config.tls, ..endpoint })
+        let pledge = Arc::new(Pledge::of(config.data_dir.clone()));
+        Ok(Self { requires_tls: config.tls, pledge, ..endpoint })
     }
 
     pub fn for_client(config: &ClientConfig) -> Result<Self, shoal_config::Error> {
@@ -145,6 +148,7 @@ impl Endpoint {
             party: Arc::new(Party { env, cluster, keyring }),
             session: None,
             requires_tls: false,
+            pledge: Arc::default(),
         }
     }
 
@@ -155,6 +159,19 @@ impl Endpoint {
 
     pub fn env(&self) -> &Env {
         &self.party.env
+    }
+
+    pub fn pledge(&self) -> &Arc<Pledge> {
+        &self.pledge
+    }
+
+    /// Those at which this end can work on a connection that `dialer` has made. A server is sent
+    /// whatever the cluster's level allows, but a client only what it has asked for.
+    pub(crate) fn levels(&self, dialer: Identity) -> Levels {
+        match dialer {
+            Identity::Server(_) => self.pledge.levels(),
+            Identity::Guest | Identity::Session(_) => Levels::OURS,
+        }
     }
 
     pub fn identity(&self) -> Identity {

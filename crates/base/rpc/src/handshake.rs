@@ -1,6 +1,7 @@
 //! How the two ends of a connection prove who they are, in one round trip.
 //!
-//! 1. The dialer says who it is, which generations of keys it holds, and a fresh nonce.
+//! 1. The dialer says who it is, at which levels it can work, which generations of keys it holds,
+//!    and a fresh nonce.
 //! 2. The acceptor answers with a nonce of its own and its proof, or says why not. If it wants
 //!    TLS, it asks for that first, and the rest goes on inside.
 //! 3. The dialer sends its proof, and frames right behind it.
@@ -15,6 +16,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_config::{ClusterId, Fingerprint, Key, SessionSecret};
+use shoal_proto::level::Levels;
 use shoal_proto::{NodeId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -24,8 +26,8 @@ use crate::turnstile::Turnstile;
 use crate::{Corrupt, Endpoint, Identity, Lane, Stream};
 
 const MAGIC: [u8; 5] = *b"Shoal";
-/// Of all that is sent on any lane. It rises whenever an encoded type changes.
-const VERSION: u16 = 10;
+/// Fixed: what is sent changes by [levels](shoal_proto::level). Other versions had none.
+const VERSION: u16 = 11;
 
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +77,8 @@ pub enum Rejection {
     NotAdmitted,
     #[error("it is still starting, or has another role")]
     NotServed,
+    #[error("it works at {0}, and this program cannot; install a release that can")]
+    OtherLevels(Levels),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +90,7 @@ pub(crate) struct Hello {
     /// Newest first. During a rotation the acceptor may not have the newest yet.
     pub keys: Vec<Fingerprint>,
     pub nonce: [u8; 16],
+    pub levels: Levels,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,7 +154,9 @@ pub(crate) async fn introduce(
 ) -> Result<(Box<dyn Stream>, NodeId), DialError> {
     let (keys, identity) = (endpoint.party.keyring.current(), endpoint.identity());
     let (cluster, nonce) = (endpoint.party.cluster, endpoint.env().draw());
-    let hello = Hello { cluster, lane, identity, expected, keys: keys.fingerprints(), nonce };
+    let levels = endpoint.levels(identity);
+    let hello =
+        Hello { cluster, lane, identity, expected, keys: keys.fingerprints(), nonce, levels };
     send(&mut *stream, &hello).await?;
 
     let mut binding = None;
@@ -202,10 +209,12 @@ pub(crate) async fn admit(
     };
     let keys = endpoint.party.keyring.current();
     let Keys::Server(server, keys) = &*keys else { return Err(Rejection::NotServed.into()) };
+    let levels = endpoint.levels(hello.identity);
     let verdict = match hello.keys.iter().find_map(|key| Some((*key, keys.find(*key)?))) {
         _ if hello.cluster != endpoint.party.cluster => Err(Rejection::OtherCluster),
         None => Err(Rejection::UnknownKey),
         _ if hello.expected.is_some_and(|id| id != *server) => Err(Rejection::OtherServer(*server)),
+        _ if !hello.levels.overlaps(levels) => Err(Rejection::OtherLevels(levels)),
         _ if !hello.lane.admits(hello.identity) => Err(Rejection::NotAdmitted),
         _ if !is_served(hello.lane) => Err(Rejection::NotServed),
         Some(generation) => Ok(generation),

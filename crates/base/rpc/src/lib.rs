@@ -21,6 +21,7 @@ mod liveness;
 #[cfg(feature = "fakes")]
 mod memory;
 mod outbox;
+mod pledge;
 mod seats;
 mod system;
 #[cfg(test)]
@@ -39,3 +40,4 @@ pub use listener::{Incoming, ListenError, Listener};
 #[cfg(feature = "fakes")]
 pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};
+pub use pledge::Pledge;

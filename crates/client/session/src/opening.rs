@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use shoal_proto::level::Levels;
 use shoal_proto::manager::{Answer, Application, Nonce, Refusal, Reply, Request};
 use shoal_proto::map::Role;
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, FAILOVER_LIMIT};
@@ -25,7 +26,8 @@ pub async fn apply(
     managers: &[String],
     host: String,
 ) -> Result<Answer, ManagerError> {
-    let request = Request::OpenSession(Application { nonce: Nonce(endpoint.env().draw()), host });
+    let (nonce, level) = (Nonce(endpoint.env().draw()), Levels::OURS.newest);
+    let request = Request::OpenSession(Application { nonce, host, level });
     let (mut obstacle, mut pauses) = (ManagerError::TimedOut, BETWEEN_ROUNDS);
     let mut managers = managers.to_vec();
     fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut managers);

@@ -88,12 +88,11 @@ impl ManagerProxy {
                     outcome => outcome.or(Err(Refusal::NotLeader)),
                 };
             }
-            (Request::OpenSession(Application { nonce, mut host }), _) => {
+            (Request::OpenSession(mut application), _) => {
                 self.maps.map().filter(|map| !map.shards.is_empty()).ok_or(Refusal::NotLeader)?;
+                let host = &mut application.host;
                 host.truncate(host.floor_char_boundary(MAX_HOST_BYTES));
-                let _ = queues
-                    .session_changes
-                    .try_send((SessionChange::Open(Application { nonce, host }), ticket));
+                let _ = queues.session_changes.try_send((SessionChange::Open(application), ticket));
             }
             (Request::EndSession(session), Identity::Session(own)) if session == own => {
                 let _ = queues.session_changes.try_send((SessionChange::Close(session), ticket));

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
+use shoal_proto::level::Release;
 use shoal_proto::manager::{Answer, Heartbeat, Orders, Profile, Report, Request, Seen, Space};
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
 use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
-use shoal_rpc::{Endpoint, Listener};
+use shoal_rpc::{Endpoint, Listener, Pledge};
 use tokio::time::sleep;
 
 use crate::{ManagerError, Prober, Uplink};
@@ -20,6 +21,7 @@ pub struct Reporter {
     prober: Arc<Prober>,
     id: NodeId,
     profile: Profile,
+    pledge: Arc<Pledge>,
     seen: Seen,
     /// The map of `seen`, which the managers send updates to.
     map: Option<Arc<ClusterMap>>,
@@ -41,6 +43,7 @@ impl Reporter {
             prober: Prober::start(endpoint, listener, config.id, config.role).into(),
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
+            pledge: endpoint.pledge().clone(),
             seen: Seen { formation, ..Seen::default() },
             map: None,
             complaint: None,
@@ -74,14 +77,15 @@ impl Reporter {
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
         let suspects = self.prober.suspects();
-        let heartbeat = Heartbeat { id, profile, seen, space, suspects, report };
+        let (release, pledged) = (Release::ours(), self.pledge.level());
+        let heartbeat = Heartbeat { id, profile, release, pledged, seen, space, suspects, report };
         let request = Request::Heartbeat(Box::new(heartbeat));
         let error = match self.uplink.call_within(REPORT_TIMEOUT, &request).await {
             Ok(Answer::Orders(orders)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
                 }
-                return self.complete(*orders);
+                return self.complete(*orders).await;
             }
             Ok(_) => ManagerError::Unexpected,
             Err(error) => error,
@@ -95,11 +99,18 @@ impl Reporter {
         None
     }
 
-    /// Applies the orders' update. If that does not give their map, the next are asked for all of it.
-    fn complete(&mut self, orders: Orders<MapUpdate>) -> Option<Orders> {
+    /// Applies the orders' update. If that gives no map to act on, the next are asked for all of it.
+    async fn complete(&mut self, orders: Orders<MapUpdate>) -> Option<Orders> {
         let Orders { seen, map: update, fences, duties, is_every_session_heard } = orders;
         let map = update.and_then(|update| update.apply(self.map.as_deref())).map(Arc::new);
         self.map = map.clone().or(self.map.take()).filter(|map| map.epoch == seen.epoch);
+        if let Some(level) = self.map.as_ref().map(|map| map.level)
+            && let Err(error) = self.pledge.raise(level.target).await
+        {
+            tracing::warn!(%error, level = %level.target, "cannot mark the disk with its level");
+            // Its orders would bring it what an earlier build must not find there.
+            self.map.take_if(|_| self.pledge.level() < Some(level.active));
+        }
         if self.map.is_none() {
             self.seen.epoch = 0;
             return None;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use shoal_manager::{Call, Config, Manager};
 use shoal_proto::group::Incarnation;
+use shoal_proto::level::Release;
 use shoal_proto::manager::*;
 use shoal_proto::map::Role;
 use shoal_proto::object::ObjectReport;
@@ -98,6 +99,8 @@ impl World {
         let (incarnation, seen) = self.servers[id as usize];
         let report = ObjectReport { incarnation, epoch: seen.epoch, ..ObjectReport::default() };
         let heartbeat = Heartbeat {
+            release: Release::ours(),
+            pledged: None,
             id: NodeId(id),
             profile: profile(id),
             seen,

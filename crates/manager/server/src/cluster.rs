@@ -55,9 +55,12 @@ impl Cluster {
 
     /// Whether a server is who the map says, or may join under this id and name.
     pub fn vet(&self, heartbeat: &Heartbeat) -> Result<(), Refusal> {
-        let Heartbeat { id, profile, seen, .. } = heartbeat;
+        let Heartbeat { id, profile, release, seen, .. } = heartbeat;
         match self.map.nodes.get(id) {
             _ if seen.formation.is_some_and(|of| of != self.formation) => Err(Refusal::Stranger),
+            _ if !self.map.level.admits(release.levels) => {
+                Err(Refusal::OtherLevel(self.map.level.target))
+            }
             Some(node) if node.name == profile.name && node.role == profile.role => Ok(()),
             None if profile.role == Role::Manager => Err(Refusal::IsManager),
             None if !self.forgotten.contains(id) && self.find(&profile.name).is_none() => Ok(()),

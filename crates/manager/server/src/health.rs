@@ -9,6 +9,7 @@ use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
+use crate::upgrade;
 use crate::watch::Watch;
 
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
@@ -21,6 +22,7 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             id,
             node: node.clone(),
             has_answered: fresh.servers.contains_key(&id),
+            release: watch.last_heartbeat(id).map(|heartbeat| heartbeat.release.clone()),
             space: watch.last_heartbeat(id).map(|heartbeat| heartbeat.space).unwrap_or_default(),
             disk_fault: watch.last_heartbeat(id).and_then(|it| it.disk_fault()).map(String::from),
             slow: faults.slow.get(&id).copied(),
@@ -83,8 +85,10 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
 
     problems.extend(shoal_placement::problems(map, &fresh.objects));
     let is_client = cluster.is_client();
-    let sessions = state.sessions.values().filter(|it| is_client(&it.host)).count() as u64;
-    Status { epoch: map.epoch, sessions, servers, shards, problems }
+    let clients = upgrade::count_clients(state.sessions.values().filter(|it| is_client(&it.host)));
+    let sessions = clients.iter().map(|clients| clients.count).sum();
+    let (level, next_level) = (map.level, upgrade::next_level(map, watch));
+    Status { epoch: map.epoch, sessions, servers, shards, problems, level, next_level, clients }
 }
 
 /// Gauges keep their last values when a manager stops leading, so readers must heed this one.

@@ -8,6 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_proto::level::Level;
 use shoal_proto::manager::{
     Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
@@ -22,10 +23,10 @@ use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::machine::{Call, Config, Cx};
 use crate::roll::Roll;
-use crate::state::{OpenSession, Record, State};
+use crate::state::{Entry, OpenSession, Record, State};
 use crate::survey::Survey;
 use crate::watch::{Silence, Watch};
-use crate::{health, review};
+use crate::{health, review, upgrade};
 
 /// How often the leader looks for something to put right.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -63,6 +64,7 @@ enum Wish {
     Enrol(Vec<Application>, Vec<SessionId>),
     End(SessionId),
     Operate(String, Verb),
+    SwitchOn(Level),
 }
 
 impl<Ticket> Lead<Ticket> {
@@ -128,7 +130,7 @@ impl<Ticket> Lead<Ticket> {
         if is_review_due {
             self.answer_inquiries(cx, state, record.cluster.as_ref().unwrap_or(cluster));
         }
-        self.propose(cx, &record, replies);
+        self.propose(cx, record, replies);
     }
 
     /// Answers a request, or keeps it for later.
@@ -178,6 +180,9 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::Operate { server, verb }, Identity::Server(_)) => {
                 return wait(ticket, Wish::Operate(server, verb));
+            }
+            (Request::SwitchOn(level), Identity::Server(_)) => {
+                return wait(ticket, Wish::SwitchOn(level));
             }
             _ => Err(Refusal::Denied),
         };
@@ -229,7 +234,7 @@ impl<Ticket> Lead<Ticket> {
             let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
             cluster.add_shards(config.shards_per_server);
             cluster.map_mut().succeed(&ClusterMap::blank(0, config.name_key));
-            self.propose(cx, &Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
+            self.propose(cx, Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
         }
     }
 
@@ -249,6 +254,9 @@ impl<Ticket> Lead<Ticket> {
             }
             Wish::End(session) => roll.end(session).map(|()| Answer::Done),
             Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
+            Wish::SwitchOn(level) => {
+                upgrade::begin(cluster, roll.watch, level).map(|()| Answer::Done)
+            }
         };
         self.waiting.drain(..).map(|(ticket, wish)| (ticket, grant(wish))).collect()
     }
@@ -271,6 +279,7 @@ impl<Ticket> Lead<Ticket> {
             record.silences = Some(self.silences(state)).filter(|it| *it != state.silences);
         }
         review::mark_servers(cluster, &self.watch, now);
+        upgrade::finish(cluster, &self.watch);
         review::stand_down(cluster, &self.watch);
         review::note_moves(cluster, &survey);
         review::note_progress(cluster, &survey);
@@ -359,11 +368,11 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, record: &Record, replies: Vec<(Ticket, Reply)>) {
-        if *record == Record::default() {
+    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, record: Record, replies: Vec<(Ticket, Reply)>) {
+        if record == Record::default() {
             cx.outputs.extend(replies);
         } else {
-            cx.proposals.push(codec::encode(record));
+            cx.proposals.push(codec::encode(&Entry::Record(record)));
             self.in_flight = Some(replies);
         }
     }

@@ -17,6 +17,7 @@ mod state;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod watch;
 
 pub use machine::{Call, Config, Manager};

@@ -12,7 +12,7 @@ use crate::watch::Watch;
 pub struct Roll<'a> {
     now: Time,
     state: &'a State,
-    watch: &'a mut Watch,
+    pub watch: &'a mut Watch,
     record: &'a mut Record,
     /// Those who have been given a session in this record.
     applicants: BTreeMap<Nonce, SessionId>,
@@ -24,11 +24,12 @@ impl<'a> Roll<'a> {
     }
 
     /// A repeat gets the same session, for as long as that is open.
-    pub fn open(&mut self, Application { nonce, host }: Application) -> SessionId {
+    pub fn open(&mut self, application: Application) -> SessionId {
         let Self { state, record, .. } = self;
+        let nonce = application.nonce;
         let session = *state.applicants.get(&nonce).unwrap_or_else(|| {
             self.applicants.entry(nonce).or_insert_with(|| {
-                record.opened.push(Application { nonce, host });
+                record.opened.push(application);
                 SessionId(state.ledger.last_opened.0 + record.opened.len() as u64)
             })
         });

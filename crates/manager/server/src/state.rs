@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_proto::level::Level;
 use shoal_proto::manager::{Application, Nonce};
 use shoal_proto::map::Fences;
 use shoal_proto::{SessionId, codec};
@@ -19,7 +20,13 @@ const LEDGER_KEY: &[u8] = b"l";
 const SILENCES_KEY: &[u8] = b"q";
 const SESSION_PREFIX: u8 = b's';
 
-/// One entry of the log: all that the leader has decided since its last.
+/// One entry of the log. An enum, so that a later level can add to it.
+#[derive(Serialize, Deserialize)]
+pub enum Entry {
+    Record(Record),
+}
+
+/// All that the leader has decided since its last entry.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub cluster: Option<Cluster>,
@@ -48,6 +55,7 @@ pub struct OpenSession {
     id: SessionId,
     pub host: String,
     nonce: Nonce,
+    pub level: Level,
 }
 
 /// Which sessions there have been.
@@ -73,7 +81,13 @@ impl State {
     }
 
     pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
-        let Record { cluster, opened, ended, logged, silences } = decode(entry);
+        match decode(entry) {
+            Entry::Record(record) => self.apply_record(store, record),
+        }
+    }
+
+    fn apply_record(&mut self, store: &mut dyn Store, record: Record) {
+        let Record { cluster, opened, ended, logged, silences } = record;
         if let Some(cluster) = cluster {
             store.put(CLUSTER_KEY, &codec::encode(&cluster));
             self.cluster = Some(cluster);
@@ -82,10 +96,10 @@ impl State {
             store.put(SILENCES_KEY, &codec::encode(&silences));
             self.silences = silences;
         }
-        for Application { nonce, host } in opened {
+        for Application { nonce, host, level } in opened {
             self.ledger.last_opened.0 += 1;
             let id = self.ledger.last_opened;
-            let session = OpenSession { id, host, nonce };
+            let session = OpenSession { id, host, nonce, level };
             store.put(&session_key(id), &codec::encode(&session));
             self.admit(session);
         }

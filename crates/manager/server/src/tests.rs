@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shoal_proto::level::{Level, Levels, Release, Switch};
 use shoal_proto::manager::*;
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{
@@ -18,6 +19,8 @@ const STEP: Duration = Duration::from_millis(50);
 const OWN_VOICE: u32 = 7;
 const PROXY: Identity = Identity::Server(NodeId(1));
 const OPERATOR: Identity = Identity::Server(NodeId(0));
+const NOW: Level = Levels::OURS.newest;
+const NEXT: Level = Level(NOW.0 + 1);
 
 /// A metadata server that does at once what it is told.
 #[derive(Default)]
@@ -27,6 +30,9 @@ struct Server {
     fences: Fences,
     sessions: Vec<SessionId>,
     space: Space,
+    /// Whether it runs a release that is for the next level too.
+    is_upgraded: bool,
+    pledged: Option<Level>,
     /// How often it has seen each shard change its members.
     changes: BTreeMap<usize, u64>,
 }
@@ -55,7 +61,11 @@ fn profile(id: u32) -> Profile {
 }
 
 fn enrol(nonces: impl IntoIterator<Item = u128>) -> Request {
-    let apply = |nonce: u128| Application { nonce: Nonce(nonce.to_le_bytes()), host: "c".into() };
+    let apply = |nonce: u128| Application {
+        nonce: Nonce(nonce.to_le_bytes()),
+        host: "c".into(),
+        level: NOW,
+    };
     Request::Enrol { opening: nonces.into_iter().map(apply).collect(), closing: Vec::new() }
 }
 
@@ -168,7 +178,10 @@ impl World {
             })
         });
         let (sessions, replicas) = (server.sessions.clone(), replicas.collect());
+        let levels = Levels { oldest: NOW, newest: if server.is_upgraded { NEXT } else { NOW } };
         let heartbeat = Heartbeat {
+            release: Release { version: "v".into(), levels },
+            pledged: server.pledged,
             suspects: Default::default(),
             id: NodeId(id),
             profile: profile(id),
@@ -505,4 +518,47 @@ fn managers_that_lost_all_their_disks_do_not_adopt_the_old_servers() {
     let mut world = World::formed(3);
     world.servers.get_mut(&0).unwrap().seen.formation = Some(8);
     assert_eq!(world.beat(0), Err(Refusal::Stranger));
+}
+
+#[test]
+fn a_level_comes_on_only_when_asked_for_and_every_disk_is_pledged_to_it() {
+    let mut world = World::formed(3);
+    let held_back = |why: &str| Err(Refusal::HeldBack(vec![why.into()]));
+    let waits_for = |world: &mut World| world.status().next_level.map(|next| next.obstacles);
+    assert_eq!(waits_for(&mut world), None);
+
+    world.servers.iter_mut().for_each(|(&id, server)| server.is_upgraded = id != 2);
+    world.run(1);
+    let behind = format!("meta2 runs v, for level {NOW}");
+    assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NEXT)), held_back(&behind));
+
+    world.servers.get_mut(&2).unwrap().is_upgraded = true;
+    world.run(1);
+    assert_eq!((waits_for(&mut world), world.status().level), (Some(vec![]), Switch::at(NOW)));
+    assert_eq!(world.ask(Identity::Guest, Request::SwitchOn(NEXT)), Err(Refusal::Denied));
+    world.silent.insert(1);
+    world.run(10);
+    assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NEXT)), held_back("meta1 is down"));
+    world.silent.clear();
+    world.run(1);
+    assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NEXT)), Ok(Answer::Done));
+
+    // One is rolled back before it hears of that.
+    world.servers.iter_mut().for_each(|(&id, server)| server.pledged = (id != 2).then_some(NEXT));
+    world.servers.get_mut(&2).unwrap().is_upgraded = false;
+    assert_eq!(world.beat(2), Err(Refusal::OtherLevel(NEXT)));
+    world.silent.insert(2);
+    world.fail_over();
+    world.run(90);
+    assert_eq!(world.status().level, Switch { active: NOW, target: NEXT });
+
+    world.silent.clear();
+    world.servers.get_mut(&2).unwrap().is_upgraded = true;
+    world.run(1);
+    assert_eq!(waits_for(&mut world), Some(vec!["meta2 has not marked its disk".into()]));
+    world.servers.get_mut(&2).unwrap().pledged = Some(NEXT);
+    world.run(1);
+    assert_eq!((waits_for(&mut world), world.status().level), (None, Switch::at(NEXT)));
+    assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NEXT)), Ok(Answer::Done));
+    assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NOW)), Err(Refusal::NoWayBack(NEXT)));
 }

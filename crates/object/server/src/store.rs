@@ -35,7 +35,7 @@ use writer::{BATCHES_AT_ONCE, Put};
 
 use crate::disk::{Disk, on_disk};
 
-/// Rises with any change to what is stored.
+/// Fixed: what is stored changes by [levels](shoal_proto::level).
 pub const FORMAT: u32 = 3;
 /// Begins the name of an empty file. No flipped byte can reach a name.
 const FORMATION_PREFIX: &str = "formation-";

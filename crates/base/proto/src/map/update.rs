@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterMap, Node};
 use crate::data::PlacementGroupId;
 use crate::group::{Group, Standing};
+use crate::level::Switch;
 use crate::{Membership, NameKey, NodeId, ShardId};
 
 /// The epochs at which the parts of a map last changed.
@@ -28,6 +29,7 @@ pub struct MapUpdate {
     since: u64,
     epoch: u64,
     name_key: NameKey,
+    level: Switch,
     shards: Vec<Vec<NodeId>>,
     moves: BTreeMap<ShardId, Membership>,
     stood_down: BTreeSet<NodeId>,
@@ -66,7 +68,8 @@ impl ClusterMap {
 
     /// From epoch 0, that is all of the map.
     pub fn update_since(&self, since: u64) -> MapUpdate {
-        let Self { epoch, name_key, nodes, shards, moves, groups, stood_down, revisions } = self;
+        let Self { epoch, name_key, level, nodes, shards, moves, groups, stood_down, revisions } =
+            self;
         let server = |(&id, &revision): (&NodeId, &u64)| {
             let (node, standing) = (nodes.get(&id).cloned(), groups.servers.get(&id).copied());
             ServerUpdate { id, revision, node, standing }
@@ -76,6 +79,7 @@ impl ClusterMap {
             since,
             epoch: *epoch,
             name_key: *name_key,
+            level: *level,
             shards: shards.clone(),
             moves: moves.clone(),
             stood_down: stood_down.clone(),
@@ -93,6 +97,7 @@ impl MapUpdate {
         let mut map = known.filter(|it| (self.since..self.epoch).contains(&it.epoch))?.clone();
         (map.epoch, map.shards, map.moves) = (self.epoch, self.shards.clone(), self.moves.clone());
         map.stood_down.clone_from(&self.stood_down);
+        map.level = self.level;
         for ServerUpdate { id, revision, node, standing } in self.servers.iter().cloned() {
             set(&mut map.nodes, id, node);
             set(&mut map.groups.servers, id, standing);
@@ -169,13 +174,14 @@ mod tests {
 
     /// A large map, and one more after each kind of change.
     fn history() -> Vec<ClusterMap> {
-        let changes: [fn(&mut ClusterMap); 7] = [
+        let changes: [fn(&mut ClusterMap); 8] = [
             |map| (0..7200).for_each(|id| add_server(map, id)),
             |map| map.nodes.get_mut(&NodeId(5)).unwrap().up = false,
             |map| map.groups.servers.get_mut(&NodeId(6)).unwrap().is_full = true,
             |map| map.groups.list[7].catching_up = 1,
             |map| _ = (map.nodes.remove(&NodeId(5)), map.groups.servers.remove(&NodeId(5))),
             |map| add_server(map, 7200),
+            |map| map.level.target.0 += 1,
             |map| (map.shards, map.stood_down) = (vec![vec![NodeId(1)]], [NodeId(1)].into()),
         ];
         let mut maps = vec![ClusterMap::blank(0, NameKey(1))];

@@ -16,8 +16,8 @@ use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_proto::NodeId;
 use shoal_proto::manager::Space;
 
-/// Rises with any change to what is stored, a machine's rows and entries included.
-const FORMAT: u32 = 6;
+/// Fixed: what is stored changes by [levels](shoal_proto::level).
+const FORMAT: u32 = 7;
 
 /// Space that is given back when the disk fills, so that deleting can still be logged.
 const RESERVE: &str = "reserve";

@@ -1,5 +1,7 @@
 //! What dishonest peers cannot do. Each skips the checks that an honest one would make on itself.
 
+use shoal_config::Fingerprint;
+use shoal_proto::level::{Level, Levels};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use super::*;
@@ -17,6 +19,11 @@ async fn connect(world: &World) -> Box<dyn Stream> {
     world.env(ATTACKER).net().connect(&address(SERVER).to_string()).await.unwrap()
 }
 
+fn hello(lane: Lane, identity: Identity, keys: Vec<Fingerprint>) -> Hello {
+    let levels = Levels::OURS;
+    Hello { cluster: CLUSTER, lane, identity, expected: None, keys, nonce: [0; 16], levels }
+}
+
 /// Sends `bytes`, and sees whether the server hangs up within a second.
 async fn is_thrown_out(mut stream: Box<dyn Stream>, bytes: &[u8]) -> bool {
     let _ = stream.write_all(bytes).await;
@@ -32,7 +39,7 @@ async fn pose_as(
 ) -> Box<dyn Stream> {
     let (mut stream, key) = (connect(world).await, world.keys.client().key);
     let keys = vec![key.fingerprint()];
-    let hello = Hello { cluster: CLUSTER, lane, identity, expected: None, keys, nonce: [0; 16] };
+    let hello = hello(lane, identity, keys);
     handshake::send(&mut *stream, &hello).await.unwrap();
     if let Greeting::Challenge(challenge, _) = handshake::receive(&mut *stream).await.unwrap() {
         let transcript = Transcript { hello: &hello, challenge, secret, binding: None };
@@ -80,12 +87,35 @@ async fn a_peer_of_another_version_is_told_ours() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_server_must_read_the_pledged_level_and_a_client_any_of_ours() {
+    let world = World::new();
+    let server = world.server(SERVER);
+    let _listener = world.echo_as(&server);
+    let Levels { oldest, newest } = Levels::OURS;
+    server.pledge().raise(newest).await.unwrap();
+    let is_admitted = async |identity, oldest: u16, newest: u16| {
+        let (mut stream, keys) = (connect(&world).await, world.keys.fingerprints().collect());
+        let levels = Levels { oldest: Level(oldest), newest: Level(newest) };
+        let hello = Hello { levels, ..hello(Lane::Object, identity, keys) };
+        handshake::send(&mut *stream, &hello).await.unwrap();
+        let greeting = handshake::receive(&mut *stream).await.unwrap();
+        !matches!(greeting, Greeting::Rejected(Rejection::OtherLevels(_)))
+    };
+    let (peer, client) = (Identity::Server(NodeId(5)), Identity::Guest);
+    assert!(is_admitted(peer, newest.0, newest.0 + 1).await);
+    assert!(!is_admitted(peer, 0, newest.0 - 1).await);
+    assert!(is_admitted(client, 0, oldest.0).await);
+    assert!(!is_admitted(client, 0, oldest.0 - 1).await);
+    assert!(!is_admitted(client, newest.0 + 1, newest.0 + 2).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_knows_all_but_the_key_gets_nowhere() {
     let world = World::new();
     let _server = world.echo();
     let (mut stream, keys) = (connect(&world).await, world.keys.fingerprints().collect());
     let (lane, identity) = (Lane::Object, Identity::Guest);
-    let hello = Hello { cluster: CLUSTER, lane, identity, expected: None, keys, nonce: [0; 16] };
+    let hello = hello(lane, identity, keys);
     handshake::send(&mut *stream, &hello).await.unwrap();
     let Ok(Greeting::Challenge(_, theirs)) = handshake::receive(&mut *stream).await else {
         panic!()

@@ -44,6 +44,7 @@ mod setquota;
 mod setstripe;
 mod status;
 mod top;
+mod upgrade;
 
 commands! {
     Local => local,
@@ -63,6 +64,7 @@ commands! {
     Top => top,
     Evict => evict,
     Server => server,
+    Upgrade => upgrade,
     Fsck => fsck,
     Bench => bench,
     Init => init,

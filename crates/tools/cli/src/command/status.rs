@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_config::ClientConfig;
-use shoal_proto::manager::{Answer, Request, ServerStatus, Status};
+use shoal_proto::level::{Release, Switch};
+use shoal_proto::manager::{Answer, ClientsAt, NextLevel, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_session::Session;
@@ -52,6 +53,9 @@ struct Verdict {
     sessions: u64,
     servers: Vec<Server>,
     shards: Vec<Shard>,
+    level: Option<Switch>,
+    next_level: Option<NextLevel>,
+    clients: Vec<ClientsAt>,
 }
 
 #[derive(Serialize)]
@@ -71,6 +75,7 @@ struct Server {
     leads: usize,
     holds: u64,
     free_bytes: u64,
+    release: Option<Release>,
 }
 
 #[derive(Serialize)]
@@ -151,17 +156,21 @@ async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
 impl Verdict {
     fn new(status: Status, blockers: Vec<Blocker>) -> Self {
         let name = |&id: &NodeId| status.name(id);
-        let Status { sessions, servers, shards, problems, .. } = status.clone();
+        let Status { sessions, servers, shards, problems, level, next_level, clients, .. } =
+            status.clone();
         let server =
-            |ServerStatus { id, node, has_answered, space, disk_fault, holds, .. }| Server {
-                state: disk_fault.map_or(state(&node, has_answered, holds), |_| "disk failed"),
-                name: node.name,
-                role: node.role,
-                address: node.address,
-                domain: node.domain,
-                leads: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
-                holds,
-                free_bytes: space.free_bytes,
+            |ServerStatus { id, node, has_answered, space, disk_fault, holds, release, .. }| {
+                Server {
+                    state: disk_fault.map_or(state(&node, has_answered, holds), |_| "disk failed"),
+                    name: node.name,
+                    role: node.role,
+                    address: node.address,
+                    domain: node.domain,
+                    leads: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
+                    holds,
+                    free_bytes: space.free_bytes,
+                    release,
+                }
             };
         let servers = servers.into_iter().map(server).collect();
         let shards = (0..).zip(&shards).map(|(number, shard)| Shard {
@@ -170,7 +179,23 @@ impl Verdict {
             members: shard.members.iter().filter_map(name).collect(),
         });
         let healthy = problems.is_empty();
-        Self { healthy, problems, blockers, sessions, servers, shards: shards.collect() }
+        let (shards, level) = (shards.collect(), Some(level));
+        Self { healthy, problems, blockers, sessions, servers, shards, level, next_level, clients }
+    }
+
+    fn write_levels(&self, f: &mut fmt::Formatter<'_>, switch: Switch) -> fmt::Result {
+        if let Some(NextLevel { level, obstacles }) = &self.next_level {
+            match obstacles.join("; ") {
+                why if switch.target == *level => writeln!(f, "level {level} is coming on: {why}"),
+                why if !why.is_empty() => writeln!(f, "level {level} is held back: {why}"),
+                _ => writeln!(f, "level {level} is ready: `shoal upgrade --level {level}`"),
+            }?;
+        }
+        let newest = self.next_level.as_ref().map_or(switch.active, |next| next.level);
+        let mut behind = self.clients.iter().filter(|clients| clients.level < newest);
+        behind.try_for_each(|ClientsAt { level, count, first_host }| {
+            writeln!(f, "{count} clients run a release of level {level}, the first on {first_host}")
+        })
     }
 }
 
@@ -188,16 +213,20 @@ fn state(node: &Node, has_answered: bool, holds: u64) -> &'static str {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.servers.is_empty() {
-            let heading = ["SERVER", "ADDRESS", "DOMAIN", "STATE", "LEADS", "HOLDS", "FREE"];
+        if let Some(level) = self.level {
+            let heading =
+                ["SERVER", "ADDRESS", "DOMAIN", "STATE", "LEADS", "HOLDS", "FREE", "VERSION"];
             let rows = self.servers.iter().map(|server| {
                 let Server { name, address, domain, state, leads, holds, .. } = server;
                 let free = ByteSize(server.free_bytes);
-                [name as &dyn fmt::Display, address, domain, state, leads, holds, &free]
+                let version = server.release.as_ref().map_or("?", |release| &release.version);
+                [name as &dyn fmt::Display, address, domain, state, leads, holds, &free, &version]
                     .map(ToString::to_string)
             });
             writeln!(f, "{}\n", table(heading, rows))?;
-            writeln!(f, "{} shards, {} clients", self.shards.len(), self.sessions)?;
+            let (shards, clients) = (self.shards.len(), self.sessions);
+            writeln!(f, "{shards} shards, {clients} clients, level {}", level.active)?;
+            self.write_levels(f, level)?;
         }
         for Blocker { session, host, waiting } in &self.blockers {
             let host = host.as_deref().unwrap_or("an evicted client");

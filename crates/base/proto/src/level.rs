@@ -1,0 +1,77 @@
+//! Levels, by which releases work together. `docs/design/upgrades.md` has the rules.
+//!
+//! A level is a set of encodings, on the wire and on disk. Each adds to the one before, and changes
+//! nothing in it. Nobody sends or stores what a level adds until the map says that it is active.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::id::Level;
+
+/// The levels from `oldest` to `newest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Levels {
+    pub oldest: Level,
+    pub newest: Level,
+}
+
+impl Levels {
+    /// Those at which this build can work.
+    pub const OURS: Self = Self { oldest: Level(1), newest: Level(1) };
+
+    pub fn contains(self, level: Level) -> bool {
+        (self.oldest..=self.newest).contains(&level)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+impl fmt::Display for Levels {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(f, "level {newest}"),
+            Self { oldest, newest } => write!(f, "levels {oldest} to {newest}"),
+        }
+    }
+}
+
+/// The build that a server runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// For a person to read. Nothing is decided by it.
+    pub version: String,
+    pub levels: Levels,
+}
+
+impl Release {
+    pub fn ours() -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), levels: Levels::OURS }
+    }
+}
+
+/// A cluster's level. Neither part ever falls.
+///
+/// Invariant: `active` becomes `target` only once every server has *pledged* its disk to that, and
+/// a build that cannot read a disk's pledge refuses the disk. If one step did both, a server that
+/// was rolled back just then would find entries in its log that it cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Switch {
+    /// What may be sent and stored.
+    pub active: Level,
+    /// What the operator has asked for.
+    pub target: Level,
+}
+
+impl Switch {
+    pub const fn at(level: Level) -> Self {
+        Self { active: level, target: level }
+    }
+
+    /// Whether a server of such a build may take part.
+    pub fn admits(self, levels: Levels) -> bool {
+        levels.contains(self.active) && levels.contains(self.target)
+    }
+}
