@@ -80,3 +80,8 @@ impl Slice {
         next
     }
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<Slice>("log: consistency check");
+}

@@ -327,4 +327,9 @@ mod tests {
         assert!(receive(payload.slice(1..)).is_none());
         assert_eq!(codec::encode(&receive(payload).unwrap()), codec::encode(&sent));
     }
+
+    #[test]
+    fn it_is_encoded_as_listed() {
+        shoal_encodings::check::<Parcel>("wire: raft");
+    }
 }

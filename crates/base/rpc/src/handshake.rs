@@ -306,3 +306,8 @@ fn checksum(message: &[u8]) -> [u8; 4] {
     checksum.update(message);
     checksum.finalize().to_le_bytes()
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Hello, Greeting)>("wire: handshake");
+}

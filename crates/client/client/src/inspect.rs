@@ -63,3 +63,8 @@ impl Client {
         Ok(servers.map(describe).collect())
     }
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(DirStripe, Disk)>("mount: stripes and disks");
+}

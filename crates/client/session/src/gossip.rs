@@ -81,3 +81,8 @@ impl Gossip {
         join_all(answers).await.into_iter().flatten().max_by_key(|later| later.map.epoch)
     }
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Question, Option<Edition>)>("wire: gossip");
+}

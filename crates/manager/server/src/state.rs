@@ -134,3 +134,9 @@ fn session_key(session: SessionId) -> Vec<u8> {
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     codec::decode(bytes).expect("the log and the store hold only what a manager encoded")
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<Entry>("log: managers");
+    shoal_encodings::check::<(Cluster, Ledger, Silence, OpenSession)>("disk: managers");
+}

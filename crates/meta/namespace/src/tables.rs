@@ -231,3 +231,35 @@ fn successor(mut prefix: KeyBytes) -> KeyBytes {
     *prefix.last_mut().expect("a table's tag is not 0xff") += 1;
     prefix
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    fn check<K, V: DeserializeOwned>(Table { tag, is_bulk, .. }: Table<K, V>) {
+        let kind = if is_bulk { "bulk table" } else { "table" };
+        shoal_encodings::check::<V>(&format!("disk: {kind} {}", char::from(tag)));
+    }
+    shoal_encodings::check::<crate::Batch>("log: shard");
+    check(HEADER);
+    check(FENCES);
+    check(INODES);
+    check(NAMES);
+    check(XATTRS);
+    check(FILE_LOCKS);
+    check(REPLACING);
+    check(WRITERS);
+    check(STRIKES);
+    check(UNLINKED);
+    check(SEGMENTS);
+    check(PAGES);
+    check(BACKLOGS);
+    check(OBJECTS);
+    check(ABANDONED);
+    check(GARBAGE);
+    check(USAGE);
+    check(ALLOWANCES);
+    check(QUOTA_ROUND);
+    check(LIMITS);
+    check(REPLIES);
+    check(PREPARED);
+    check(DECISIONS);
+}

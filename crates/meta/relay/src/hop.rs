@@ -61,3 +61,8 @@ pub enum Fate {
     NotLeader,
     Overloaded,
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<Hop>("wire: between relays");
+}

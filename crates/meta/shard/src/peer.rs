@@ -34,3 +34,8 @@ pub enum Message {
     /// Answers the `Allotment` of this round.
     Holdings(Stamp, Vec<Holding>),
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<PeerMessage>("wire: between shards");
+}

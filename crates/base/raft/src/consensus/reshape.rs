@@ -72,3 +72,8 @@ pub fn next_step(view: &View<'_>, wanted: &[NodeId]) -> Option<Step> {
     let should_lead = voters.contains(&preferred) && steady.contains(&preferred);
     (should_lead && preferred != leader).then_some(Step::HandOver(preferred))
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<Change>("log: members");
+}

@@ -446,3 +446,8 @@ impl Table for GroupTable {
         }
     }
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Record, crate::disk::LogHead)>("disk: replica");
+}

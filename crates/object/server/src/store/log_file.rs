@@ -226,3 +226,8 @@ pub fn joined(mut spans: Vec<Range<u64>>) -> Vec<Range<u64>> {
     });
     spans
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Label, Vec<Record>)>("disk: log file");
+}

@@ -257,3 +257,8 @@ fn offset(page: usize) -> u64 {
 fn damage() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the index does not match its checksums")
 }
+
+#[test]
+fn it_is_encoded_as_listed() {
+    shoal_encodings::check::<(Header, Entry, Cursor, Totals, Change)>("disk: index");
+}
