@@ -28,6 +28,7 @@ pub struct Args {
     /// that runs one user's job, and stops guarding its users from each other. listing_memory is
     /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups
     /// and stats by itself, which is much faster, but may hide other clients' changes for that long.
+    /// In /etc/fstab and to mount(8), say allow_suid and allow_dev: it drops suid and dev.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,
 }
@@ -59,9 +60,10 @@ impl FromStr for Setting {
         Ok(match text.split_once('=').unwrap_or((text, "")) {
             ("ro", "") => Self::Flag(MountOption::RO),
             ("rw", "") => Self::Flag(MountOption::RW),
-            ("suid", "") => Self::Flag(MountOption::Suid),
+            // mount(8) takes the short names for its defaults, and does not pass them on.
+            ("suid" | "allow_suid", "") => Self::Flag(MountOption::Suid),
             ("nosuid", "") => Self::Flag(MountOption::NoSuid),
-            ("dev", "") => Self::Flag(MountOption::Dev),
+            ("dev" | "allow_dev", "") => Self::Flag(MountOption::Dev),
             ("nodev", "") => Self::Flag(MountOption::NoDev),
             ("noexec", "") => Self::Flag(MountOption::NoExec),
             ("noatime", "") => Self::Flag(MountOption::NoAtime),

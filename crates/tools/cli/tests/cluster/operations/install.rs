@@ -9,7 +9,7 @@ use shoal_testkit::{Role, cluster, eventually, run};
 use super::*;
 
 #[test]
-fn the_packages_helper_mounts_and_its_units_and_pages_are_there() {
+fn the_packages_helper_mounts_and_remounts_and_its_units_and_pages_are_there() {
     let cluster = cluster!(mounts: 1);
     let [package, root, dir] = ["shoal.deb", "root", "scratch"].map(|name| cluster.scratch(name));
     let build = cluster.local().program().parent().unwrap();
@@ -26,21 +26,29 @@ fn the_packages_helper_mounts_and_its_units_and_pages_are_there() {
     let completions = root.join("usr/share/bash-completion/completions/shoal");
     assert!(fs::read_to_string(completions).unwrap().contains("getdirstripe"));
 
-    let helper = |config: PathBuf| {
-        let options = format!("rw,_netdev,nofail,log={}", cluster.scratch("mount.log").display());
+    let helper = |config: PathBuf, options: &str| {
+        let log = cluster.scratch("mount.log");
         let mut command = Command::new(root.join("sbin/mount.shoal"));
-        command.args([&config, &dir]).args(["-o", &options]);
+        command.args([&config, &dir]).arg("-o").arg(format!("{options},log={}", log.display()));
         command.env("PATH", format!("{}/usr/bin:/usr/bin:/bin", root.display()));
         command
     };
     fs::create_dir(&dir).unwrap();
-    assert!(complaint(&mut helper("/none.toml".into())).contains("cannot read /none.toml"));
-    run(&mut helper(cluster.config()));
-    let written = fs::write(dir.join("notes"), "hello");
+    assert!(complaint(&mut helper("/none.toml".into(), "rw")).contains("cannot read /none.toml"));
+    run(&mut helper(cluster.config(), "rw,_netdev,nofail,allow_suid"));
+    // mount(8) passes the options that the mount has, with those that are asked for.
+    let remounted = ["ro", "rw,noatime", "rw"].map(|options| {
+        let options = format!("nodev,relatime,user_id=0,remount,{options}");
+        let is_taken = helper(cluster.config(), &options).status().unwrap().success();
+        (is_taken, fs::write(dir.join("notes"), "hello").map_err(|error| error.kind()))
+    });
+    let flags = run(Command::new("findmnt").args(["-no", "VFS-OPTIONS"]).arg(&dir));
     eventually("it is unmounted", TIMEOUT, || {
         Command::new("umount").arg(&dir).status().unwrap().success()
     });
-    written.unwrap();
+    let refused = Err(io::ErrorKind::ReadOnlyFilesystem);
+    assert_eq!(remounted, [(true, refused), (false, refused), (true, Ok(()))]);
+    assert_eq!(flags.trim(), "rw,nodev,relatime");
     assert_eq!(fs::read(cluster.mount(0).join("notes")).unwrap(), b"hello");
 }
 
