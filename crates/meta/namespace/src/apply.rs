@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use shoal_proto::data::{Extent, SEGMENT_BYTES};
 use shoal_proto::lock::{Generation, HeldLock};
 use shoal_proto::map::Fences;
-use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered, SetTime};
+use shoal_proto::meta::{Commit, Committed, Scattered, SetTime};
 use shoal_proto::{
     Access, Attr, Entry, Errno, FileId, Kind, Name, NameKey, SessionId, ShardId, Stripes, Timestamp,
 };
@@ -19,7 +19,7 @@ use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
 use crate::ledger::{Charge, adds_bytes};
 use crate::replies::Replies;
-use crate::step::{Obstacle, without_privileges};
+use crate::step::{Author, Obstacle};
 use crate::tables::*;
 use crate::{
     Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
@@ -308,8 +308,8 @@ impl Writer<'_> {
     fn take(&mut self, step: Step) -> Option<Outcome> {
         match step {
             Step::Update(file, update) => return Some(self.update(file, update)),
-            Step::Commit { file, session, commit, keeps_privileges, is_last, .. } => {
-                let committed = self.commit(file, session, commit, keeps_privileges, is_last);
+            Step::Commit { file, session, commit, author, is_last, .. } => {
+                let committed = self.commit(file, session, commit, author, is_last);
                 return Some(Outcome::Committed(committed));
             }
             Step::Expect(..) | Step::Inherit(_) | Step::Pin(_) => {}
@@ -430,7 +430,7 @@ impl Writer<'_> {
         file: FileId,
         session: SessionId,
         commit: Commit,
-        keeps_privileges: bool,
+        author: Author,
         is_last: bool,
     ) -> Committed {
         let mut inode = self.existing(file);
@@ -439,13 +439,11 @@ impl Writer<'_> {
         let attr = &mut inode.attr;
         let old_size = attr.size;
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
-        let alters = !commit.extents.is_empty() || !commit.holes.is_empty() || end > old_size;
-        if alters && !matches!(commit.mode, CommitMode::Compact { .. }) {
+        let alters = commit.writes() || !commit.extents.is_empty() || !commit.holes.is_empty();
+        if commit.writes() {
             attr.size = old_size.max(end);
             (attr.modified, attr.changed) = (self.now, self.now);
-            if !keeps_privileges {
-                attr.access.mode = without_privileges(attr.access.mode);
-            }
+            attr.access.mode = author.leaves(attr.access.mode);
         }
         attr.version += u64::from(alters);
 

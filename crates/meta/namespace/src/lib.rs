@@ -26,6 +26,6 @@ pub use record::{
     Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,
 };
-pub use step::{Inode, Step, Update};
+pub use step::{Author, Inode, Step, Update};
 pub use view::{Leftovers, View};
 pub use writers::{Registration, WriterChange, Writers};

@@ -72,7 +72,7 @@ pub enum Step {
         session: SessionId,
         token: FencingToken,
         commit: Commit,
-        keeps_privileges: bool,
+        author: Author,
         /// The writer is deregistered.
         is_last: bool,
     },
@@ -151,10 +151,24 @@ impl Inode {
     }
 }
 
-/// A mode without the bits that would lend its owner's rights to a program that another changed.
-/// Set-group-id without group-execute lends none, and stays.
-pub(crate) fn without_privileges(mode: u16) -> u16 {
-    mode & !if mode & 0o010 == 0 { Access::SETUID } else { Access::SETUID | Access::SETGID }
+/// What the one who changes a file is to its group.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Author {
+    Member,
+    Root,
+    Outsider,
+}
+
+impl Author {
+    /// What is left of a mode: not the bits that would lend its owner's rights to a program that
+    /// another changed. As in Linux, a member leaves set-group-id without group-execute.
+    pub(crate) fn leaves(self, mode: u16) -> u16 {
+        match self {
+            Self::Root => mode,
+            Self::Member if mode & 0o010 == 0 => mode & !Access::SETUID,
+            Self::Member | Self::Outsider => mode & !(Access::SETUID | Access::SETGID),
+        }
+    }
 }
 
 impl Step {

@@ -7,7 +7,7 @@ use shoal_proto::meta::{Commit, SetAttr, SetTime, XattrMode};
 use shoal_proto::{Access, Acl, AclKind, Capability, Errno, FileId, Kind, Name, Rights, SessionId};
 
 use super::{Planned, Planner, require};
-use crate::step::{XATTR_BYTES, without_privileges};
+use crate::step::{Author, XATTR_BYTES};
 use crate::{Outcome, Step, Summary, Update, content};
 
 impl Planner<'_> {
@@ -61,12 +61,14 @@ impl Planner<'_> {
         require(caller.is_root() || uid == old.uid, Errno::NotPermitted)?;
         require(gid == old.gid || self.may_lend(gid), Errno::NotPermitted)?;
 
-        let is_tampered = is_chown || set.size.is_some() && !caller.is_root();
         let mode = match set.mode {
             Some(_) if node.kind == Kind::Symlink => return Err(Errno::Unsupported.into()),
             Some(mode) if self.may_lend(gid) => mode & 0o7777,
             Some(mode) => mode & 0o7777 & !Access::SETGID,
-            None if is_tampered && node.kind != Kind::Directory => without_privileges(old.mode),
+            None if node.kind == Kind::Directory => old.mode,
+            // Even root's `chown` clears them.
+            None if is_chown && caller.is_root() => Author::Member.leaves(old.mode),
+            None if is_chown || set.size.is_some() => self.author(old.gid).leaves(old.mode),
             None => old.mode,
         };
         let project = set.project.unwrap_or(old.project);
@@ -94,6 +96,14 @@ impl Planner<'_> {
     /// Whether the caller may give a file this group, or have it run with this group's rights.
     pub(super) fn may_lend(&self, gid: u32) -> bool {
         self.caller.is_root() || self.caller.is_in(gid)
+    }
+
+    fn author(&self, gid: u32) -> Author {
+        match self.caller {
+            caller if caller.is_root() => Author::Root,
+            caller if caller.is_in(gid) => Author::Member,
+            _ => Author::Outsider,
+        }
     }
 
     pub(super) fn set_xattr(
@@ -142,18 +152,18 @@ impl Planner<'_> {
         }
         // Applying checks this too, but by then the bytes have been through the log.
         let view = self.setting.view;
-        if commit.extents.iter().any(Extent::is_inline)
-            && let Some(inode) = view.inode(shown.file)
+        let inode = view.inode(shown.file);
+        if let Some(inode) = inode.as_ref().filter(|_| commit.extents.iter().any(Extent::is_inline))
         {
-            require(content::fits_its_segments(view, &inode, commit), Errno::Busy)?;
+            require(content::fits_its_segments(view, inode, commit), Errno::Busy)?;
         }
-        let keeps_privileges = self.caller.is_root();
+        let author = inode.map_or(Author::Outsider, |inode| self.author(inode.attr.access.gid));
         self.here(Step::Commit {
             file: shown.file,
             session,
             token,
             commit: commit.clone(),
-            keeps_privileges,
+            author,
             is_last: is_last && commit.writes(),
         })
     }

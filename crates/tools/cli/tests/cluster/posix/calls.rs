@@ -73,10 +73,20 @@ fn a_users_write_clears_setuid() {
     let cluster = cluster!(mounts: 1);
     let tool = cluster.mount(0).join("tool");
     File::create(&tool).unwrap();
-    for script in [r#"echo more >> "$0""#, r#": > "$0""#] {
-        chmod(&tool, 0o6777);
-        assert!(user_may("1", script, &tool));
-        assert_eq!(fs::metadata(&tool).unwrap().mode() & 0o7777, 0o777, "{script}");
+    // The allocation lies within the file, and changes no byte.
+    for change in ["echo more >>", "fallocate -l 1", "fallocate -p -l 1", ": >"] {
+        // Only a member of the file's group leaves a setgid that lends nothing.
+        for (groups, before, after) in [
+            ("1", 0o6777, 0o777),
+            ("0", 0o6777, 0o777),
+            ("1", 0o6766, 0o766),
+            ("0", 0o6766, 0o2766),
+        ] {
+            chmod(&tool, before);
+            assert!(user_may(groups, &format!(r#"{change} "$0""#), &tool));
+            let mode = fs::metadata(&tool).unwrap().mode() & 0o7777;
+            assert_eq!(mode, after, "{change} of {before:o} in group {groups}");
+        }
     }
 }
 
