@@ -49,7 +49,8 @@ On the same busy machine that gave 170, 190 and 302 beside MooseFS's 238, 174 an
 
 We took that spread for noise, and it was not. Runs fell into two heaps, of about 200 and of 530 to 1,250. We suspected the other systems' write-back, and then the 2 s for which a client avoids a
 slow object server. The shard's counters showed 1,600 recalls in most runs, and 17 in one. The creator's mount holds the whole file, so its ranks run ahead. It then gave back
-only the gap between two of its own records at each recall, and there were 1,600 gaps. A writer that is asked for a gap within one lock now commits once and gives back everything. Six runs then had 10 to 18 recalls.
+only the gap between two of its own records at each recall, and there were 1,600 gaps. We first had a writer that is asked for a gap within one lock commit, and give back everything (8e6053b). Six runs then had 10 to 18 recalls.
+But that broke a rule which a story holds: writers of disjoint records make nobody commit. Now it commits nothing, and gives back the next 255 gaps too, which is as far as the other can lock ahead.
 
 ## Options that we reasoned about and did not build
 

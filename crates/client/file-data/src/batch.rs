@@ -78,6 +78,10 @@ impl Batch {
         self.0.state.lock().dirty.grow(size);
     }
 
+    pub fn clean_within(&self, bytes: &Range<u64>, most: usize) -> Vec<Range<u64>> {
+        self.0.state.lock().dirty.clean_within(bytes, most)
+    }
+
     pub fn clean_around(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
         self.0.state.lock().dirty.clean_around(bytes)
     }

@@ -96,11 +96,29 @@ impl Dirty {
         self.min_size
     }
 
-    /// The widest range around `bytes` in which nothing has changed. A new size counts as a change
-    /// of its last byte.
+    /// A new size counts as a change of its last byte.
+    fn last_byte(&self) -> RangeMap<u64, ()> {
+        RangeMap::from_iter(self.min_size.checked_sub(1).map(|last| (last..last + 1, ())))
+    }
+
+    /// The first `most` ranges of `bytes` in which nothing has changed.
+    pub fn clean_within(&self, bytes: &Range<u64>, most: usize) -> Vec<Range<u64>> {
+        let (last, mut clean) = (self.last_byte(), Vec::new());
+        for unlogged in self.logged.gaps(bytes) {
+            for unwritten in self.settled.gaps(&unlogged) {
+                clean.extend(last.gaps(&unwritten));
+                if clean.len() >= most {
+                    clean.truncate(most);
+                    return clean;
+                }
+            }
+        }
+        clean
+    }
+
+    /// The widest range around `bytes` in which nothing has changed.
     pub fn clean_around(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
-        let last =
-            RangeMap::from_iter(self.min_size.checked_sub(1).map(|last| (last..last + 1, ())));
+        let last = self.last_byte();
         let gaps = [gap(&self.logged, bytes)?, gap(&self.settled, bytes)?, gap(&last, bytes)?];
         gaps.into_iter().reduce(|one, other| one.start.max(other.start)..one.end.min(other.end))
     }

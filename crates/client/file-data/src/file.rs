@@ -153,6 +153,14 @@ impl FileData {
         }
     }
 
+    /// The first `most` gaps that unflushed writes leave in `bytes`. None if there are no such writes.
+    pub fn clean_within(&self, bytes: &Range<u64>, most: usize) -> Vec<Range<u64>> {
+        match self.state.lock().batch() {
+            Ok(Some(batch)) => batch.clean_within(bytes, most),
+            Ok(None) | Err(_) => Vec::new(),
+        }
+    }
+
     /// Forgets unflushed writes, and the error if they were lost.
     pub fn discard(&self) {
         self.state.lock().unflushed = Unflushed::None;

@@ -333,7 +333,9 @@ impl OpenInode {
                     answer.await
                 }
             };
-            session_state.session.release(shard, releases);
+            for releases in releases {
+                session_state.session.release(shard, releases);
+            }
         });
     }
 
@@ -369,18 +371,14 @@ impl OpenInode {
         let _ = timeout(RESEND_PERIOD, answers).await;
     }
 
-    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file. Or if
-    /// they lie between unflushed bytes under one lock: each such gap would take a recall of its own.
+    /// Commits only if some of the recalled bytes are unflushed, and then commits all of the file.
     async fn give_way(
         &self,
         session_state: &SessionState,
         WriteLock { file, bytes, stamp }: WriteLock,
-    ) -> Releases {
+    ) -> Vec<Releases> {
         let _gate = self.enter(ALONE).await;
-        let is_gap = |clean: &Range<u64>| {
-            clean.start > 0 && self.writing.lock().held.covers(&(clean.start - 1..clean.end + 1))
-        };
-        let free = match self.data.clean_around(&bytes).filter(|clean| !is_gap(clean)) {
+        let free = match self.data.clean_around(&bytes) {
             Some(clean) => Some(clean),
             None => self.commit().await.ok().map(|()| WHOLE_FILE),
         };
@@ -388,13 +386,21 @@ impl OpenInode {
         writing.is_recalled = false;
         match free {
             Some(bytes) if writing.held.release(bytes.clone(), stamp) => {
-                Releases::WriteLock(WriteLock { file, bytes, stamp })
+                // Whoever wants one gap between our records will want the next ones, as far as it can
+                // lock ahead, and each would take a recall of its own.
+                let rest = writing.held.run_from(bytes.end);
+                let next = self.data.clean_within(&rest, u8::MAX.into());
+                for gap in &next {
+                    writing.held.release(gap.clone(), stamp);
+                }
+                let release = |bytes| Releases::WriteLock(WriteLock { file, bytes, stamp });
+                std::iter::once(bytes).chain(next).map(release).collect()
             }
             // A commit that has failed may yet arrive. Only the log can rule that out.
-            _ => Releases::Files(vec![(
-                file,
-                writing.held.deregister(session_state.files.new_generation()),
-            )]),
+            _ => {
+                let ended = writing.held.deregister(session_state.files.new_generation());
+                vec![Releases::Files(vec![(file, ended)])]
+            }
         }
     }
 

@@ -62,6 +62,11 @@ impl HeldBytes {
         self.bytes.get(&bytes.start).is_some_and(|held| bytes.end <= held.end)
     }
 
+    /// What it holds from `offset` on without a break.
+    pub fn run_from(&self, offset: u64) -> Range<u64> {
+        offset..self.bytes.get(&offset).map_or(offset, |held| held.end)
+    }
+
     pub fn has_seen(&self, stamp: Stamp) -> bool {
         stamp <= self.seen
     }
