@@ -66,7 +66,19 @@ did not trace it. A further run with mounts is left out, because an earlier load
 | 800 clients of 21 ranks, 68 KiB | 1.25\*, 0.21 | 0.20, 0.23 | 18.7\*, 17.8 | 17.9, 17.9 | 3,450, 3,501 | 345, 553 |
 | 600 clients of one rank, 2 MiB | 0.35, 0.39 | 1.86\*, 0.29 | 8.4, 8.5 | 9.4\*, 8.1 | 7,893, 7,468 | 0, 9 |
 
-**Not measured:** full scale, `mount-storm.sh`, and `recovery-storm` with all servers on one disk.
+Much later we timed the rest, on 32 idle cores with one disk, three runs of each in turns. By then there were packs too, and much else, so this is not the effect of credit alone.
+
+| | before (fef63f6) | 7d3a93f |
+|---|---|---|
+| `thin-link.sh`, 800 clients: slowest create, s | 1.18, 0.18, 0.18 | 0.12, 0.12, 0.12 |
+| its slowest close, s | 18.5, 17.9, 17.8 | 11.5, 11.0, 10.7 |
+| packets dropped | 2,968 to 3,883 | **38,051 to 43,436** |
+| `mount-storm.sh`: the whole run, s | 18, 16, 14 | 15, 14, 16 |
+| MiB that the managers sent in it | 66 to 76 | 28 to 34 |
+| `recovery-storm`: slowest create, s | 3.04, 3.05, 3.45 | 2.85, 2.96, 2.94 |
+| its slowest close, s | 3.73, 3.74, 4.32 | **3.90, 3.99, 4.86** |
+
+No run had an error, an election or an eviction that it should not. The thin link now carries 2.1 GB where it carried 3.5, and loses twelve times as many packets: we did not trace why.
 
 ## Turns are not fair
 
