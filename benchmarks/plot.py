@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/results/performance.md. Needs matplotlib.
+"""Draws the plots of journal/performance-runs.md. Needs matplotlib.
 
-    benchmarks/plot.py docs/results/performance
+    benchmarks/plot.py journal/performance
 
 The folder has `runs.json`: the `rounds` of `shoal bench checkpoint --json` under "quiet" and
 "failover", and under "scaling" the creates a second of `shoal bench ops` by number of servers.

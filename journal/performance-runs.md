@@ -76,7 +76,7 @@ shapes or hosts, so they compare only roughly.
 The first two rows have the same code and machines; the second also followed ten other checkpoints. The slowest create has fallen by a third
 or more since the baseline. The slowest close has not moved: half of the closes are done after 1.3 s and 99% after 2.3 s, and the last trickle in.
 
-![Share of creates and closes that are durable, against time](../docs/results/performance/latency.png)
+![Share of creates and closes that are durable, against time](performance/latency.png)
 
 Without the deleting, a rank costs 2.17 messages from its client. The throttled close is near its floor: 146 MiB for each
 server at 50 MiB/s is 2.9 s. We did not measure a floor for the others.
@@ -104,7 +104,7 @@ took 2 s or more in 7 rounds of 9 before, and in 2 of 9 after; its median fell f
 **Failover.** The server was stopped with `SIGSTOP` once its share of the burst began to flow, so no peer saw
 a reset. Within about a second it was also cut off, and its power cut.
 
-![Throughput through a failover](../docs/results/performance/failover.png)
+![Throughput through a failover](performance/failover.png)
 
 ### Beside analysis
 
@@ -139,7 +139,7 @@ off for up to 6 s.
 | median, as a share of linear | | 95% | 76% | 36% |
 | at 9ef4463, in shorter runs on other machines: median | 187 | 289 | 545 | 1,012 |
 
-![Creates a second against servers](../docs/results/performance/scaling.png)
+![Creates a second against servers](performance/scaling.png)
 
 The slowest machine sets the pace, and the more there are the slower that one is. In one run of 16, servers spent from
 1.6 to 2.6 cores on the same work, and were from 7 to 38% idle; no client machine was over 46% busy. The run of 32 came
@@ -191,4 +191,4 @@ deliver 1 TB/s together.
   780 GB/s, or 2 MB a rank in each second. Above about 3 MB a rank the bytes, not the names, take
   the checkpoint past 2 s.
 
-`benchmarks/plot.py docs/results/performance` draws the plots from the runs kept there.
+`benchmarks/plot.py journal/performance` draws the plots from the runs kept there.

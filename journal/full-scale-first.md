@@ -1,12 +1,12 @@
 # Full scale, at e66f3d0
 
 **Every figure here is of commit e66f3d0**, which is older than write locks, classes and credit, small coded objects and standing
-down. The page is kept for the loads that have not been run at this scale since. The journal has
-[other commits' runs](../../journal/performance-runs.md), with scaling, large files and one machine.
+down. Another page has
+[other commits' runs](performance-runs.md), with scaling, large files and one machine.
 
 Syncing, authentication and default timeouts were on, and nobody tuned the directory. Every client had its own session and socket, was
 connected before the barrier, and got no other warm-up. Another client read every file back, and no finished run had an error or a wrong byte.
-[benchmarks.md](../use/benchmarks.md) explains the load generator.
+[benchmarks.md](../docs/use/benchmarks.md) explains the load generator.
 
 ## Against the targets
 
@@ -20,7 +20,7 @@ connected before the barrier, and got no other warm-up. Another client read ever
 | Analysis p99 under 25 ms, and 500 ms in a checkpoint | by medians, 88 ms and 510 ms | **missed** |
 | 200 real mounts meet the 2 s | 2.28 to 2.59 s | **missed** |
 
-Names are shared evenly, so each figure is set by the slowest of 32 machines. We [traced](../../journal/tail.md) the tail to the slowest
+Names are shared evenly, so each figure is set by the slowest of 32 machines. We [traced](tail.md) the tail to the slowest
 machine once, at 14 servers. That it is the whole cause of the misses at 32 is our reading, and not shown.
 
 ## The checkpoint
@@ -68,6 +68,6 @@ with cold caches.
 | 4 | 1.39 | 4.30 | 5.8, 73 | 10, 594 | 1.40 |
 
 The quiet series to compare with also had old files being deleted. By our count half of the requests
-[renewed leases](../../journal/analysis.md#a-third-of-the-requests-only-renewed-leases).
+[renewed leases](analysis.md#a-third-of-the-requests-only-renewed-leases).
 
-`benchmarks/plot.py docs/results/performance` draws the plots from the runs kept there.
+`benchmarks/plot.py journal/performance` draws the plots from the runs kept there.
