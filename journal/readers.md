@@ -36,7 +36,19 @@ The choice must be made well at the `open`. In that run's history, 186 read-only
 Fetching the missing page from the old version was not built. It needs old extents and objects to be kept, and another thread's `stat` can still drop the pages in mid-read.
 What is left is a file that nobody seemed to be writing at the `open`, and that is then overwritten in place. A writer is also missed between the close of a *copy* of its descriptor and its next write.
 [The promises](../docs/use/semantics.md#the-page-cache) say so.
-`overlapping-writes` is unchanged and does not excuse it, so it would fail if one of its readers ever opened in a gap between all writers and then met such a pair of pages.
+
+`overlapping-writes` at first did not excuse that, and twice it happened. With seed 902 a reader had opened a new, empty file, which is now direct. With seed 912, after that cure, one
+opened between the creator's close and the next writer's open, 10 ms after the file was made. It later held the first page of a segment, and fetched the last of the one before from a newer version.
+
+| Then | |
+|---|---|
+| Go direct for a while after any change | A further special case, which only makes it rarer. And whoever reads a file that has just been finished would lose the cache. |
+| Give those readers `O_DIRECT` in the check | That would no longer try the choice at the `open`. |
+| **Judge them by the contract** | Chosen. It promises a read-only descriptor what was synced before its `open`, and lets it use the page cache. No promise makes its `read` atomic, and ext4's is not. |
+
+So the judge was wrong, and it now leaves out one thing: a cell that is torn across two pages, for a mount's reader that opened while nobody had the file open to write. In that run
+such readers made 7,143 of 305,812 calls, and 4 of their reads were torn. That few had ever been judged, so we added `cached-readers`, where nearly all are, and no cell crosses a page.
+Its first long run failed too: 7 of 309,085 calls stopped at the end of a page, as the file had been cut below the next. Each had the right bytes, and was right that no more followed. Such a read is now judged as two.
 
 ## The size was the hard part
 
