@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use shoal_proto::group::{Incarnation, losses_to_survive};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::{HashMap, NodeId};
 use tokio::time::Instant;
@@ -63,6 +64,8 @@ struct Avoidance {
     cause: Cause,
     since: Instant,
     span: Duration,
+    /// Once the map knows of a later run of the server, that starts with a clean record.
+    run: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,18 +75,22 @@ enum Cause {
 }
 
 impl Record {
-    fn avoidance(&self, now: Instant) -> Option<Avoidance> {
-        self.avoided.filter(|avoided| now < avoided.since + avoided.span)
+    fn avoidance(&self, run: Option<Incarnation>, now: Instant) -> Option<Avoidance> {
+        self.avoided.filter(|avoided| avoided.run == run && now < avoided.since + avoided.span)
     }
 
-    fn avoid(&mut self, cause: Cause, now: Instant) {
-        let span = match self.avoided {
+    fn avoid(&mut self, cause: Cause, run: Option<Incarnation>, now: Instant) {
+        let span = match self.avoided.filter(|last| last.run == run) {
             Some(last) if now < last.since + last.span => last.span,
             Some(last) if now < last.since + 4 * last.span => LONGEST_AVOIDANCE.min(2 * last.span),
             _ => FIRST_AVOIDANCE,
         };
-        self.avoided = Some(Avoidance { cause, since: now, span });
+        self.avoided = Some(Avoidance { cause, since: now, span, run });
     }
+}
+
+fn run_of(map: &ClusterMap, server: NodeId) -> Option<Incarnation> {
+    map.groups.servers.get(&server)?.incarnation
 }
 
 impl Health {
@@ -92,7 +99,7 @@ impl Health {
             return Condition::Down;
         }
         let Some(record) = self.servers.get(&server) else { return Condition::Fit { load: 0 } };
-        match record.avoidance(now) {
+        match record.avoidance(run_of(map, server), now) {
             Some(Avoidance { cause: Cause::Failed, since, .. }) if now < since + REST => {
                 Condition::Down
             }
@@ -122,8 +129,19 @@ impl Health {
         self.recent.push_front((server, took));
     }
 
-    pub fn failed(&mut self, server: NodeId, now: Instant) {
-        self.servers.entry(server).or_default().avoid(Cause::Failed, now);
+    pub fn failed(&mut self, map: &ClusterMap, server: NodeId, now: Instant) {
+        self.servers.entry(server).or_default().avoid(Cause::Failed, run_of(map, server), now);
+    }
+
+    /// Whether more servers have failed lately than an object could lose.
+    pub fn has_seen_an_outage(&self, map: &ClusterMap, now: Instant) -> bool {
+        self.avoided_for(Cause::Failed, map, now) > losses_to_survive(map.groups.servers.len())
+    }
+
+    fn avoided_for(&self, cause: Cause, map: &ClusterMap, now: Instant) -> usize {
+        let records = self.servers.iter();
+        let avoided = records.filter_map(|(&id, record)| record.avoidance(run_of(map, id), now));
+        avoided.filter(|avoided| avoided.cause == cause).count()
     }
 
     pub fn was_full(&mut self, server: NodeId, now: Instant) {
@@ -145,15 +163,12 @@ impl Health {
         if now - asked < SHORTEST_TIMEOUT.max(SLOW_FACTOR * usual) {
             return false;
         }
-        let is_slow = |record: &&Record| {
-            record.avoidance(now).is_some_and(|avoided| avoided.cause == Cause::Slow)
-        };
-        let slow = self.servers.values().filter(is_slow).count();
+        let (slow, run) = (self.avoided_for(Cause::Slow, map, now), run_of(map, server));
         let record = self.servers.entry(server).or_default();
-        if record.avoidance(now).is_none() && slow < (map.groups.servers.len() / 8).max(2) {
-            record.avoid(Cause::Slow, now);
+        if record.avoidance(run, now).is_none() && slow < (map.groups.servers.len() / 8).max(2) {
+            record.avoid(Cause::Slow, run, now);
         }
-        record.avoidance(now).is_some()
+        record.avoidance(run, now).is_some()
     }
 
     pub fn stored_an_object(&mut self) {

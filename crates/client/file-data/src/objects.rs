@@ -117,7 +117,7 @@ impl Objects {
             Ok(_) => health.served_in(server, now - asked),
             Err(Failure::Refused(Refusal::NoSpace)) => health.was_full(server, now),
             Err(Failure::Refused(refusal)) if refusal != Refusal::Io => {}
-            Err(_) => health.failed(server, now),
+            Err(_) => health.failed(&self.map(), server, now),
         }
         result
     }

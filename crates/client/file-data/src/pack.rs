@@ -4,6 +4,7 @@
 //! have queued behind it. So packs form just when many sessions have data at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use aes::Aes128;
 use bytes::Bytes;
@@ -39,6 +40,8 @@ struct Ticket(u64);
 struct Share {
     capability: Capability,
     bytes: Bytes,
+    /// Its writer holds credit for it until this is dropped.
+    loan: oneshot::Sender<()>,
     stored: oneshot::Sender<Stored>,
 }
 
@@ -79,54 +82,58 @@ impl Queue {
 }
 
 impl Data {
-    /// Where the bytes lie in a pack: `None` if too little had queued with them, or if the pack met trouble.
-    /// Also returns the credit for them, if they have been granted any.
+    /// Where the bytes lie in a pack: `None` if too little had queued with them, or if the pack could
+    /// not be stored. Also returns any credit that they have been granted and not used.
     pub(crate) async fn offer(
         &self,
         capability: Capability,
         bytes: Bytes,
     ) -> (Option<Stored>, Option<Credit>) {
         let (packer, len) = (&self.0.packer, bytes.len() as u64);
-        let (stored, mut outcome) = oneshot::channel();
-        let place = Place(packer, packer.0.lock().push(Share { capability, bytes, stored }));
-        let credit = tokio::select! {
+        let ((loan, mut loan_ends), (stored, outcome)) = (oneshot::channel(), oneshot::channel());
+        let place = Place(packer, packer.0.lock().push(Share { capability, bytes, loan, stored }));
+        tokio::select! {
             biased;
-            outcome = &mut outcome => return (outcome.ok(), None),
-            credit = self.0.objects.await_credit(len) => credit,
-        };
-        let shares = packer.0.lock().take(place.1);
-        match shares.len() {
-            0 => {}
-            1 => return (None, credit),
-            _ => {
-                let objects = self.0.objects.clone();
-                self.0.pool.spawn(async move { store(&objects, shares).await });
+            _ = &mut loan_ends => {}
+            credit = self.0.objects.await_credit(len) => {
+                let shares = packer.0.lock().take(place.1);
+                match shares.len() {
+                    0 => {}
+                    1 => return (None, credit),
+                    _ => _ = self.0.pool.spawn(store(self.0.objects.clone(), shares)),
+                }
+                _ = loan_ends.await;
             }
         }
-        (outcome.await.ok(), credit)
+        (outcome.await.ok(), None)
     }
 }
 
-/// Tells each share where it lies, or else drops them all.
-async fn store(objects: &Objects, shares: Vec<Share>) {
-    let serial = objects.take_serial();
-    let mut bytes = Vec::with_capacity(shares.iter().map(|share| share.bytes.len()).sum());
-    let (mut members, mut places) = (Vec::new(), Vec::new());
-    for share in &shares {
-        let (skip, key) = (bytes.len(), share.capability.share_key(serial));
-        bytes.extend_from_slice(&share.bytes);
-        crypt(key, skip as u32, &mut bytes[skip..]);
-        members.push(Member { file: share.capability.file, len: share.bytes.len() as u32 });
-        places.push((skip as u32, Some(key)));
+/// Tells each share where it lies, or else drops them all. Trouble does not break a pack up: its files
+/// would be many times the requests, just when the servers can least afford them.
+async fn store(objects: Arc<Objects>, shares: Vec<Share>) {
+    let (mut members, mut loans, mut places, mut len) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    for Share { capability, bytes, loan, stored } in shares {
+        let skip = len;
+        len += bytes.len();
+        members.push(Member { file: capability.file, len: bytes.len() as u32 });
+        loans.push(loan);
+        places.push((capability, bytes, skip, stored));
     }
-    let Some(pack) = objects.put_pack(serial, bytes.into(), &members).await else {
-        mark!("a pack was given up");
-        return;
+    let encrypted = |serial| {
+        let mut pack = Vec::with_capacity(len);
+        for (capability, bytes, skip, _) in &places {
+            pack.extend_from_slice(bytes);
+            crypt(capability.share_key(serial), *skip as u32, &mut pack[*skip..]);
+        }
+        pack.into()
     };
+    let Ok(pack) = objects.put_pack(&members, &encrypted, loans).await else { return };
     mark!("files shared a pack");
-    for (share, (skip, key)) in shares.into_iter().zip(places) {
-        let object = Object { id: ObjectId { file: share.capability.file, ..pack.id }, ..pack };
-        _ = share.stored.send(Stored { object, skip, key });
+    for (capability, _, skip, stored) in places {
+        let object = Object { id: ObjectId { file: capability.file, ..pack.id }, ..pack };
+        let key = Some(capability.share_key(pack.id.serial));
+        _ = stored.send(Stored { object, skip: skip as u32, key });
     }
 }
 

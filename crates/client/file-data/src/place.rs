@@ -34,12 +34,21 @@ const GROUPS_TRIED: usize = 8;
 #[derive(Clone, Copy, Debug)]
 pub struct Wish {
     pub file: FileId,
+    pub is_pack: bool,
     pub layout: Layout,
     pub len: usize,
     pub session: SessionId,
     pub turn: Turn,
     /// A server has had no room for it. Until then those that are short of space are worth a try.
     pub was_refused: bool,
+}
+
+impl Wish {
+    /// A pack must be coded. Were it copied, one damaged fragment could not be told from half a
+    /// deletion, and would either be kept for ever or take readable files with it.
+    pub fn accepts(&self, plan: Plan) -> bool {
+        !self.is_pack || plan.placement.needed > 1
+    }
 }
 
 /// How far a session has got in its round of the groups, in parts of a full object.

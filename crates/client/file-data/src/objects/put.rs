@@ -12,20 +12,23 @@ use shoal_proto::data::{Layout, Member, Object, ObjectId};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::object::{Part, Refusal, Request};
 use shoal_proto::timeouts::CALL_TIMEOUT;
-use shoal_proto::{Capability, Errno, FileId, NodeId};
+use shoal_proto::{Capability, Errno, FileId, NodeId, mark};
 use shoal_session::Credit;
 use tokio::time::{Instant, timeout};
 
 use super::{BACKOFF, Effort, GLANCE, Objects};
-use crate::health::Condition;
+use crate::health::{Condition, SHORTEST_TIMEOUT};
 use crate::place::{self, Plan, Unplaceable, Wish};
 
-/// What one attempt is to store.
-struct Draft<'a> {
-    serial: u64,
+/// What is to be stored.
+struct Contents<'a> {
+    /// A pack has none.
     capability: Option<Capability>,
-    bytes: Bytes,
+    layout: Layout,
+    len: usize,
     members: &'a [Member],
+    /// For an attempt with this serial.
+    bytes: &'a (dyn Fn(u64) -> Bytes + Sync),
 }
 
 /// Why an attempt was given up.
@@ -42,27 +45,45 @@ impl Objects {
         capability: Capability,
         layout: Layout,
         bytes: Bytes,
-        mut credit: Option<Credit>,
+        credit: Option<Credit>,
     ) -> Result<Object, Errno> {
-        let (file, session, len) = (capability.file, self.cluster.session(), bytes.len());
-        let (mut backoff, mut was_refused) = (BACKOFF, false);
+        let (capability, len, bytes) = (Some(capability), bytes.len(), &|_| bytes.clone());
+        self.insist(Contents { capability, layout, len, members: &[], bytes }, credit).await
+    }
+
+    /// As [`Self::put`], but it also fails when there are servers only for plain copies. The members
+    /// hold the credit for the first attempt, until `loan` is dropped.
+    pub async fn put_pack(
+        &self,
+        members: &[Member],
+        bytes: &(dyn Fn(u64) -> Bytes + Sync),
+        loan: impl Send,
+    ) -> Result<Object, Errno> {
+        let (layout, len) = (Layout::default(), members.iter().map(|it| it.len as usize).sum());
+        self.insist(Contents { capability: None, layout, len, members, bytes }, Some(loan)).await
+    }
+
+    async fn insist(
+        &self,
+        contents: Contents<'_>,
+        mut first_credit: Option<impl Send>,
+    ) -> Result<Object, Errno> {
+        let Contents { capability, layout, len, .. } = contents;
+        let (file, session) =
+            (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
+        let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
         let mut effort = Effort::begin();
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
-            let credit = match credit.take() {
+            let credit = match first_credit {
                 None => effort.await_credit(&*self.cluster, len as u64).await,
-                granted => granted,
+                Some(_) => None,
             };
             let map = self.map();
-            let draft = || Draft {
-                serial: self.take_serial(),
-                capability: Some(capability),
-                bytes: bytes.clone(),
-                members: &[],
-            };
-            let wish = Wish { file, layout, len, session, turn, was_refused };
+            let wish = Wish { file, is_pack, layout, len, session, turn, was_refused };
             match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
-                Ok(plan) => match self.attempt(&map, wish, plan, draft()).await {
+                Ok(plan) if !wish.accepts(plan) => return Err(Errno::Invalid),
+                Ok(plan) => match self.attempt(&map, wish, plan, &contents).await {
                     Ok(object) => return Ok(object),
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
                         tracing::warn!(%file, %server, "an object server denied a write");
@@ -80,7 +101,12 @@ impl Objects {
                 Err(Unplaceable::NoSpace) => return Err(Errno::NoSpace),
                 Err(Unplaceable::TooFewServers) => {}
             }
-            drop(credit);
+            drop((credit, first_credit.take()));
+            // A crowd may have failed with us, and must not all come back at once.
+            self.cluster.suspect_congestion();
+            if is_pack {
+                mark!("a pack was given up");
+            }
             if self.cluster.has_ended() {
                 return Err(Errno::Io);
             }
@@ -93,31 +119,26 @@ impl Objects {
         }
     }
 
-    /// Makes only one attempt. After trouble each file goes by itself, and has all of `put`'s patience.
-    pub async fn put_pack(&self, serial: u64, bytes: Bytes, members: &[Member]) -> Option<Object> {
-        let (map, layout, len) = (self.map(), Layout::default(), bytes.len());
-        let (session, turn) = (self.cluster.session(), self.turn.lock().take(&map, layout, len));
-        let wish = Wish { file: FileId::NONE, layout, len, session, turn, was_refused: false };
-        // Copies would save nothing. And a last copy whose manifest had rotted would be taken for
-        // garbage, with all the files that could still be read from it.
-        let plan = self.plan(&map, wish).ok().filter(|plan| plan.placement.needed > 1)?;
-        let draft = Draft { serial, capability: None, bytes, members };
-        let stored = self.attempt(&map, wish, plan, draft).await;
-        stored.inspect_err(|trouble| tracing::debug!(?trouble, "giving up a pack")).ok()
-    }
-
-    pub fn take_serial(&self) -> u64 {
-        self.next_serial.fetch_add(1, Relaxed)
-    }
-
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
         let (health, now) = (self.health.lock(), Instant::now());
         let if_short = if wish.was_refused { Condition::Full } else { Condition::Doubtful };
-        place::choose(map, wish, |server| {
-            let condition = health.condition(map, server, now);
-            let is_short = health.is_short_of_space(map, server, now);
-            if is_short { condition.max(if_short) } else { condition }
-        })
+        let choose = |if_avoided| {
+            place::choose(map, wish, |server| {
+                let condition = match health.condition(map, server, now) {
+                    Condition::Doubtful => if_avoided,
+                    condition => condition,
+                };
+                let is_short = health.is_short_of_space(map, server, now);
+                if is_short { condition.max(if_short) } else { condition }
+            })
+        };
+        let plan = choose(Condition::Doubtful)?;
+        if wish.accepts(plan) || !health.has_seen_an_outage(map, now) {
+            return Ok(plan);
+        }
+        // The few servers that have not failed yet are probably no better than the rest.
+        let plan = choose(Condition::Fit { load: 0 })?;
+        wish.accepts(plan).then_some(plan).ok_or(Unplaceable::TooFewServers)
     }
 
     /// A server that the map calls down may be back, with no managers there to say so. When nothing
@@ -142,7 +163,7 @@ impl Objects {
     async fn catch_up_with(&self, server: NodeId, epoch: u64) {
         self.cluster.await_map(epoch).await;
         if self.map().epoch < epoch {
-            self.health.lock().failed(server, Instant::now());
+            self.health.lock().failed(&self.map(), server, Instant::now());
         }
     }
 
@@ -152,8 +173,10 @@ impl Objects {
         map: &ClusterMap,
         wish: Wish,
         plan: Plan,
-        Draft { serial, capability, bytes, members }: Draft<'_>,
+        &Contents { capability, members, bytes, .. }: &Contents<'_>,
     ) -> Result<Object, Trouble> {
+        let serial = self.next_serial.fetch_add(1, Relaxed);
+        let bytes = bytes(serial);
         let id = ObjectId { file: wish.file, session: wish.session, serial };
         let object = Object {
             id,
@@ -177,20 +200,26 @@ impl Objects {
             }
         }
         let (witness, asked, all) = (silent[0], Instant::now(), silent.len());
+        // After a failure the other fragments are still on their way. Were their credit given back
+        // at once, the relay would take that for a fast network, and let ever more be sent.
+        let mut trouble = None;
         while !silent.is_empty() {
             match timeout(GLANCE, puts.next()).await {
-                Ok(Some((server, Err(failure)))) => return Err(Trouble::Failed(server, failure)),
-                Ok(Some((server, Ok(_)))) => silent.retain(|&other| other != server),
+                Ok(Some((server, stored))) => {
+                    silent.retain(|&other| other != server);
+                    trouble = trouble.or(stored.err().map(|it| Trouble::Failed(server, it)));
+                }
                 // While most of them are silent, it is the cluster or this client that is slow.
                 _ if silent.len() <= 2.min(all - 1)
                     && self.goes_around(map, wish, &silent, asked) =>
                 {
-                    self.cluster.suspect_congestion();
-                    return Err(Trouble::Slow);
+                    return Err(trouble.unwrap_or(Trouble::Slow));
                 }
+                _ if trouble.is_some() && asked.elapsed() >= SHORTEST_TIMEOUT => break,
                 _ => {}
             }
         }
+        trouble.map_or(Ok(()), Err)?;
 
         let parts: Vec<_> = Part::all(object).filter(is_skipped).collect();
         if !parts.is_empty() {

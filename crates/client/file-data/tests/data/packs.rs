@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_proto::data::Extent;
+use tokio::time::{Instant, sleep};
 
 use super::*;
 
@@ -71,13 +72,60 @@ async fn what_may_stay_inline_does_so_in_a_crowd_too() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_pack_has_met_trouble_each_file_goes_by_itself_and_abandons_the_pack() {
+async fn a_pack_that_meets_trouble_goes_again_as_a_pack_and_its_files_abandon_the_earlier_ones() {
     let (servers, sizes) = (busy_servers(12), [9 * KIB, 40 * KIB, 50 * KIB]);
     (0..5).for_each(|server| servers.kill(server));
     let shards = save_together(&servers, &sizes).await;
-    assert!(shards.iter().all(|shard| !shard.objects()[0].is_pack()));
-    assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below > 1));
+    let pack = shards[0].objects()[0].stored();
+    assert!(pack.is_pack() && pack.id.serial > 1);
+    assert!(shards.iter().all(|shard| shard.objects()[0].stored() == pack));
+    assert!(shards.iter().all(|shard| shard.file().commits[0].abandon_below > pack.id.serial));
     assert_all_hold(&servers, &shards, &sizes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_all_servers_leaves_a_node_s_files_one_object_in_the_full_code() {
+    for outage_ms in [300, 1500, 2500, 10_000, 100_000] {
+        let (servers, sizes) = (busy_servers(12), [68 * KIB; 21]);
+        servers.disks().for_each(|mut disk| disk.is_broken = true);
+        let restart = async {
+            sleep(Duration::from_millis(outage_ms)).await;
+            servers.restart_all();
+        };
+        let (shards, ()) = tokio::join!(save_together(&servers, &sizes), restart);
+        let fragments: usize = servers.disks().map(|disk| disk.fragments.len()).sum();
+        assert_eq!(fragments, 10, "{outage_ms}");
+        // A server that has failed is left alone for half a second.
+        let requests: u64 = servers.disks().map(|disk| disk.requests).sum();
+        assert!(requests <= 12 * (2 + outage_ms / 500), "{requests} in {outage_ms}");
+        assert_all_hold(&servers, &shards, &sizes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_has_failed_is_not_made_again_while_its_other_fragments_are_on_their_way() {
+    let (servers, sizes) = (busy_servers(12), [68 * KIB; 21]);
+    servers.set_speed(1);
+    servers.disks().take(3).for_each(|mut disk| disk.is_broken = true);
+    let most_requests = || servers.disks().map(|disk| disk.requests).max();
+    let before_any_is_stored = async {
+        sleep(Duration::from_millis(150)).await;
+        assert_eq!(most_requests(), Some(1));
+    };
+    let (shards, ()) = tokio::join!(save_together(&servers, &sizes), before_any_is_stored);
+    assert!(shards[0].objects()[0].id.serial <= 3);
+    assert_all_hold(&servers, &shards, &sizes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_go_by_themselves_as_copies_if_too_few_servers_answer_for_a_code() {
+    for (count, broken, within_s) in [(3, 1, 1), (6, 3, 130)] {
+        let (servers, sizes, began) = (busy_servers(count), [100 * KIB; 3], Instant::now());
+        servers.disks().take(broken).for_each(|mut disk| disk.is_broken = true);
+        let shards = save_together(&servers, &sizes).await;
+        assert!(began.elapsed().as_secs() < within_s);
+        assert_all_hold(&servers, &shards, &sizes).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use shoal_config::{ClusterId, ServerKeys};
 use shoal_file_data::{Cluster, Data, Settings};
 use shoal_proto::data::{Fragment, Object};
+use shoal_proto::group::Incarnation;
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::object::{Answer, ObjectReport, Part, Refusal, Reply, Request};
@@ -40,6 +41,9 @@ struct Server {
 pub struct Disk {
     pub time_per_mib: Duration,
     pub is_full: bool,
+    /// Every request fails at once.
+    pub is_broken: bool,
+    pub requests: u64,
     /// Puts under an older map are refused.
     pub epoch: u64,
     pub fragments: HashMap<Part, Fragment>,
@@ -132,6 +136,17 @@ impl Servers {
         self.servers[server].1.abort();
     }
 
+    /// Mends the disks, and has the map tell of a new run of each server.
+    pub fn restart_all(&self) {
+        self.disks().for_each(|mut disk| disk.is_broken = false);
+        self.map.send_modify(|map| {
+            let map = Arc::make_mut(map);
+            map.epoch += 1;
+            let run = Some(Incarnation(map.epoch as u32));
+            map.groups.servers.values_mut().for_each(|standing| standing.incarnation = run);
+        });
+    }
+
     pub fn owner(&self, object: Object, index: u8) -> usize {
         let (map, part) = (self.map.borrow(), Part { object, index });
         map.groups.get(part.group()).unwrap().owner(part.position()).unwrap().0 as usize
@@ -148,6 +163,7 @@ impl Servers {
 
 impl Server {
     async fn serve(self: Arc<Self>, request: Request, payload: Bytes) -> (Reply, Bytes) {
+        self.disk.lock().requests += 1;
         let _arm = self.arm.lock().await;
         let (answer, bytes) = match self.disk.lock().apply(request, &payload) {
             Ok(served) => served,
@@ -163,6 +179,7 @@ impl Server {
 impl Disk {
     fn apply(&mut self, request: Request, payload: &Bytes) -> Result<(Answer, Bytes), Refusal> {
         match request {
+            _ if self.is_broken => return Err(Refusal::Io),
             Request::Put { .. } if self.is_full => return Err(Refusal::NoSpace),
             Request::Put { epoch, .. } if epoch < self.epoch => {
                 return Err(Refusal::Stale { epoch: self.epoch });
