@@ -6,6 +6,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures_util::future::ready;
+use futures_util::{StreamExt, TryFutureExt, stream};
 use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_erasure::Servers;
@@ -18,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::duties::Duties;
 use crate::pace::{Chore, Pace};
-use crate::store::{Page, Store, keys_of};
+use crate::store::{Page, READS_AT_ONCE, Store, keys_of};
 
 /// The most parts in an answer.
 const PAGE_PARTS: usize = 4096;
@@ -257,15 +259,14 @@ impl Server {
 
     /// Answers with those of the parts that are here and sound.
     async fn inspect(&self, Page { parts, next }: Page, depth: Depth) -> Reply {
-        let mut sound = Vec::new();
-        match depth {
-            Depth::Index => (sound, _) = self.store.sort_out(parts).await?,
+        let sound = match depth {
+            Depth::Index => self.store.sort_out(parts).await?.0,
             Depth::Bytes => {
-                for part in parts {
-                    sound.extend(self.read_for(Chore::Repair, part).await.ok().map(|_| part));
-                }
+                let read = |part| self.read_for(Chore::Repair, part).map_ok(move |_| part);
+                let reads = stream::iter(parts).map(read).buffered(READS_AT_ONCE);
+                reads.filter_map(|read| ready(read.ok())).collect().await
             }
-        }
+        };
         Ok(Answer::Parts { parts: sound, next })
     }
 }

@@ -42,7 +42,7 @@ const FORMATION_PREFIX: &str = "formation-";
 /// The most bytes of puts that wait for the disk. The network holds large puts back sooner, which
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
-const READS_AT_ONCE: usize = 4;
+pub const READS_AT_ONCE: usize = 4;
 /// Enough threads for every batch and read in flight, and some for the index, deletes and the probe.
 pub const DISK_THREADS: usize = BATCHES_AT_ONCE + READS_AT_ONCE + 4;
 /// How often the index's file is brought up to date. A start reads the log files written since.

@@ -5,9 +5,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
+use shoal_erasure::Servers;
 use shoal_local::{Cluster, Shape};
-use shoal_proto::data::Layout;
+use shoal_proto::Rights;
+use shoal_proto::data::{Layout, Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::meta::SetAttr;
+use shoal_proto::object::Part;
 use shoal_testkit::{cluster, run};
 
 use super::*;
@@ -207,4 +210,36 @@ fn a_running_server_whose_index_is_damaged_reads_its_segments_again() {
 fn grow(cluster: &TestCluster, object: usize) -> Cluster {
     let local = cluster.local();
     Cluster::create(local.program(), local.dir(), Shape { object, ..local.shape() }).unwrap()
+}
+
+#[test]
+fn what_a_writer_had_got_halfway_with_costs_repair_no_fetch() {
+    let cluster = cluster!(object: 7);
+    write_files(&cluster, 0..3);
+    let user = User::of(&cluster);
+    let (file, session) = (user.begin(3, 0, 0).unwrap().id(), user.client.session());
+    user.runtime.block_on(async {
+        let shown = access::open(&session, file, Rights::WRITE).await;
+        let (map, servers) = (session.map(), Servers::new(session.endpoint()));
+        let placement = Placement { group: PlacementGroupId(0), positions: 0b11_1111, needed: 4 };
+        for serial in 1..=100 {
+            let id = ObjectId { file, session: session.id(), serial };
+            let object = Object { id, len: 40_000, placement, members: 0 };
+            let fragments = shoal_erasure::encode(&object, &pattern::bytes(1, 0..40_000), &[]);
+            for (part, fragment) in Part::all(object).zip(fragments).take(3) {
+                let owner = servers.at(&map, map.groups.owner(part).unwrap());
+                owner.put(shown, part, fragment).await.unwrap();
+            }
+        }
+    });
+
+    cluster.names(Role::Object).iter().for_each(|server| cluster.restart(server));
+    cluster.wait_until_healthy();
+    for server in cluster.names(Role::Object) {
+        let address = NodeConfig::load(&cluster.node(server).config).unwrap().metrics.unwrap();
+        let page = run(Command::new("curl").arg("-s").arg(format!("http://{address}/metrics")));
+        assert!(page.contains("shoal_request_seconds_count{kind=\"get\"} 0\n"), "{page}");
+    }
+    assert_eq!(cluster.json("fsck")["pending_objects"], 100);
+    assert_whole_once_healthy(&cluster);
 }
