@@ -25,6 +25,14 @@ pub(crate) async fn await_turn(bytes: u64) {
     }
 }
 
+/// Touches as much memory as so many ranks will hold in their clients' buffers. A node does that for
+/// a few ranks, and never notices. A worker does it for thousands, and a virtual machine must first
+/// get each page from its host, which took over a third of the generator's time.
+pub(crate) fn warm_memory(ranks: usize, bytes: u64) {
+    let buffer = || vec![1u8; bytes.min(TURN_BYTES) as usize];
+    std::hint::black_box(Vec::from_iter(std::iter::repeat_with(buffer).take(ranks)));
+}
+
 /// What the worker processes used over some stretch. If the busiest one's time comes near the
 /// stretch's length, the result is the generator's and not the servers'.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
