@@ -126,7 +126,7 @@ fn configure(path: &Path) -> anyhow::Result<NodeConfig> {
 
 /// As in a large cluster, the files are on 64 shards and the objects in 24 groups.
 fn part(number: u64, len: u32) -> Part {
-    let file = FileId((number % 64) << 48 | (number / 64));
+    let file = FileId((number % 64) << 48 | (1 + number / 64));
     let placement =
         Placement { group: PlacementGroupId((number / 64 % 24) as u32), positions: 1, needed: 1 };
     let id = ObjectId { file, session: SESSION, serial: number };
