@@ -8,6 +8,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use crate::id::Level;
+use crate::manager::Refusal;
+
+impl Level {
+    /// Operators can say why a server is drained or in maintenance.
+    pub const REASONS: Self = Self(2);
+}
 
 /// The levels from `oldest` to `newest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +24,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those at which this build can work.
-    pub const OURS: Self = Self { oldest: Level(1), newest: Level(1) };
+    pub const OURS: Self = Self { oldest: Level(1), newest: Level(2) };
 
     pub fn contains(self, level: Level) -> bool {
         (self.oldest..=self.newest).contains(&level)
@@ -68,6 +74,11 @@ pub struct Switch {
 impl Switch {
     pub const fn at(level: Level) -> Self {
         Self { active: level, target: level }
+    }
+
+    /// Refuses what `level` brings, until that is active.
+    pub fn require(self, level: Level) -> Result<(), Refusal> {
+        if self.active >= level { Ok(()) } else { Err(Refusal::NeedsLevel(level)) }
     }
 
     /// Whether a server of such a build may take part.

@@ -44,6 +44,10 @@ pub enum Request {
     Operate { server: String, verb: Verb },
     /// From an operator. Answer: `Done`, once the level is the map's target.
     SwitchOn(Level),
+    /// From [`Level::REASONS`] on. As `Operate`, and the reason is kept until the server is resumed.
+    OperateFor { server: String, verb: Verb, reason: String },
+    /// From [`Level::REASONS`] on. Answer: `Reasons`.
+    Reasons,
 }
 
 /// A client's wish for a session.
@@ -99,6 +103,7 @@ pub enum Answer {
     Sessions(Vec<(SessionId, String)>),
     /// The session's lease is not renewed: unless it reaches a relay, it is evicted before a new one would end.
     Expiring,
+    Reasons(BTreeMap<NodeId, String>),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.
@@ -132,6 +137,8 @@ pub enum Refusal {
     HeldBack(Vec<String>),
     #[error("the cluster has gone on to level {0}, and there is no way back")]
     NoWayBack(Level),
+    #[error("that takes level {0}, which is not switched on; see `shoal upgrade --help`")]
+    NeedsLevel(Level),
 }
 
 /// A server's sign of life, and all that it has to tell.

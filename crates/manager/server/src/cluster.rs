@@ -79,17 +79,22 @@ impl Cluster {
     }
 
     pub fn operate(&mut self, name: &str, verb: Verb) -> Result<(), Refusal> {
+        let servers = self.meant_by(name, verb);
+        servers.first().ok_or(Refusal::NoSuchServer)?;
+        servers.into_iter().try_for_each(|id| self.operate_on(id, verb))
+    }
+
+    /// The server of this name, or else those of a failure domain, if the verb takes one.
+    pub fn meant_by(&self, name: &str, verb: Verb) -> Vec<NodeId> {
         if let Some(id) = self.find(name) {
-            return self.operate_on(id, verb);
+            return vec![id];
         }
         let is_meant = |(_, node): &(&NodeId, &Node)| {
             matches!(verb, Verb::Maintain | Verb::Resume)
                 && node.domain == name
                 && node.role != Role::Manager
         };
-        let domain: Vec<_> = self.map.nodes.iter().filter(is_meant).map(|(&id, _)| id).collect();
-        domain.first().ok_or(Refusal::NoSuchServer)?;
-        domain.into_iter().try_for_each(|id| self.operate_on(id, verb))
+        self.map.nodes.iter().filter(is_meant).map(|(&id, _)| id).collect()
     }
 
     fn operate_on(&mut self, id: NodeId, verb: Verb) -> Result<(), Refusal> {

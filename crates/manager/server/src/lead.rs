@@ -22,6 +22,7 @@ use shoal_rpc::Identity;
 use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::machine::{Call, Config, Cx};
+use crate::reasons::Reasons;
 use crate::roll::Roll;
 use crate::state::{Entry, OpenSession, Record, State};
 use crate::survey::Survey;
@@ -65,6 +66,7 @@ enum Wish {
     End(SessionId),
     Operate(String, Verb),
     SwitchOn(Level),
+    OperateFor(String, Verb, String),
 }
 
 impl<Ticket> Lead<Ticket> {
@@ -116,7 +118,9 @@ impl<Ticket> Lead<Ticket> {
             return;
         }
         let (mut next, mut record) = (cluster.clone(), Record::default());
-        let replies = self.grant(cx.now, state, &mut next, &mut record);
+        let mut reasons = state.reasons.clone();
+        let replies = self.grant(cx.now, state, &mut next, &mut reasons, &mut record);
+        reasons.prune(&next.map);
         if is_review_due {
             self.next_review = cx.now + REVIEW_PERIOD;
             self.review(cx.now, config, state, &mut next, &mut record);
@@ -130,7 +134,13 @@ impl<Ticket> Lead<Ticket> {
         if is_review_due {
             self.answer_inquiries(cx, state, record.cluster.as_ref().unwrap_or(cluster));
         }
-        self.propose(cx, record, replies);
+        if reasons != state.reasons {
+            self.propose(cx, Entry::WithReasons(record, reasons), replies);
+        } else if record != Record::default() {
+            self.propose(cx, Entry::Record(record), replies);
+        } else {
+            cx.outputs.extend(replies);
+        }
     }
 
     /// Answers a request, or keeps it for later.
@@ -164,6 +174,7 @@ impl<Ticket> Lead<Ticket> {
                 let sessions = BTreeSet::from_iter(sessions);
                 Ok(Answer::Sessions(sessions.into_iter().filter_map(host).collect()))
             }
+            (Request::Reasons, _) => Ok(Answer::Reasons(state.reasons.0.clone())),
             _ if is_busy => Err(Refusal::NotReady),
             (Request::Status, _) => {
                 self.round += 1;
@@ -180,6 +191,9 @@ impl<Ticket> Lead<Ticket> {
             }
             (Request::Operate { server, verb }, Identity::Server(_)) => {
                 return wait(ticket, Wish::Operate(server, verb));
+            }
+            (Request::OperateFor { server, verb, reason }, Identity::Server(_)) => {
+                return wait(ticket, Wish::OperateFor(server, verb, reason));
             }
             (Request::SwitchOn(level), Identity::Server(_)) => {
                 return wait(ticket, Wish::SwitchOn(level));
@@ -234,7 +248,8 @@ impl<Ticket> Lead<Ticket> {
             let mut cluster = Cluster::form(config.seed, config.name_key, &config.founders);
             cluster.add_shards(config.shards_per_server);
             cluster.map_mut().succeed(&ClusterMap::blank(0, config.name_key));
-            self.propose(cx, Record { cluster: Some(cluster), ..Record::default() }, Vec::new());
+            let record = Record { cluster: Some(cluster), ..Record::default() };
+            self.propose(cx, Entry::Record(record), Vec::new());
         }
     }
 
@@ -244,6 +259,7 @@ impl<Ticket> Lead<Ticket> {
         now: Time,
         state: &State,
         cluster: &mut Cluster,
+        reasons: &mut Reasons,
         record: &mut Record,
     ) -> Vec<(Ticket, Reply)> {
         let mut roll = Roll::new(now, state, &mut self.watch, record);
@@ -254,6 +270,9 @@ impl<Ticket> Lead<Ticket> {
             }
             Wish::End(session) => roll.end(session).map(|()| Answer::Done),
             Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
+            Wish::OperateFor(server, verb, reason) => {
+                reasons.operate(cluster, &server, verb, &reason).map(|()| Answer::Done)
+            }
             Wish::SwitchOn(level) => {
                 upgrade::begin(cluster, roll.watch, level).map(|()| Answer::Done)
             }
@@ -368,12 +387,8 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, record: Record, replies: Vec<(Ticket, Reply)>) {
-        if record == Record::default() {
-            cx.outputs.extend(replies);
-        } else {
-            cx.proposals.push(codec::encode(&Entry::Record(record)));
-            self.in_flight = Some(replies);
-        }
+    fn propose(&mut self, cx: &mut Cx<'_, Ticket>, entry: Entry, replies: Vec<(Ticket, Reply)>) {
+        cx.proposals.push(codec::encode(&entry));
+        self.in_flight = Some(replies);
     }
 }

@@ -13,17 +13,21 @@ use shoal_proto::{SessionId, codec};
 use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
+use crate::reasons::Reasons;
 use crate::watch::Silence;
 
 const CLUSTER_KEY: &[u8] = b"c";
 const LEDGER_KEY: &[u8] = b"l";
 const SILENCES_KEY: &[u8] = b"q";
+const REASONS_KEY: &[u8] = b"r";
 const SESSION_PREFIX: u8 = b's';
 
 /// One entry of the log. An enum, so that a later level can add to it.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     Record(Record),
+    /// And all the reasons, which have changed.
+    WithReasons(Record, Reasons),
 }
 
 /// All that the leader has decided since its last entry.
@@ -43,6 +47,7 @@ pub struct State {
     /// Absent until the first leader has formed the cluster.
     pub cluster: Option<Cluster>,
     pub ledger: Ledger,
+    pub reasons: Reasons,
     pub sessions: BTreeMap<SessionId, OpenSession>,
     /// The same sessions, by their nonces.
     pub applicants: BTreeMap<Nonce, SessionId>,
@@ -71,6 +76,7 @@ impl State {
             cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
             silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            reasons: store.get(REASONS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             ..Self::default()
         };
         store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
@@ -83,6 +89,11 @@ impl State {
     pub fn apply(&mut self, store: &mut dyn Store, entry: &[u8]) {
         match decode(entry) {
             Entry::Record(record) => self.apply_record(store, record),
+            Entry::WithReasons(record, reasons) => {
+                store.put(REASONS_KEY, &codec::encode(&reasons));
+                self.reasons = reasons;
+                self.apply_record(store, record);
+            }
         }
     }
 
@@ -139,4 +150,5 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
 fn it_is_encoded_as_listed() {
     shoal_encodings::check::<Entry>("log: managers");
     shoal_encodings::check::<(Cluster, Ledger, Silence, OpenSession)>("disk: managers");
+    shoal_encodings::check::<Reasons>("disk: reasons");
 }

@@ -562,3 +562,19 @@ fn a_level_comes_on_only_when_asked_for_and_every_disk_is_pledged_to_it() {
     assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NEXT)), Ok(Answer::Done));
     assert_eq!(world.ask(OPERATOR, Request::SwitchOn(NOW)), Err(Refusal::NoWayBack(NEXT)));
 }
+
+#[test]
+fn a_reason_outlasts_a_failover_and_ends_with_the_maintenance() {
+    let mut world = World::formed(3);
+    let (server, reason) = ("meta1".into(), "new fans".to_owned());
+    let maintain = Request::OperateFor { server, verb: Verb::Maintain, reason: reason.clone() };
+    assert_eq!(world.ask(Identity::Guest, maintain.clone()), Err(Refusal::Denied));
+    assert_eq!(world.ask(OPERATOR, maintain), Ok(Answer::Done));
+    world.fail_over();
+    let reasons = world.ask(Identity::Guest, Request::Reasons);
+    assert_eq!(reasons, Ok(Answer::Reasons([(NodeId(1), reason)].into())));
+
+    assert_eq!(world.operate("meta1", Verb::Resume), Ok(Answer::Done));
+    assert_eq!(world.operate("meta1", Verb::Maintain), Ok(Answer::Done));
+    assert_eq!(world.ask(Identity::Guest, Request::Reasons), Ok(Answer::Reasons([].into())));
+}

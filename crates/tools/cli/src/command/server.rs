@@ -1,4 +1,5 @@
 use anyhow::Context;
+use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request};
 
 use crate::output::{Output, progress};
@@ -20,7 +21,7 @@ const EXAMPLES: &str = "\
 Examples:
   shoal server drain object-oss3 --wait
   shoal server forget object-oss3
-  shoal server maintain oss4 && ssh oss4 reboot
+  shoal server maintain oss4 --reason firmware && ssh oss4 reboot
   shoal server vouch meta-mds2";
 
 #[derive(clap::Subcommand)]
@@ -31,11 +32,19 @@ enum Verb {
         /// Return only when it is empty. That takes other servers enough to hold every copy.
         #[arg(long)]
         wait: bool,
+        /// Why, for `shoal status` to show.
+        #[arg(long)]
+        reason: Option<String>,
     },
     /// Let a server, or all those of a failure domain, be down for long without being rebuilt.
     ///
     /// What they hold has a copy less until they are back. End it with `resume`.
-    Maintain { name: String },
+    Maintain {
+        name: String,
+        /// Why, for `shoal status` to show.
+        #[arg(long)]
+        reason: Option<String>,
+    },
     /// Undo a drain, or end maintenance.
     Resume { name: String },
     /// Strike an empty server from the cluster, for good.
@@ -49,16 +58,24 @@ enum Verb {
 
 pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
     let (name, order, outcome) = match &verb {
-        Verb::Drain { name, wait: true } => (name, manager::Verb::Drain, "is empty"),
+        Verb::Drain { name, wait: true, .. } => (name, manager::Verb::Drain, "is empty"),
         Verb::Drain { name, .. } => (name, manager::Verb::Drain, "drains; see `shoal status`"),
-        Verb::Maintain { name } => {
+        Verb::Maintain { name, .. } => {
             (name, manager::Verb::Maintain, "may be down until it is resumed")
         }
         Verb::Resume { name } => (name, manager::Verb::Resume, "takes its share again"),
         Verb::Forget { name } => (name, manager::Verb::Forget, "is forgotten"),
         Verb::Vouch { name } => (name, manager::Verb::Vouch, "is no longer waited for"),
     };
-    reach.operate(&Request::Operate { server: name.clone(), verb: order })?;
+    let server = name.clone();
+    reach.operate(&match &verb {
+        Verb::Drain { reason: Some(reason), .. } | Verb::Maintain { reason: Some(reason), .. } => {
+            // Until then the leading manager may be of a release that could not decode this.
+            reach::block_on(reach::status(&reach.load()?))?.level.require(Level::REASONS)?;
+            Request::OperateFor { server, verb: order, reason: reason.clone() }
+        }
+        _ => Request::Operate { server, verb: order },
+    })?;
     if let Verb::Drain { wait: true, .. } = verb {
         reach::block_on(wait_until_empty(&reach, name))?;
     }

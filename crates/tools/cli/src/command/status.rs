@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shoal_config::ClientConfig;
-use shoal_proto::level::{Release, Switch};
+use shoal_proto::level::{Level, Release, Switch};
 use shoal_proto::manager::{Answer, ClientsAt, NextLevel, Request, ServerStatus, Status};
 use shoal_proto::map::{Node, Role};
+use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{NodeId, SessionId, ShardId};
-use shoal_session::Session;
+use shoal_rpc::Endpoint;
+use shoal_session::{Managers, Session};
 use tokio::time::{sleep, timeout};
 
 use crate::output::{Output, progress, table};
@@ -76,6 +78,8 @@ struct Server {
     holds: u64,
     free_bytes: u64,
     release: Option<Release>,
+    /// An operator's, for a drain or for maintenance.
+    reason: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -134,7 +138,18 @@ async fn examine(config: &ClientConfig, deadline: Instant) -> anyhow::Result<Ver
         true => timeout(SEARCH_TIMEOUT, find_blockers(config)).await.ok().flatten(),
         false => None,
     };
-    Ok(Verdict::new(status, blockers.unwrap_or_default()))
+    let reasons = find_reasons(config, &status).await.unwrap_or_default();
+    Ok(Verdict::new(status, blockers.unwrap_or_default(), &reasons))
+}
+
+async fn find_reasons(config: &ClientConfig, status: &Status) -> Option<BTreeMap<NodeId, String>> {
+    status.level.require(Level::REASONS).ok()?;
+    status.servers.iter().find(|server| server.node.draining || server.node.in_maintenance)?;
+    let managers = Managers::new(&Endpoint::for_client(config).ok()?, &config.managers);
+    match managers.call_within(INSPECTION_TIMEOUT, &Request::Reasons).await {
+        Ok(Answer::Reasons(reasons)) => Some(reasons),
+        _ => None,
+    }
 }
 
 async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
@@ -154,7 +169,7 @@ async fn find_blockers(config: &ClientConfig) -> Option<Vec<Blocker>> {
 }
 
 impl Verdict {
-    fn new(status: Status, blockers: Vec<Blocker>) -> Self {
+    fn new(status: Status, blockers: Vec<Blocker>, reasons: &BTreeMap<NodeId, String>) -> Self {
         let name = |&id: &NodeId| status.name(id);
         let Status { sessions, servers, shards, problems, level, next_level, clients, .. } =
             status.clone();
@@ -170,6 +185,7 @@ impl Verdict {
                     holds,
                     free_bytes: space.free_bytes,
                     release,
+                    reason: reasons.get(&id).cloned(),
                 }
             };
         let servers = servers.into_iter().map(server).collect();
@@ -227,6 +243,9 @@ impl fmt::Display for Verdict {
             let (shards, clients) = (self.shards.len(), self.sessions);
             writeln!(f, "{shards} shards, {clients} clients, level {}", level.active)?;
             self.write_levels(f, level)?;
+        }
+        for Server { name, state, reason, .. } in &self.servers {
+            reason.iter().try_for_each(|reason| writeln!(f, "{name} ({state}): {reason}"))?;
         }
         for Blocker { session, host, waiting } in &self.blockers {
             let host = host.as_deref().unwrap_or("an evicted client");
