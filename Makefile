@@ -27,7 +27,7 @@ define install-packages
 	}
 endef
 
-.PHONY: build deb rpm demo test test-kernel quick lint rocksdb test-tools
+.PHONY: build deb rpm demo test test-kernel quick lint rocksdb test-tools previous
 
 build:
 	$(call install-packages,$(BUILD_PACKAGES))
@@ -53,8 +53,12 @@ demo: build
 	@echo "Stop it with: $(SHOAL) local down --dir $(DEMO_DIR)"
 
 # The tests mount file systems and act as other users, so they need root.
-test: lint test-tools
+test: lint test-tools previous
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
+
+# The release before this one, for the test of upgrades.
+previous: test-tools $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)
+	$(ROCKSDB_ONCE) testing/encodings/build-previous $(TARGET)/previous
 
 # For work in progress: all but the clusters of real processes and the long searches.
 quick: $(if $(ROCKSDB_LIB_DIR),,$(TARGET)/rocksdb)

@@ -193,6 +193,16 @@ enum Check {
         #[command(flatten)]
         series: Series,
     },
+    /// The release before is upgraded, rolled back and upgraded again, under its own mounts.
+    Upgrade {
+        #[command(flatten)]
+        stage: Stage,
+        /// Its `shoal`. `testing/encodings/build-previous` makes one.
+        #[arg(long, value_name = "PROGRAM")]
+        previous: PathBuf,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// One metadata server is lost for good and another restarts, until an operator vouches.
     Vouch {
         #[command(flatten)]
@@ -332,6 +342,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::SystemCalls { stage, series } => {
             stage.play(|dir| scenario::system_calls(dir, &series))
+        }
+        Check::Upgrade { stage, previous, seed } => {
+            stage.play(|dir| scenario::upgrade(dir, &previous, seed))
         }
         Check::Vouch { stage, seed } => stage.play(|dir| scenario::vouch(dir, seed)),
         Check::Prepare(Run { config, history }) => {

@@ -16,6 +16,7 @@ mod shared_files;
 mod stale_caches;
 mod stuck_holder;
 mod system_calls;
+mod upgrade;
 mod vouch;
 
 use std::path::{Path, PathBuf};
@@ -35,6 +36,7 @@ pub use self::shared_files::shared_files;
 pub use self::stale_caches::stale_caches;
 pub use self::stuck_holder::stuck_holder;
 pub use self::system_calls::system_calls;
+pub use self::upgrade::upgrade;
 pub use self::vouch::vouch;
 use crate::Repertoire;
 use crate::rig::company::{Cast, Preload};

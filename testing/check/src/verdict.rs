@@ -49,6 +49,8 @@ pub enum Promise {
     Calm,
     /// fsck finds no dangling name, no missing object and in the end no orphan.
     Tidy,
+    /// A level comes on only when all servers can read it, and none that cannot takes part after that.
+    Upgrades,
     /// A limit of a few seconds. Only a measured time can break it, and never an answer.
     Prompt,
     /// The scenario did not bring about what it is there to test.

@@ -52,6 +52,11 @@ impl Disk<'_> {
         run(Command::new("find").arg(self.0).args(["-mindepth", "1", "-delete"]))
     }
 
+    /// Every name, with its size and the time of its last change.
+    pub fn describe(&self) -> Result<Vec<u8>, Error> {
+        Ok(Command::new("find").arg(self.0).args(["-printf", "%p %s %C@\n"]).output()?.stdout)
+    }
+
     pub fn copy_to(&self, other: &Disk) -> Result<(), Error> {
         fs::create_dir_all(other.0)?;
         other.empty()?;

@@ -1,6 +1,8 @@
 //! What `shoal status --json` says.
 
 use serde::Deserialize;
+use shoal_proto::level::{Release, Switch};
+use shoal_proto::manager::ClientsAt;
 
 #[derive(Debug, Default, Deserialize)]
 pub struct Status {
@@ -10,6 +12,8 @@ pub struct Status {
     pub servers: Vec<Server>,
     /// By their numbers.
     pub shards: Vec<Shard>,
+    pub level: Option<Switch>,
+    pub clients: Vec<ClientsAt>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -20,6 +24,8 @@ pub struct Server {
     pub leads: u64,
     /// Replicas of shards, or positions in placement groups.
     pub holds: u64,
+    pub release: Option<Release>,
+    pub reason: Option<String>,
 }
 
 #[derive(Debug, Deserialize)]

@@ -3,7 +3,7 @@
 //!
 //! A *wide* run plays more topics, and begins each episode by adding, draining or refilling servers.
 
-mod checkpoints;
+pub(super) mod checkpoints;
 mod inflict;
 mod plan;
 mod reshape;

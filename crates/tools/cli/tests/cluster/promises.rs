@@ -123,6 +123,15 @@ fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
 }
 
 #[test]
+fn an_upgrade_and_a_roll_back_cost_only_time_and_old_mounts_work_on() {
+    let previous = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("previous/debug/shoal");
+    assert!(previous.exists(), "run `make previous`, which builds {previous:?}");
+    let verdict = check(&format!("upgrade --previous {}", previous.display()));
+    assert_at_least(&verdict, "calls on names", 2000);
+    assert_at_least(&verdict, "checkpoint files verified", 1000);
+}
+
+#[test]
 fn clients_record_on_a_shared_clock_while_a_fault_is_inflicted_from_outside() {
     let cluster = cluster!(mounts: 1);
     let history = cluster.scratch("history");
