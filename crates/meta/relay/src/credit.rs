@@ -25,9 +25,10 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 const DISKS_PER_WINDOW: usize = 4;
 /// The credit of a session that has stopped is written off after this.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A relay's share of the largest job, 600 sessions, gets about the two seconds that its creates
-/// may take. A few sessions get next to nothing.
-const HEAD_START: Duration = Duration::from_millis(3);
+/// A relay's share of the largest job, 600 sessions, gets about twice the two seconds that its creates
+/// should take: a mount that is still making them when the data comes ends only with the last of that
+/// data, so a little late would become very late. A few sessions get next to nothing.
+const HEAD_START: Duration = Duration::from_millis(6);
 /// A job's creates have paused when none has come or been answered for this long. That is longer
 /// than the gaps between a mount's, which the kernel makes one at a time.
 const PAUSE: Duration = Duration::from_millis(75);

@@ -46,7 +46,7 @@ fn other_job() -> Caller {
     Caller { job: "other".into(), ..Caller::root() }
 }
 
-/// 200 sessions of one relay, so a head start of 597 ms, each with a burst of creates under way. The
+/// 200 sessions of one relay, so a head start of 1,194 ms, each with a burst of creates under way. The
 /// first twenty have had theirs answered. Also returns the other creates.
 async fn checkpoint() -> (World, Vec<Session>, Vec<Delivery>) {
     let mut world = World::start().await;
@@ -135,7 +135,7 @@ async fn a_mount_that_creates_one_file_after_another_has_the_whole_head_start_an
     write(&sessions[..1]);
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
     let held = create_until_data_comes(&mut world, &sessions[199]).await;
-    assert!((55 * MOMENT..60 * MOMENT).contains(&held), "{held:?}");
+    assert!((115 * MOMENT..120 * MOMENT).contains(&held), "{held:?}");
 }
 
 #[tokio::test(start_paused = true)]
