@@ -46,7 +46,7 @@ impl Client {
         let node = match self.find(caller, dir, name, intent).await? {
             (entry, _) if entry.kind == Kind::Directory => return Ok((entry, None)),
             (_, Some(node)) => node,
-            (_, None) => self.node_at(caller, dir, name, intent).await?,
+            (_, None) => Box::pin(self.node_at(caller, dir, name, intent)).await?,
         };
         let mut attr = node.attr;
         self.current().files.reconcile(&mut attr);
@@ -298,7 +298,9 @@ impl Client {
     ) -> Result<Answer, Errno> {
         let key = (caller.clone(), question.clone());
         let (Question::Name(.., intent) | Question::Inode(.., intent)) = question;
-        let ask = self.ask_past_silent(intent, |silent| self.ask(caller, &question, silent));
+        let ask = |silent| self.ask(caller, &question, silent);
+        // Boxed once it is due, as most of a node's ranks only wait for another's answer.
+        let ask = async { Box::pin(self.ask_past_silent(intent, ask)).await };
         // Callers that were woken along with us, as at a barrier, get to board.
         self.0.questions.share(key, cached, tokio::task::yield_now(), ask).await
     }

@@ -30,9 +30,9 @@ impl Volume {
         let ask = |file| self.owner_and_mode(&walker, file, is_directory);
         let attr = match purpose {
             Purpose::Stat | Purpose::Read | Purpose::ExclusiveCreate => {
-                return self.stat(&walker, inode).await;
+                return Box::pin(self.stat(&walker, inode)).await;
             }
-            Purpose::Access => self.inquire(&walker, inode, ask).await?,
+            Purpose::Access => Box::pin(self.inquire(&walker, inode, ask)).await?,
             Purpose::Step => self.unless_removed(inode, ask(file).await)?,
         };
         let attr = attr.unwrap_or_else(|| unguarded(file, &walker.caller));

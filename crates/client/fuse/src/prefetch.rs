@@ -42,7 +42,8 @@ impl Volume {
         if let Some(call @ PathCall { aim: Aim::Look | Aim::Read, .. }) = &call
             && let Some(next) = call.name_after(name)
         {
-            let _cached = self.client().walk(caller, dir, &next, call.aim == Aim::Read).await;
+            let walk = self.client().walk(caller, dir, &next, call.aim == Aim::Read);
+            let _cached = Box::pin(walk).await;
         }
     }
 }
