@@ -25,7 +25,7 @@ use self::muster::Workers;
 pub(crate) use self::wire::Task;
 use self::wire::{Hello, Order, Reply, Wire, out_of_turn};
 pub(crate) use self::worker::Cast;
-pub use self::worker::{Assignment, SESSIONS_AT_ONCE, work};
+pub use self::worker::{Assignment, MOST_THREADS, SESSIONS_AT_ONCE, work};
 use crate::Error;
 use crate::analysis::Analysis;
 use crate::batch::Batch;

@@ -21,7 +21,7 @@ mod tally;
 
 use std::path::PathBuf;
 
-pub use crate::crew::Crew;
+pub use crate::crew::{Crew, MOST_THREADS};
 pub use crate::generator::GeneratorLoad;
 pub use crate::tally::Percentiles;
 

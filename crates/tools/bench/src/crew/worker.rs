@@ -2,9 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -22,8 +23,15 @@ use crate::replay::{Paths, Script};
 use crate::tally::Tally;
 use crate::{Error, echo};
 
+/// How many ranks of mounts a worker can run at a time. Each blocks a thread.
+pub const MOST_THREADS: usize = 1 << 14;
 /// How many of a worker's clients open or close their sessions at a time.
 pub const SESSIONS_AT_ONCE: usize = 32;
+/// About what a rank's calls allocate in a client, and what a thread's heap takes.
+const RANK_BYTES: usize = 12 << 10;
+const THREAD_BYTES: usize = 512 << 10;
+/// The allocator keeps large blocks apart from the small ones that calls want.
+const BLOCK_BYTES: usize = 4 << 10;
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 
 /// All that a worker is told when it starts.
@@ -45,6 +53,23 @@ pub struct Cast {
 }
 
 impl Cast {
+    /// Takes from the kernel, ahead of a barrier, the threads and the memory that the ranks will use.
+    /// A real job's ranks are running by then, and its nodes each fault in their own few pages, side
+    /// by side. Here one thread would do that for hundreds of nodes, while the clock runs.
+    async fn warm_up(&self) {
+        let ranks_of = |client: &u32| self.shape.ranks_of(*client).count();
+        let mounts = self.doors.iter().filter(|(_, door)| door.library().is_none());
+        let threads = mounts.map(|(client, _)| ranks_of(client)).sum::<usize>().min(MOST_THREADS);
+        let (all_started, mut started) = (Arc::new(Barrier::new(threads)), JoinSet::new());
+        for all_started in vec![all_started; threads] {
+            started.spawn_blocking(move || all_started.wait());
+        }
+        started.join_all().await;
+        let ranks = self.doors.keys().map(ranks_of).sum::<usize>();
+        let blocks = (ranks * RANK_BYTES + threads * THREAD_BYTES) / BLOCK_BYTES;
+        black_box(vec![vec![1u8; BLOCK_BYTES]; blocks]);
+    }
+
     /// The messages sent so far, and the ranks of the clients that can tell.
     fn sent(&self) -> (u64, u64) {
         let counted = self.doors.iter().filter_map(|(&client, door)| {
@@ -140,6 +165,7 @@ impl Worker {
                 script.prepare(phase, &self.cast, &self.gate, &tally)
             }
         };
+        self.cast.warm_up().await;
         self.unfinished.push((tasks, tally));
         Ok(Reply::Ready)
     }

@@ -190,8 +190,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Load::Echo { .. } => tokio::runtime::Builder::new_multi_thread(),
         _ => tokio::runtime::Builder::new_current_thread(),
     };
-    // Each rank of a mount blocks a thread.
-    runtime.enable_all().max_blocking_threads(1 << 14).thread_keep_alive(Duration::from_secs(600));
+    runtime.enable_all().max_blocking_threads(shoal_bench::MOST_THREADS);
+    runtime.thread_keep_alive(Duration::from_secs(600));
     let runtime = runtime.build()?;
     let result = tokio::task::LocalSet::new().block_on(&runtime, args.load.run());
     runtime.shutdown_background();
