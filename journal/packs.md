@@ -56,6 +56,21 @@ a second way for a commit to have its credit, and a rule of its own to keep such
 Now what may be inline is (ad51549). At full scale, at 4b3487a with three object servers and so inline, three rounds closed in 1.40 to 1.51 s, and c160246 in 1.50 to 1.60 on the same
 machines. So the 2.3 to 3.15 s that set us off were probably those of slower machines. Packs of 4 KiB have not run at full scale. A site whose metadata servers are the limit can set `inline_bytes = 2048`.
 
+## Where the time goes
+
+At 6a11370, at full scale, three rounds of 68 KiB closed in 12.8, 18.2 and 9.9 s against a raw send of 6.0, and a rank cost the metadata servers about 167 µs. We sampled every machine once a second,
+at [a quarter and half of that scale](../docs/results/bytes.md).
+
+- **The middle** of a round runs at 1.1 to 1.4 times the raw send's time. The object servers' machines are then 50 to 75% busy, and a quarter of that is our process. The rest is their virtual network and disk.
+- **The start** costs 0.7 to 1 s: the creates, and the generator making the bytes. With the middle, that alone is about the aim of 1.5.
+- **The tail** of a first round was two client machines of ten, whose generators had no CPU to spare. They took 10.6 s, where four fifths of all files had closed after 5.
+- **A first round** costs the generator more. On one machine 37% of its time was the kernel zeroing fresh pages, so it now touches them before the barrier. A first round then cost it 1.5 to 1.8 times a
+  later one, against 2.4 on other machines before. Looking up the servers' names, once for each connection, is about a seventh of its time. Neither would matter to a node with 21 ranks.
+- **The round of 18 s** did not come again. One failed attempt could then [set off a flood](power-loss.md#failure-gave-credit-back), which may have been it.
+
+Not tried: a holder reads each new pack's manifest back from its disk, 3 to 6 s after the put, to have it judged. In a long round that competes with the puts.
+The metadata servers' CPU was 146 to 209 µs a rank, on three sets of machines. We did nothing about it.
+
 ## A change to the load generator
 
 One of its threads stands in for 240 nodes. It made all their bytes before it looked at its sockets again, so replies to creates lay unread, and with 68 KiB the slowest create seemed to take 2.61 s.

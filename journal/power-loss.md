@@ -63,6 +63,7 @@ back after 5 s. One run each, and each row on other machines of the same kind. I
 | all four mended | 8.3 s | 15.3 s | 850,000 | 21 s | 19 s for 24,579 |
 
 Without a fault the close took 4.6 to 5.8 s. Reading back accounts for some 140,000 gets.
+The second row still took a silent server for having everything. f17c8d1 then passed both tests [at half scale](../docs/results/bytes.md), where each object server has as many clients as at full scale.
 
 ## Left
 
