@@ -43,7 +43,7 @@ Two bugs were planted in the new release.
 
 | bug | what the check said |
 |---|---|
-| The managers write the new row, empty, before the switch. | "the state of manager2 has diverged from that of manager0", from the first upgraded manager on. |
+| The managers write the new row, empty, before the switch. | "the state of manager2 has diverged from that of manager0". |
 | A pledge is not written to the disk. | An old server of each role "has used its disk". The old manager panicked at the first new entry. |
 
 By hand, a metadata server was killed just before `shoal upgrade`, and started again with the old release. The others turned it away, `shoal status` said
