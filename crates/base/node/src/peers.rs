@@ -47,8 +47,7 @@ impl Peers {
             (RwLockUpgradableReadGuard::upgrade(peers), self.endpoint.env().heartbeat_thread());
         peers.retain(|id, peer| wanted.get(id) == Some(&peer.address.as_str()));
         for (id, address) in wanted {
-            let link =
-                |lane| Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES);
+            let link = |lane| self.link(id, address, lane);
             peers.entry(id).or_insert_with(|| Peer {
                 address: address.to_owned(),
                 prompt: {
@@ -59,6 +58,19 @@ impl Peers {
                 bulk: link(Lane::RaftEntries),
             });
         }
+    }
+
+    /// Sends entries to the servers that are `chosen` over new connections.
+    pub fn redial(&self, chosen: impl Fn(NodeId) -> bool) {
+        if self.peers.read().keys().any(|id| chosen(*id)) {
+            for (&id, peer) in self.peers.write().iter_mut().filter(|(id, _)| chosen(**id)) {
+                peer.bulk = self.link(id, &peer.address, Lane::RaftEntries);
+            }
+        }
+    }
+
+    fn link(&self, id: NodeId, address: &str, lane: Lane) -> Link {
+        Link::new(&self.endpoint, Target::node(id, address), lane, LINK_BYTES)
     }
 
     /// Drops the message if it cannot be queued.

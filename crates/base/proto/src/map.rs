@@ -51,6 +51,13 @@ impl ClusterMap {
         self.is_up(server) && !self.stood_down.contains(&server)
     }
 
+    /// Whether either end of a link was `stood_down` in an earlier map, and is no more. Such a link
+    /// should be dialled anew: TCP keeps a connection to the rate that it learnt while the way was thin,
+    /// for dozens of round trips, and an idle one has not begun to count them.
+    pub fn has_recovered(&self, stood_down: &BTreeSet<NodeId>, link: [NodeId; 2]) -> bool {
+        link.iter().any(|end| stood_down.contains(end) && !self.stood_down.contains(end))
+    }
+
     /// The addresses of the metadata servers that are fit or, if none is, of all: some may be back.
     pub fn proxies(&self) -> Vec<String> {
         let metas = self.nodes.iter().filter(|(_, node)| node.role == Role::Meta);

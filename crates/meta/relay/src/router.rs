@@ -56,6 +56,9 @@ pub trait Wires {
     /// To all other metadata servers, at once.
     fn tell_servers(&mut self, head: &Hop, payload: &Bytes);
 
+    /// Drops the links to the servers that are `chosen`, so that the map has them dialled anew.
+    fn hang_up(&mut self, chosen: impl Fn(NodeId) -> bool);
+
     fn deliver(&mut self, shard: ShardId, sender: Sender, payload: Bytes);
 
     /// Has this server's shards hand over.
@@ -430,6 +433,7 @@ impl<W: Wires> Router<W> {
         let is_news = self.map.as_ref().is_none_or(|known| map.epoch > known.map().epoch);
         if is_news {
             self.map = Some(Updates::new(map.clone()));
+            self.wires.hang_up(|server| map.has_recovered(&self.stood_down, [self.me, server]));
             self.stood_down.clone_from(&map.stood_down);
             self.tell_stood_down(now);
             self.manager_contact.set_map(map);

@@ -157,6 +157,10 @@ impl Wires for Wiring {
         );
     }
 
+    fn hang_up(&mut self, chosen: impl Fn(NodeId) -> bool) {
+        self.peers.retain(|server, _| !chosen(*server));
+    }
+
     fn stand_down(&mut self) {
         self.leftovers.is_stood_down = true;
     }

@@ -31,6 +31,8 @@ pub struct ManagerAgent<'a, H> {
     /// How many shards names may be spread over.
     shards: u16,
     vouched: Vec<NodeId>,
+    /// By the last map.
+    stood_down: BTreeSet<NodeId>,
     /// Sessions that have been heard from, as far as the managers do not know it yet.
     heard: BTreeSet<SessionId>,
 }
@@ -57,6 +59,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             fences: Arc::default(),
             shards: 1,
             vouched: Vec::new(),
+            stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
         };
         // A kept map finds peers and tells of moves, but places no replica: it may be from an old
@@ -147,6 +150,8 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         }
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
         self.host.peers.set(servers.map(|(&id, node)| (id, node.address.as_str())));
+        let stood_down = std::mem::replace(&mut self.stood_down, map.stood_down.clone());
+        self.host.peers.redial(|peer| map.has_recovered(&stood_down, [self.host.me, peer]));
         self.reporter.set_map(&map);
         self.shards = self.shards.max(map.shards.len() as u16);
         self.host.relay.set_map(map);
