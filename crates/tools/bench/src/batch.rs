@@ -10,8 +10,8 @@ use tokio::task::{JoinSet, unconstrained};
 
 use crate::crew::{Cast, Gate};
 use crate::op::Op;
+use crate::pattern;
 use crate::tally::{Expected, Tally};
-use crate::{generator, pattern};
 
 /// Numbered files, whose names and bytes follow from one seed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,10 +121,6 @@ impl Batch {
     pub fn prepare(self, cast: &Cast, gate: &Gate, tally: &Rc<RefCell<Tally>>) -> JoinSet<()> {
         let clients = self.clients.min(cast.shape.clients);
         let stride = cast.shape.ranks_of(clients - 1).end as usize;
-        if self.verb == Verb::Create {
-            let ranks = cast.doors.range(..clients).flat_map(|(&it, _)| cast.shape.ranks_of(it));
-            generator::warm_memory(ranks.count(), self.files.bytes);
-        }
         let batch = Rc::new(self);
         let mut tasks = JoinSet::new();
         for (&client, door) in cast.doors.range(..clients) {

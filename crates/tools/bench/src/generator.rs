@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tokio::task::yield_now;
 
 /// How many bytes a worker's ranks may make and copy before it looks at its sockets again.
-const TURN_BYTES: u64 = 1 << 20;
+pub(crate) const TURN_BYTES: u64 = 1 << 20;
 
 /// A worker's one thread stands in for hundreds of nodes. Without turns, one node's replies would lie
 /// in its socket while the others fill their buffers, and that time would count toward its creates.
@@ -23,14 +23,6 @@ pub(crate) async fn await_turn(bytes: u64) {
         }
         *made += bytes.min(TURN_BYTES);
     }
-}
-
-/// Touches as much memory as so many ranks will hold in their clients' buffers. A node does that for
-/// a few ranks, and never notices. A worker does it for thousands, and a virtual machine must first
-/// get each page from its host, which took over a third of the generator's time.
-pub(crate) fn warm_memory(ranks: usize, bytes: u64) {
-    let buffer = || vec![1u8; bytes.min(TURN_BYTES) as usize];
-    std::hint::black_box(Vec::from_iter(std::iter::repeat_with(buffer).take(ranks)));
 }
 
 /// What the worker processes used over some stretch. If the busiest one's time comes near the

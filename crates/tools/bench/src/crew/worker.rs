@@ -17,7 +17,9 @@ use super::barrier::{Gate, Reading};
 use super::wire::{Hello, Order, Reply, Task, Wire, out_of_turn};
 use super::{Like, Shape, muster};
 use crate::analysis::Running;
+use crate::batch::Verb;
 use crate::door::{Door, Library, LikeMount, Mount};
+use crate::generator::TURN_BYTES;
 use crate::generator::Usage;
 use crate::replay::{Paths, Script};
 use crate::tally::Tally;
@@ -56,7 +58,7 @@ impl Cast {
     /// Takes from the kernel, ahead of a barrier, the threads and the memory that the ranks will use.
     /// A real job's ranks are running by then, and its nodes each fault in their own few pages, side
     /// by side. Here one thread would do that for hundreds of nodes, while the clock runs.
-    async fn warm_up(&self) {
+    async fn warm_up(&self, file_bytes: u64) {
         let ranks_of = |client: &u32| self.shape.ranks_of(*client).count();
         let mounts = self.doors.iter().filter(|(_, door)| door.library().is_none());
         let threads = mounts.map(|(client, _)| ranks_of(client)).sum::<usize>().min(MOST_THREADS);
@@ -67,7 +69,8 @@ impl Cast {
         started.join_all().await;
         let ranks = self.doors.keys().map(ranks_of).sum::<usize>();
         let blocks = (ranks * RANK_BYTES + threads * THREAD_BYTES) / BLOCK_BYTES;
-        black_box(vec![vec![1u8; BLOCK_BYTES]; blocks]);
+        let buffer = vec![1u8; file_bytes.min(TURN_BYTES) as usize];
+        black_box((vec![vec![1u8; BLOCK_BYTES]; blocks], vec![buffer; ranks]));
     }
 
     /// The messages sent so far, and the ranks of the clients that can tell.
@@ -157,6 +160,10 @@ impl Worker {
 
     async fn prepare(&mut self, task: Task) -> Result<Reply, Error> {
         let tally = Rc::default();
+        let file_bytes = match &task {
+            Task::Batch(batch) if batch.verb == Verb::Create => batch.files.bytes,
+            _ => 0,
+        };
         let tasks = match task {
             Task::Batch(batch) => batch.prepare(&self.cast, &self.gate, &tally),
             Task::Echo(servers) => echo::prepare(&servers, &self.cast, &self.gate, &tally).await?,
@@ -165,7 +172,7 @@ impl Worker {
                 script.prepare(phase, &self.cast, &self.gate, &tally)
             }
         };
-        self.cast.warm_up().await;
+        self.cast.warm_up(file_bytes).await;
         self.unfinished.push((tasks, tally));
         Ok(Reply::Ready)
     }
