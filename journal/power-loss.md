@@ -27,7 +27,8 @@ the servers that it has yet to try were well, and three of those make copies.
 | Files rejoin the queue | Each has its own pause, so they would meet again only by chance. Not built. |
 | Packs of copies | A last damaged copy cannot be told from half a deletion. Not built. |
 | A pack always uses doubtful servers | With three servers, one stalled disk would hold it for good. Not built. |
-| **It does so once more have failed than an object can lose** | If only three servers are in reach for good, and the map does not say so, its files wait 120 s before they go as copies. |
+| **It does so once more have failed than an object can lose** | If only three servers are in reach for good, and the map does not say so, its files waited 120 s before they went as copies. |
+| **And it breaks up after 8 s in which some servers answer** | Added by the final check, since a lasting cut may stall work for only 15 s. In an outage none answers. |
 
 A client also avoided a server that had failed for up to a minute, although it had since restarted. That narrowed the codes after an outage, and made a small read ask eight servers.
 

@@ -49,6 +49,8 @@ pub enum Condition {
 pub struct Health {
     servers: HashMap<NodeId, Record>,
     recent: VecDeque<(NodeId, Duration)>,
+    /// When any server last answered well.
+    pub served_at: Option<Instant>,
     spent: u32,
 }
 

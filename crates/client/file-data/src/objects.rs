@@ -114,7 +114,10 @@ impl Objects {
         }
         let (mut health, now) = (self.health.lock(), Instant::now());
         match result {
-            Ok(_) => health.served_in(server, now - asked),
+            Ok(_) => {
+                health.served_at = Some(now);
+                health.served_in(server, now - asked);
+            }
             Err(Failure::Refused(Refusal::NoSpace)) => health.was_full(server, now),
             Err(Failure::Refused(refusal)) if refusal != Refusal::Io => {}
             Err(_) => health.failed(&self.map(), server, now),

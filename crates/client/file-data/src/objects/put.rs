@@ -3,6 +3,7 @@
 //! abandons what the earlier attempts left behind.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -19,6 +20,10 @@ use tokio::time::{Instant, timeout};
 use super::{BACKOFF, Effort, GLANCE, Objects};
 use crate::health::{Condition, SHORTEST_TIMEOUT};
 use crate::place::{self, Plan, Unplaceable, Wish};
+
+/// How long a pack tries for a code while only some servers answer. Those of an outage return within
+/// this of each other, and after a cut that lasts, work has to resume within 15 s.
+const PACK_PATIENCE: Duration = Duration::from_secs(8);
 
 /// What is to be stored.
 struct Contents<'a> {
@@ -72,7 +77,7 @@ impl Objects {
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
-        let mut effort = Effort::begin();
+        let (mut effort, mut outage_ended) = (Effort::begin(), Duration::ZERO);
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
             let credit = match first_credit {
@@ -108,6 +113,11 @@ impl Objects {
                 mark!("a pack was given up");
             }
             if self.cluster.has_ended() {
+                return Err(Errno::Io);
+            }
+            if self.health.lock().served_at.is_none_or(|at| at.elapsed() > PACK_PATIENCE / 2) {
+                outage_ended = effort.spent();
+            } else if is_pack && effort.spent() > outage_ended + PACK_PATIENCE {
                 return Err(Errno::Io);
             }
             if effort.spent() > CALL_TIMEOUT {

@@ -119,7 +119,7 @@ async fn an_attempt_that_has_failed_is_not_made_again_while_its_other_fragments_
 
 #[tokio::test(start_paused = true)]
 async fn files_go_by_themselves_as_copies_if_too_few_servers_answer_for_a_code() {
-    for (count, broken, within_s) in [(3, 1, 1), (6, 3, 130)] {
+    for (count, broken, within_s) in [(3, 1, 1), (6, 3, 15), (12, 9, 15)] {
         let (servers, sizes, began) = (busy_servers(count), [100 * KIB; 3], Instant::now());
         servers.disks().take(broken).for_each(|mut disk| disk.is_broken = true);
         let shards = save_together(&servers, &sizes).await;
