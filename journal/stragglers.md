@@ -67,7 +67,8 @@ Library clients took 0.40 to 0.52 s on that cluster.
 ## One machine
 
 403,200 empty files like mounts, 8 metadata servers, 32 cores whose host was busy; three runs of three rounds each, in turn. Before, 4.81 to 6.15 s; after, 4.46 to 6.62. **The limit of 4 s is missed, and nothing is gained.**
-The busiest of the generator's 12 workers was busy throughout. A rank costs it 125,000 instructions with 4 KiB, and no function of ours has a tenth of them.
+The busiest of the generator's 12 workers was running or waiting for a core throughout. 24 workers did no better: 3.80 to 5.71 s, against 4.17 to 5.51 in turn with them.
+A rank costs the generator 125,000 instructions with 4 KiB, and no function of ours has a tenth of them.
 
 ## A sick server, at quarter scale
 
@@ -80,7 +81,7 @@ Library clients. The fault began 0.4 s or less before the second round's barrier
 | again, on a new cluster | 0.35, 0.53, then six of 0.39 to 0.48 | 1.54 |
 | power lost | 0.64, 1.05, 0.33 | 2.28 |
 
-The barrier of the last row came a second after the loss. **The 1.56 s is unexplained:** about one shard's share of the creates trickled in, on a cluster that had taken 17 checkpoints.
+The barrier of the last row came 0.5 to 1.2 s after the loss. **The 1.56 s is unexplained:** about one shard's share of the creates trickled in, on a cluster that had taken 17 checkpoints.
 
 **After the link was restored, a close took 9.7 s,** in the round in which the server got its leads back. The late closes were 1,650, which is one relay's share for one server, and they came 28 at a time, every 300 ms.
 So one connection was paced at 3 Mbit/s. We take it that TCP (here BBR) kept to the rate that it had learnt on the thin link, as it does for 48 round trips, and an idle connection makes none.
