@@ -53,7 +53,11 @@ pub fn options(disk_bytes: u64) -> Options {
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
+    // A file's blocks leave the cache with it. Dead ones would fill it however small the table is,
+    // and lie scattered over the allocator's heaps, which then go on growing.
     options
+        .get_options_from_string("uncache_aggressiveness=10000")
+        .expect("RocksDB has that option")
 }
 
 fn memtable_bytes(disk_bytes: u64) -> u64 {
@@ -115,6 +119,27 @@ fn property(db: &DB, name: &str) -> Result<u64, rocksdb::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_is_deleted_leaves_the_cache() {
+        let folder = tempfile::tempdir().unwrap();
+        let db = DB::open(&options(0), folder.path()).unwrap();
+        let keys = || (0..4000u32).map(u32::to_be_bytes);
+        let cached = || property(&db, "rocksdb.block-cache-usage").unwrap();
+        keys().for_each(|key| db.put(key, [0; 100]).unwrap());
+        db.flush().unwrap();
+        keys().for_each(|key| assert!(db.get(key).unwrap().is_some()));
+        assert!(cached() > 400_000);
+
+        keys().for_each(|key| db.delete(key).unwrap());
+        db.compact_range(None::<&[u8]>, None::<&[u8]>);
+        // Files are closed in the background.
+        let is_freed = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            cached() < 40_000
+        };
+        assert!((0..3000).any(is_freed), "{} bytes are cached", cached());
+    }
 
     #[test]
     fn live_blobs_are_copied_only_to_free_the_dead_among_them() {
