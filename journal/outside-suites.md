@@ -38,6 +38,6 @@ large files, Fortran programs, and its four `noncontig` programs, which use `MPI
 | 074, 113, 133, 464, 551, 590 | The disk filled: 590 writes 8 GiB, and the others overwrite faster than the 45 s for which old bytes are kept. | They pass with 24 GB. 208 fills that too; space came back within 75 s. |
 | 069, 089, 127, 476, 521, 522, 642, 707 | Slow, and not stuck: 069 makes three million appends, and 089 waits for a sync at each step. | They pass in 4 to 16 minutes, at a load average of up to 270. |
 
-074 looked the worst, for it printed "Corruption". It stores through mappings, and its disk was full, so the pages could not be written back. With room it finds none.
+074 looked the worst, for it printed "Corruption". It stores through mappings, and its disk was full, so the pages could not be written back. With room it finds none. Tried apart, such a loss gives `ENOSPC` at `msync` or `close`, which 074 does not check.
 
 The first version of the remount refused any option that the mount did not show. But mount(8) sends all of fstab's along, so that refused nearly every real mount.
