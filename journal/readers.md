@@ -59,6 +59,8 @@ With pages the kernel's own idea of the size matters, and we set that only by re
 | Zeros at the end of a growing file | The kernel pads the last page, and shows the padding as data once the size rises | The padded page is dropped before a larger size is sent |
 | Zeros in a file that was cut | A short read should lower the size, but is ignored if any other reply has overtaken it | The size is lowered first, by a `stat` of the daemon's own, and then the read is answered |
 | Zeros in bytes that were just written | Having taken a new size, the kernel zeroes the last page from there on, at some later time | While a file has readers only that `stat` changes the size, as we see its end. A write waits for it before it drops its pages |
+| Zeros after an append, to a file that another client has cut | The kernel takes the append to have gone to the end that it last knew, and raises its size at some time after our reply | Nothing is padded, and no size lowered, until we have seen it do that |
+| Zeros in bytes that were just written, again | A read's own `stat` lowers the size too, and nobody waited for its end | A write, and a larger size, wait for every such `stat` |
 | `sendfile` or a mapping stops short | They go by the kernel's size, and never ask | An `open` puts the size right, or else is direct |
 
 The first version watched each reader's lock for an eviction. That missed a reader of its own mount's unflushed writes, which went on

@@ -25,6 +25,9 @@ pub struct Cached {
     sizes: RangeInclusive<u64>,
     /// The one that was sent last, and may still be on its way.
     last_size: u64,
+    /// A size beyond the file's, which the kernel will take from an append at some time after our reply.
+    /// Until it has been seen to, a smaller one would not last.
+    overshoot: Option<u64>,
     pages: Pages,
     /// Those from before a drop that is under way.
     dropping: Pages,
@@ -48,7 +51,8 @@ impl Pages {
 impl Cached {
     /// An inode that is new to the kernel.
     pub fn new(size: u64) -> Self {
-        Self { sizes: size..=size, last_size: size, pages: Pages::NONE, dropping: Pages::NONE }
+        let (pages, dropping) = (Pages::NONE, Pages::NONE);
+        Self { sizes: size..=size, last_size: size, overshoot: None, pages, dropping }
     }
 
     /// Before a reply that has this size.
@@ -57,14 +61,32 @@ impl Cached {
         self.last_size = size;
     }
 
-    /// Before the reply to a write that ends here.
+    /// Before the reply to a write that ends here. The kernel is done with any append before it.
     pub fn extend(&mut self, end: u64) {
+        self.overshoot = None;
         self.send_size(end.max(self.last_size));
+    }
+
+    /// Before the reply to an append that the kernel takes to end here, beyond the file's end. False if
+    /// padding has to be dropped first.
+    pub fn try_overshoot(&mut self, end: u64) -> bool {
+        self.extend(end);
+        self.overshoot = (!self.is_stale(Freshness::Uncommitted)).then_some(end);
+        self.is_overshooting()
+    }
+
+    pub fn is_overshooting(&self) -> bool {
+        self.overshoot.is_some()
+    }
+
+    pub fn forget_overshoot(&mut self) {
+        self.overshoot = None;
     }
 
     /// The kernel has just been seen to hold this size.
     pub fn observe(&mut self, size: u64) {
-        self.sizes = size..=size;
+        self.overshoot.take_if(|end| *end <= size);
+        self.sizes = size..=self.overshoot.unwrap_or(size);
         self.send_size(self.last_size);
     }
 
@@ -148,6 +170,19 @@ mod tests {
         cached.fill(Version(1));
         cached.outdate();
         assert!(cached.is_stale(Version(1)));
+    }
+
+    #[test]
+    fn an_appends_overshoot_waits_for_padding_to_go_and_lasts_until_it_is_seen() {
+        let mut cached = Cached::new(10);
+        assert!(cached.try_pad(10) && !cached.try_overshoot(100));
+        cached.begin_drop();
+        cached.end_drop();
+        assert!(cached.try_overshoot(100));
+        cached.observe(10);
+        assert!(cached.is_overshooting() && !cached.try_pad(10));
+        cached.observe(100);
+        assert!(!cached.is_overshooting());
     }
 
     #[test]

@@ -265,8 +265,9 @@ impl OpenFile {
         flags: i32,
         is_direct: bool,
     ) -> Result<u32, Errno> {
+        let mut start = offset;
         let write = async {
-            let start = match flags & libc::O_APPEND {
+            start = match flags & libc::O_APPEND {
                 0 => self.file.write(offset, bytes).await.and(Ok(offset))?,
                 _ => self.file.append(bytes).await?,
             };
@@ -284,6 +285,12 @@ impl OpenFile {
         }
         if flags & libc::O_DSYNC != 0 {
             self.file.sync().await?;
+        }
+        // Another client has cut the file. This comes last: readers now wait for the kernel to get our reply.
+        if is_direct && start < offset && self.mapping.has_pages() {
+            while self.cached(|cached| cached.try_overshoot(end)) == Some(false) {
+                self.page_cache.drop_padding(&self.mapping).await?;
+            }
         }
         Ok(bytes.len() as u32)
     }
@@ -303,7 +310,7 @@ impl OpenFile {
         drop(turn);
         if is_cached {
             // A kernel that is still taking an earlier size would zero these bytes in their page.
-            drop(self.mapping.resizing.lock().await);
+            self.mapping.await_probes().await;
             self.page_cache.invalidate(self.mapping.inode, changed).await?;
         }
         self.page_cache.drop_padding(&self.mapping).await

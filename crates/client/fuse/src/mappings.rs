@@ -14,7 +14,7 @@ use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_proto::{HashMap, SessionId};
-use tokio::sync::RwLock;
+use tokio::sync::{OwnedMutexGuard, RwLock};
 
 /// A write matters only until its call returns, which we are not told of. It is forgotten after at
 /// least this many more.
@@ -35,6 +35,8 @@ pub struct Mapping {
     pub dropping: tokio::sync::Mutex<()>,
     /// Held while the kernel takes a new size from us. It comes before `dropping` and `turn`.
     pub resizing: Arc<tokio::sync::Mutex<()>>,
+    /// One for each `stat` of ours that the kernel may not be done with. It is locked until then.
+    probes: Mutex<Vec<Arc<tokio::sync::Mutex<()>>>>,
     /// The thread that opened each descriptor.
     pub openers: Mutex<BTreeMap<FileHandle, u32>>,
     /// A cached descriptor has lost its lock to an eviction, and must find no page.
@@ -57,6 +59,7 @@ impl Mappings {
                 first_fetch: OnceLock::new(),
                 dropping: tokio::sync::Mutex::default(),
                 resizing: Arc::default(),
+                probes: Mutex::default(),
                 openers: Mutex::default(),
                 has_lost_reader: AtomicBool::default(),
                 inode,
@@ -69,6 +72,22 @@ impl Mappings {
 }
 
 impl Mapping {
+    /// Never waits, since a request that holds a page may need it.
+    pub fn begin_probe(&self) -> OwnedMutexGuard<()> {
+        let (probe, mut probes) = (Arc::new(tokio::sync::Mutex::new(())), self.probes.lock());
+        probes.retain(|it| Arc::strong_count(it) > 1);
+        probes.push(probe.clone());
+        probe.try_lock_owned().expect("it is new")
+    }
+
+    /// Waits for those that have begun by now.
+    pub async fn await_probes(&self) {
+        let probes = self.probes.lock().clone();
+        for probe in probes {
+            drop(probe.lock().await);
+        }
+    }
+
     /// Whether any descriptor may be using pages.
     pub fn has_pages(&self) -> bool {
         self.overtaken.lock().has_pages

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use fuser::{FileType, INodeNo, Notifier};
@@ -129,7 +129,13 @@ impl PageCache {
         let device = self.device;
         let find = move || threads.into_iter().find_map(|it| find_descriptor(it, device, file));
         let descriptor = spawn_blocking(find).await.ok()??.into();
-        Some(SizeProbe { page_cache: self, mapping, descriptor, pause: FIRST_PAUSE })
+        Some(SizeProbe {
+            page_cache: self,
+            mapping,
+            descriptor,
+            pause: FIRST_PAUSE,
+            began: Instant::now(),
+        })
     }
 }
 
@@ -139,6 +145,7 @@ pub struct SizeProbe<'a> {
     mapping: &'a Mapping,
     descriptor: Arc<OwnedFd>,
     pause: Duration,
+    began: Instant,
 }
 
 impl SizeProbe<'_> {
@@ -146,6 +153,10 @@ impl SizeProbe<'_> {
         // With the record locked, so that no other size is sent between the look and its note.
         self.page_cache.with(self.mapping.inode, |cached| {
             let size = stat(&self.descriptor, AtFlags::STATX_DONT_SYNC).ok()?.stx_size;
+            // A reply for which we found no descriptor may have replaced it unseen.
+            if self.began.elapsed() > LONGEST_PAUSE {
+                cached.forget_overshoot();
+            }
             cached.observe(size);
             Some(size)
         })?
@@ -160,8 +171,9 @@ impl SizeProbe<'_> {
         // A write under way may be waiting for a silent client.
         let paused = timeout(self.pause, self.mapping.turn.write()).await;
         let (page_cache, descriptor) = (self.page_cache.clone(), self.descriptor.clone());
+        let guards = (resizing, self.mapping.begin_probe());
         let asking = spawn_blocking(move || {
-            let (_resizing, thread) = (resizing, rustix::thread::gettid().as_raw_pid() as u32);
+            let (_guards, thread) = (guards, rustix::thread::gettid().as_raw_pid() as u32);
             page_cache.probing.lock().insert(thread);
             let answer = stat(&descriptor, AtFlags::STATX_FORCE_SYNC);
             page_cache.probing.lock().remove(&thread);
@@ -203,11 +215,13 @@ impl Volume {
         }
     }
 
-    /// Answers a [`SizeProbe`], whose caller may hold a page. So it is refused where a drop is due.
+    /// Answers a [`SizeProbe`], whose caller may hold a page. So it is refused where a drop is due, and
+    /// until the kernel has taken an append's overshoot.
     pub async fn answer_probe(&self, inode: INodeNo) -> Result<Inode, Errno> {
         let attr = self.committed(inode).await?;
         let send = |cached: &mut Cached| {
-            (!cached.would_expose_padding(attr.size)).then(|| cached.send_size(attr.size))
+            (!cached.would_expose_padding(attr.size) && !cached.is_overshooting())
+                .then(|| cached.send_size(attr.size))
         };
         self.page_cache().with(inode, send).flatten().ok_or(Errno::WouldBlock)?;
         Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
@@ -257,12 +271,19 @@ impl Volume {
         loop {
             let resizing = mapping.resizing.clone().lock_owned().await;
             let held = probe.observe()?;
+            if page_cache.with(inode, |cached| cached.is_overshooting())? {
+                drop(resizing);
+                probe.ask(None).await?;
+                continue;
+            }
             if !is_right(held, newest) {
                 newest = self.committed(inode).await.ok()?.size;
             }
             if is_right(held, newest) {
                 return Some(held);
             }
+            // A read's probe may have lowered the size, and be yet to zero what lay beyond.
+            mapping.await_probes().await;
             page_cache.with(inode, |cached| cached.send_size(newest));
             page_cache.drop_padding(mapping).await.ok()?;
             probe.ask(Some(resizing)).await?;

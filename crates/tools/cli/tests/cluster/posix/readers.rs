@@ -320,3 +320,30 @@ fn readers_of_a_file_that_is_cut_and_written_again_find_no_zeros() {
         });
     }
 }
+
+/// The kernel takes each append to have gone to the end that it last knew, which is then too far.
+#[test]
+fn readers_of_a_log_that_another_mount_cuts_find_no_zeros_after_their_own_mounts_appends() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    fs::write(&there, "!").unwrap();
+    let reader = File::open(&here).unwrap();
+    let read = || {
+        let mut found = [1; 40];
+        // It ends within the kernel's size, and so does not ask.
+        reader.read_at(&mut found, 0).unwrap();
+        assert!(!found.contains(&0), "{found:?}");
+    };
+    let mut log = File::options().append(true).open(&here).unwrap();
+    let rotator = File::options().write(true).open(&there).unwrap();
+    beside(read, || {
+        beside(read, || {
+            for _ in 0..1000 {
+                log.write_all(&[1; 100]).unwrap();
+                rotator.set_len(1).unwrap();
+                log.write_all(b"a record").unwrap();
+                read();
+            }
+        });
+    });
+}
