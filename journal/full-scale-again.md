@@ -5,7 +5,7 @@
 
 ## Separate machines
 
-The shape of [results/checkpoint.md](../docs/results/checkpoint.md), with 4 KiB a rank and 100 cleaners. Each row is a new cluster on the same machines, in this order.
+The shape of [the second run at full scale](full-scale-second.md), with 4 KiB a rank and 100 cleaners. Each row is a new cluster on the same machines, in this order.
 
 | | rounds | slowest create, s: median, worst | slowest close | messages for a rank, after the first round |
 |---|---|---|---|---|

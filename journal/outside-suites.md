@@ -27,7 +27,7 @@ large files, Fortran programs, and its four `noncontig` programs, which use `MPI
 
 ## xfstests
 
-[The results](../docs/results/xfstests.md) are of the second run. The first, of 7d3a93f, gave each test 150 s and 5 GB: of the same 719, 171 passed, 23 failed and 8 did not finish.
+[The results](xfstests.md) are of the second run. The first, of 7d3a93f, gave each test 150 s and 5 GB: of the same 719, 171 passed, 23 failed and 8 did not finish.
 
 | tests | what we found | what we did |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Packs, after all
 
 **The problem.** [We had decided](packing.md) that each file keeps an object of its own. That met the aims for the wire and the disks, and missed the others. At full scale
-[4 KiB a rank closed in 2.3 to 3.15 s, and 68 KiB in 11 to 20 s](../docs/results/checkpoint.md). A rank of 68 KiB was eight messages, eight index entries and eight verdicts, and its commit
+[4 KiB a rank closed in 2.3 to 3.15 s, and 68 KiB in 11 to 20 s](full-scale-second.md). A rank of 68 KiB was eight messages, eight index entries and eight verdicts, and its commit
 came alone. Reading it back took six requests. The pack had only been emulated, and we had four reasons against it. Each turned out to have a short answer.
 
 | against | answer |
@@ -59,7 +59,7 @@ machines. So the 2.3 to 3.15 s that set us off were probably those of slower mac
 ## Where the time goes
 
 At 6a11370, at full scale, three rounds of 68 KiB closed in 12.8, 18.2 and 9.9 s against a raw send of 6.0, and a rank cost the metadata servers about 167 µs. We sampled every machine once a second,
-at [a quarter and half of that scale](../docs/results/bytes.md).
+at [a quarter and half of that scale](bytes-at-half-scale.md).
 
 - **The middle** of a round runs at 1.1 to 1.4 times the raw send's time. The object servers' machines are then 50 to 75% busy, and a quarter of that is our process. The rest is their virtual network and disk.
 - **The start** costs 0.7 to 1 s: the creates, and the generator making the bytes. With the middle, that alone is about the aim of 1.5.

@@ -64,6 +64,11 @@ One cluster, a variant to a round, each twice. This build had the longer head st
 
 Library clients took 0.40 to 0.52 s on that cluster.
 
+## At full scale, as shipped
+
+Six rounds on one set of machines took 1.11 to 1.27 s. **Those machines were quicker than the ones that gave 3.89 s:** library clients took a median 0.47 and 0.52 s on them, and 0.67 on the others.
+So this run does not tell how much of the gain is the head start's, the generator's or the machines'. The table above is the evidence for the first two.
+
 ## One machine
 
 403,200 empty files like mounts, 8 metadata servers, 32 cores whose host was busy; three runs of three rounds each, in turn. Before, 4.81 to 6.15 s; after, 4.46 to 6.62. **The limit of 4 s is missed, and nothing is gained.**

@@ -22,7 +22,7 @@ Another client read every byte back, and no run had an error. Power came back af
 | | 50,400 | 1,024 | | 0.19 | 27.5 | | 27.5 |
 
 After the losses of power the cluster was healthy within 5 s of the reading back, and `fsck` found nothing amiss in 806,400 files. The metadata server that had missed a checkpoint
-was back in 7 s, from its leaders' logs alone. The closes take 1.7 to 2.6 times the raw send, and so **miss** the aim of 1.5: [the journal](../../journal/packs.md#where-the-time-goes) has why.
+was back in 7 s, from its leaders' logs alone. The closes take 1.7 to 2.6 times the raw send, and so **miss** the aim of 1.5: [the journal](packs.md#where-the-time-goes) has why.
 
 | a rank costs, at quarter scale | | aim |
 |---|---|---|
@@ -34,19 +34,10 @@ was back in 7 s, from its leaders' logs alone. The closes take 1.7 to 2.6 times 
 
 | | | aim |
 |---|---|---|
-| One object server, over loopback, in fragments of 1 MiB; three runs | 3.11, 3.04, 3.11 GB/s | [85% of fio](../../journal/disk-speed.md#measured), up to 4.2 |
+| One object server, over loopback, in fragments of 1 MiB; three runs | 3.11, 3.04, 3.11 GB/s | [85% of fio](disk-speed.md#measured), up to 4.2 |
 | Its CPU-seconds a GB | 0.505, 0.456, 0.488 | 0.5 |
-| A start with 20 million [phantom](../../journal/petabytes.md#the-index) fragments and a cold cache | 0.98 s, 142 MiB | 10 s, 1 GiB |
+| A start with 20 million [phantom](petabytes.md#the-index) fragments and a cold cache | 0.98 s, 142 MiB | 10 s, 1 GiB |
 | The managers' longest turn with 7,200 servers † | 78 ms | 1 s |
 | What a restart of one of those sends each other † | 1,605 bytes | only what changed |
 
-## 300 object servers: an extrapolation
-
-None of this is measured. It takes the 3.1 GB/s above, and the [91% of linear](../../journal/disk-speed.md#from-12-servers-to-48) that 48 throttled servers gave at an older commit, and supposes that this holds to 300.
-
-- **With one server on each host,** 300 store 0.85 TB/s, which under 8+2 is **0.68 TB/s** of files.
-- **1 TB/s** takes disks of 4.6 GB/s on each host: two such servers, or 24 disks of 190 MB/s. That is 2.3 cores and 37 Gbit/s.
-- **400,000 ranks of 1 MiB** are then 0.4 to 0.6 s of the disks, and of 68 KiB under 0.05 s.
-- **The metadata servers** would be the limit up to about that size. Each of 32 has 12,500 ranks at some 200 µs, which is 2.5 s of one core, spread over its ten threads.
-
-In these runs a whole cluster stored 4.5 GB/s at most. At 1 TB/s the relays' windows of credit would have to grow tenfold from their floor, if an object takes 10 ms, and no run has tried that.
+[The extrapolation to 300 servers](../docs/results/hard-cases.md#300-object-servers-an-extrapolation) rests on these.

@@ -12,7 +12,7 @@ process ids, and did not read the kernel's log. No test was changed. Among those
 
 ## The failures
 
-None is a wrong byte. The first seven follow from [departures from POSIX](../use/semantics.md#where-shoal-departs-from-posix), and the rest from the test or its setting.
+None is a wrong byte. The first seven follow from [departures from POSIX](../docs/use/semantics.md#where-shoal-departs-from-posix), and the rest from the test or its setting.
 
 | test | why |
 |---|---|
@@ -32,7 +32,7 @@ None is a wrong byte. The first seven follow from [departures from POSIX](../use
 |---|---|
 | 185 | reflinks or deduplication |
 | 80 | a block device |
-| 29 | the kernel's disk quotas; [ours](../use/quotas.md) have commands of their own |
+| 29 | the kernel's disk quotas; [ours](../docs/use/quotas.md) have commands of their own |
 | 26 | the `ioctl` that shuts a file system down |
 | 23 | encryption |
 | 23 | a file system of a chosen size, so few tests of `ENOSPC` ran |
