@@ -79,3 +79,17 @@ over 7 minutes on that machine, and it would speed up the old build too. Thin LT
 - **A shortcut to a dead leader.** Two stories of a server that dies in silence took 4.02 to 4.06 s, where 4 are allowed, and passed or failed with unrelated changes.
   We blamed the writer's check of its relay, and then [the rule for dialling](like-mount.md). A trace of one showed the cause. A session that was not steady forgot who had answered
   for a shard, fell back on the leader that the map intends, and still had a connection to it. It now always remembers who answered. That is later than the figures above.
+
+## At the end
+
+[6a5fffc](../docs/results/one-machine.md#the-checkpoint-in-turns-with-c160246) was 7 to 11% slower than c160246, but only its generator warms itself up. So we timed 54f9704 with that
+taken out, in the same way. Medians (and ranges) of nine rounds, in seconds:
+
+| | c160246 | 54f9704, with no warming up |
+|---|---|---|
+| Empty files: slowest create | 0.48 (0.47 to 0.65) | **0.55** (0.44 to 0.65) |
+| 4 KiB: slowest create | 0.57 (0.52 to 0.86) | 0.57 (0.51 to 0.64) |
+| its slowest close | 1.66 (1.49 to 1.87) | 1.71 (1.64 to 1.88) |
+| CPU of a whole run, with reading back | 404 (395 to 446) | **478** (463 to 484) |
+
+With 4 KiB the two cannot be told apart. Empty files are 15% slower, where all share one machine's cores.

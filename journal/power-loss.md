@@ -67,6 +67,15 @@ Without a fault the close took 4.6 to 5.8 s. Reading back accounts for some 140,
 The second row still took a silent server for having everything. f17c8d1 then passed both tests [at half scale](bytes-at-half-scale.md), where each object server has as many clients as at full scale.
 At full scale, where it had failed, 6a5fffc then [closed in 13.6 s](../docs/results/hard-cases.md#68-kib-a-rank), and `fsck` took 9 s.
 
+## Every promise, with losses of power and partitions
+
+54f9704 ran on 12 virtual machines: five metadata servers, six object servers with the managers, and one for the clients. Four mounts and four library clients ran `shoal-check record`
+for 240 s, beside 40 checkpoints of 4,200 files of 20,000 bytes. Power was cut six times: twice from one metadata server, and once each from an object server with its manager, all metadata servers, all object servers, and all servers.
+Four partitions lasted 14 s each: two servers alone, one server that could hear and not send, three servers apart from the other servers, and the clients apart from two.
+
+The judge found no promise broken in 313,901 calls, and all 168,000 files read back. `fsck` found 447 orphans at first and none a minute later, and nothing else.
+The longest stall was 15.3 s. We did not find out in which fault. In the third partition some shards had no path to each other, so a rename between them had to outlast it.
+
 ## Left
 
 - Each client learns of the restart by having one pack refused, and those that were stored in part are still rebuilt or judged. That is most of the remaining gets.
