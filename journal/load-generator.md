@@ -15,7 +15,7 @@ several percent, in whichever direction luck has it.
 Each round prints that bound as `clock_doubt_ms`. Percentiles come from a histogram of three digits,
 which also rounds up.
 
-**One thread a process.** A process may open 20,000 files, so there must be several processes anyway.
+**One thread a process.** On our machines a process may open 20,000 files, so there must be several processes anyway.
 Making each single-threaded leaves no lock in the generator, and lets one client's ranks be one task:
 they all make their calls before the client's socket is written, as the ranks of a node that wake
 from one barrier nearly do. The ranks' futures are built before the barrier.

@@ -23,7 +23,7 @@ None is a wrong byte. The first seven follow from [departures from POSIX](../doc
 | 504 | It looks for its `flock` in `/proc/locks`. Shards keep locks, and the kernel does not. |
 | 631 | It puts an overlay's upper layer here, which takes `RENAME_WHITEOUT`. |
 | 128, 129 | They add `nosuid` to this run's `allow_suid`, and the contradiction is refused. They pass without that option. |
-| 394 | Its checks hold. Its clean-up then raises a hard `ulimit`, which this machine does not allow. |
+| 394 | Its checks hold. Its clean-up then raises a hard `ulimit`, which the test machine did not allow. |
 | 490 | Holes are exact to the byte, so it takes a block for 2 bytes. It then seeks data from offset 46 of a file of 40, and is rightly told `ENXIO`. |
 
 ## Skipped
