@@ -116,12 +116,14 @@ impl FileData {
     }
 
     /// Adds our unflushed writes to the size in `attr`. If we know of a later version, all the rest is that one's too, or it
-    /// could tell of a state that never was. But the links stay, as it may have been found by a name.
+    /// could tell of a state that never was. But it keeps its last link, as it may have been found by that name.
     pub fn reconcile(&self, attr: &mut Attr) {
         self.refresh(attr, None);
         let state = self.state.lock();
-        if state.committed.attr.version > attr.version {
-            *attr = Attr { links: attr.links, ..state.committed.attr.clone() };
+        let later = &state.committed.attr;
+        if later.version > attr.version {
+            let links = if later.links == 0 { attr.links } else { later.links };
+            *attr = Attr { links, ..later.clone() };
         }
         attr.size = state.size();
         // `tar` takes a file without blocks for one hole.
