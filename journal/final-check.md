@@ -1,7 +1,7 @@
 # The check of the round that brought write locks and credit
 
 Somebody who had written none of the file system listed its promises, read the judges, and ran them, on three commits in turn.
-[The results of the last](../docs/results/reliability.md) have their own page. This one has what failed before, and why.
+[The next round](last-round-check.md) had a check of its own.
 
 ## Reading the checks
 
@@ -55,6 +55,60 @@ The same seeds: only 4001039, 4001080 and 4001488 failed. Of 21 runs on virtual 
 
 On one busy machine `stuck-holder` passed (1.52 s), as did `rush` (sessions open in 8.75 s). `recovery-storm` **missed its 5 s**, at a load average of 36 to 46 on 32 cores:
 the slowest create took 7.45 s and the slowest close 11.3 s. All 403,200 files were right. `scarce-locks` once could not fill its shard in time, at a load of over 200, and was cut off after 500 s.
+
+## 2b759f7
+
+**No run lost data, and the system gave no wrong answer. Two limits of time were missed.**
+
+| failed | what happened |
+|---|---|
+| **A stall of 60 s at most** | In two runs of `faults --wide`, appends and range locks waited 107 and 76 s for a writer that had been killed. [Its eviction starts afresh](#an-eviction-starts-afresh) at each election of a manager. That has [since been cured](eviction.md#silence-that-outlasts-a-leader). |
+| **The recovery storm's 5 s** | The slowest close missed it in all three runs, beside a test suite. The creates held it. It was not run on a quiet machine. |
+| `scarce-locks` | The busy machine twice could not fill the shard in 180 s, so 4 of its 12 faults were not dealt. Its record broke no promise. |
+| Seed 4001039 | The judge says that a reader passed over a writer too soon. The writer had been silent for the whole deadline, but from [before its fault](#559cec4). |
+| Seed 2000963 | Not judged: the search for an order of its calls had not ended after 13 minutes. |
+
+### Real processes
+
+A release build on one machine of 32 cores with Linux 6.18, eight clusters at a time beside the test suite, at a load average of up to about 400.
+There were 358 faults, and 30 additions, drains and returns of servers. *Preloaded* is with `--preload`.
+
+| `shoal-check` | faults and changes | calls | longest stall, s |
+|---|---|---|---|
+| `faults --count 40`, seeds 71, 72, 73 | 45, 44, 48 | 954,148 | 41.7, 40.4, 13.2 |
+| `faults --wide --count 30`, seeds 74, 75, preloaded | 48, 51 | 560,214 | **106.5, 75.6** |
+| `partial-faults --count 16 --seed 71` | 16 | 394,701 | 4.5 |
+| `flipped-bits --seed 71` | 8 | 107,252 | 4.0 |
+| `overlapping-writes`, seed 70, and 71 preloaded | 18, 18 | 1,395,431 | 30.5, for an eviction |
+| `live-writers --seed 72`, preloaded | 20 | 607,174 | 8.1 |
+| `shared-files --seed 71`, preloaded | 18 | 1,078,612 | 2.4 |
+| `system-calls --seed 70`, preloaded | 20 | 510,043 | 5.6 |
+| `contention --seed 70`, preloaded | 0 | 87,772 | 1.1 |
+| `scarce-locks --seed 70` | **8 of 12** | 400,108 | 4.3 |
+| `attrition --seed 70` | 6 | 84,366 | 2.3 |
+| `managers-away --seed 70` | 6 | 72,835 | 2.3 |
+| `vouch --seed 70` | 2 | 9,850 | 2.0 |
+| `stale-caches` | 8 | | |
+
+| `shoal-check` | |
+|---|---|
+| `stuck-holder` | The longest conflicting call took 1.53 s, and the longest of 79,106 others 0.08 s. |
+| `rush` | 19,200 sessions were open in 9.4 s. There was no election and no eviction. |
+| `recovery-storm`, three times, at a load of 25 to 37 | The slowest create took 4.85, 3.27 and 3.66 s, and the slowest close **7.34, 5.12 and 6.14 s**. All 403,200 files were right each time. |
+
+### The simulator
+
+The first 2,000 seeds of each family, with debug assertions, and 90 s for each. **11,998 of the 12,000 passed**, and they reached all 42 marks.
+Four of the last family passed only when the search was given longer, and are not in the counts of faults and calls.
+
+| seeds from | passed | faults | calls |
+|---|---|---|---|
+| 0 | 2,000 | 26,597 | 2,888,393 |
+| 1,000,000 | 2,000 | 23,117 | 3,001,149 |
+| 2,000,000 | 1,999 | 23,214 | 2,905,993 |
+| 3,000,000 | 2,000 | 26,217 | 2,946,017 |
+| 4,000,000 | 1,999 | 24,024 | 4,056,460 |
+| 10,000,000 | 2,000 | 1,996 | 6,049,031 |
 
 ## Planted bugs
 
