@@ -157,13 +157,20 @@ impl SharedFiles {
         }
     }
 
-    /// A write that a hiccup holds up until a cut comes does not arrive either. If it was between a
-    /// writer and a metadata server, that writer's silence began with it.
+    /// A write that a hiccup holds up until a cut comes does not arrive either, and nor is it read if
+    /// its server is paused by then. If it was between a writer and a metadata server, that writer's
+    /// silence began with it.
     fn silences(&self, cluster: &Cluster, blow: &Blow) -> Vec<Silence> {
         let Some(plain) = silence(cluster, blow) else { return Vec::new() };
         let metas = cluster.hosts_of(Some(Role::Meta));
         let held_up = |ends @ [writer, _]: [Host; 2]| {
-            let since = cluster.world.network.held_up_since(ends, blow.during.start)?;
+            let is_server_paused = matches!(blow.fault, Fault::Pause) && blow.victim != writer;
+            let hiccups = cluster.world.network.held_up_at(ends, blow.during.start).into_iter();
+            let unheard = hiccups.filter(|it| {
+                let met_pause = it.from == writer && blow.during.contains(&it.during.end);
+                it.met_cut || (is_server_paused && met_pause)
+            });
+            let since = unheard.map(|it| it.during.start).min()?;
             let during = since as Nanos * MILLISECOND..plain.during.end;
             Some(Silence { client: Some(writer.0 as u32), during })
         };

@@ -42,6 +42,16 @@ pub struct Network(Arc<Mutex<State>>);
 /// The two directions of a connection differ in the lowest bit.
 type PipeId = u64;
 
+/// A write that was held up.
+#[derive(Clone)]
+pub struct Hiccup {
+    pub from: Host,
+    pub during: Range<Millis>,
+    /// It then came to a cut, and did not arrive.
+    pub met_cut: bool,
+    to: Host,
+}
+
 struct State {
     rng: Rng,
     now: Arc<AtomicU64>,
@@ -49,8 +59,8 @@ struct State {
     hiccup_odds: u32,
     /// When each such write was sent, by when and where it is due.
     hiccups: BTreeMap<(Millis, PipeId), Millis>,
-    /// Those that came to a cut after that: their two ends, and their time on the way.
-    overtaken: Vec<([Host; 2], Range<Millis>)>,
+    /// Those that are over.
+    held_up: Vec<Hiccup>,
     pipes: BTreeMap<PipeId, Pipe>,
     next_pipe: PipeId,
     arrivals: BTreeSet<(Millis, PipeId)>,
@@ -176,7 +186,7 @@ impl Network {
             now,
             hiccup_odds: u32::MAX,
             hiccups: BTreeMap::new(),
-            overtaken: Vec::new(),
+            held_up: Vec::new(),
             pipes: BTreeMap::new(),
             next_pipe: 0,
             arrivals: BTreeSet::new(),
@@ -199,13 +209,12 @@ impl Network {
         self.0.lock().hiccup_odds = odds;
     }
 
-    /// Since when a hiccup had been holding up a write between these two at `time`, if a cut then
-    /// stopped that write.
-    pub fn held_up_since(&self, [one, other]: [Host; 2], time: Millis) -> Option<Millis> {
-        let overtaken = &self.0.lock().overtaken;
+    /// The writes between these two that were being held up at `time`.
+    pub fn held_up_at(&self, [one, other]: [Host; 2], time: Millis) -> Vec<Hiccup> {
+        let held_up = &self.0.lock().held_up;
         let between =
-            overtaken.iter().filter(|(ends, _)| [[one, other], [other, one]].contains(ends));
-        between.filter(|(_, span)| span.contains(&time)).map(|(_, span)| span.start).min()
+            held_up.iter().filter(|it| [[one, other], [other, one]].contains(&[it.from, it.to]));
+        between.filter(|it| it.during.contains(&time)).cloned().collect()
     }
 
     pub fn set_cut(&self, from: Host, to: Host, is_cut: bool) {
@@ -271,8 +280,10 @@ impl Network {
             state.arrivals.pop_first();
             let Some(pipe) = state.pipes.get(&id) else { continue };
             let held_since = state.hiccups.remove(&(turn_at, id));
-            if state.is_cut(pipe.from, pipe.to) {
-                state.overtaken.extend(held_since.map(|it| ([pipe.from, pipe.to], it..turn_at)));
+            let (from, to, met_cut) = (pipe.from, pipe.to, state.is_cut(pipe.from, pipe.to));
+            let hiccup = held_since.map(|it| Hiccup { from, to, during: it..turn_at, met_cut });
+            state.held_up.extend(hiccup);
+            if met_cut {
                 state.arrivals.insert((now + state.rng.u64(1..2 * RETRANSMISSION), id));
                 continue;
             }
