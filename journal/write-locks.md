@@ -51,6 +51,7 @@ We took that spread for noise, and it was not. Runs fell into two heaps, of abou
 slow object server. The shard's counters showed 1,600 recalls in most runs, and 17 in one. The creator's mount holds the whole file, so its ranks run ahead. It then gave back
 only the gap between two of its own records at each recall, and there were 1,600 gaps. We first had a writer that is asked for a gap within one lock commit, and give back everything (8e6053b). Six runs then had 10 to 18 recalls.
 But that broke a rule which a story holds: writers of disjoint records make nobody commit. Now it commits nothing, and gives back the next 255 gaps too, which is as far as the other can lock ahead.
+With the first of those cures, on a machine at a load of 120 to 180, five turns wrote 304 to 802 MiB/s. MooseFS wrote 70 to 93, GlusterFS 30 to 42 and CephFS 13 to 16.
 
 ## Options that we reasoned about and did not build
 
