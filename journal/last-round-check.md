@@ -38,8 +38,19 @@ That finds few stale pages: with `keep-stale-pages` planted, its own files showe
 
 We first took the 13 for a race within the kernel. The same loop with the cuts on the readers' own mount had none, which spoke against that.
 
-**Left.** A reader waits at most a second to see the kernel take that size. And a plain write's size is not waited for, as we could not tell it from the one before:
-that needs another client's cut, and a whole read, between our reply and the writer's waking. Neither was seen. `make test-kernel` passed with the cure.
+**The cure's own test then failed once,** in a `make test` beside work of a higher priority: two readers saw zeros after the record. They had waited only a second to see the kernel take that size,
+and an appender that gets no core takes longer. 28 runs on a merely busy machine passed. So we starved the appending thread alone, with `chrt --idle` on one core beside three busy loops, for 30 s.
+
+| runs of 1,000 rounds | zeros after the record | zeros *in place of* the record |
+|---|---|---|
+| A reader waits a second | 2 of 13 | 0 |
+| It waits 30 s, unless a smaller size may have replaced the one that it waits for | 0 of 13 | **1** |
+
+**The last is an open bug.** A reader saw zeros for eight bytes whose append had returned, with the next append's bytes after them. We have not traced it, and do not know whether the longer wait has a part in it.
+This is the seventh rule about the kernel's size, and it wants replacing, not an eighth. A cached reader should perhaps not share an inode with its mount's writers at all.
+
+**Left.** A plain write's size is not waited for, as we could not tell it from the one before:
+that needs another client's cut, and a whole read, between our reply and the writer's waking. That was not seen. `make test-kernel` passed with the cure.
 
 ## Two seeds
 

@@ -52,6 +52,7 @@ slow object server. The shard's counters showed 1,600 recalls in most runs, and 
 only the gap between two of its own records at each recall, and there were 1,600 gaps. We first had a writer that is asked for a gap within one lock commit, and give back everything (8e6053b). Six runs then had 10 to 18 recalls.
 But that broke a rule which a story holds: writers of disjoint records make nobody commit. Now it commits nothing, and gives back the next 255 gaps too, which is as far as the other can lock ahead.
 With the first of those cures, on a machine at a load of 120 to 180, five turns wrote 304 to 802 MiB/s. MooseFS wrote 70 to 93, GlusterFS 30 to 42 and CephFS 13 to 16.
+With the second (54f9704), at a load of 50 to 90, three turns wrote 281, 832 and 793. MooseFS wrote 127 and 113, GlusterFS 50 to 76 and CephFS 21 to 33. In three of those eight turns IOR could not open its file on MooseFS.
 
 ## Options that we reasoned about and did not build
 

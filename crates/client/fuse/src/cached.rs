@@ -79,6 +79,11 @@ impl Cached {
         self.overshoot.is_some()
     }
 
+    /// Whether a smaller size has been sent since, which may have replaced it unseen.
+    pub fn may_hide_overshoot(&self) -> bool {
+        self.overshoot.is_some_and(|end| self.last_size < end)
+    }
+
     pub fn forget_overshoot(&mut self) {
         self.overshoot = None;
     }
@@ -180,7 +185,9 @@ mod tests {
         cached.end_drop();
         assert!(cached.try_overshoot(100));
         cached.observe(10);
-        assert!(cached.is_overshooting() && !cached.try_pad(10));
+        assert!(cached.is_overshooting() && !cached.try_pad(10) && !cached.may_hide_overshoot());
+        cached.send_size(10);
+        assert!(cached.may_hide_overshoot());
         cached.observe(100);
         assert!(!cached.is_overshooting());
     }

@@ -18,6 +18,7 @@ use std::{fs, io};
 use fuser::{FileType, INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, statx};
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, HashSet};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
@@ -153,8 +154,10 @@ impl SizeProbe<'_> {
         // With the record locked, so that no other size is sent between the look and its note.
         self.page_cache.with(self.mapping.inode, |cached| {
             let size = stat(&self.descriptor, AtFlags::STATX_DONT_SYNC).ok()?.stx_size;
-            // A reply for which we found no descriptor may have replaced it unseen.
-            if self.began.elapsed() > LONGEST_PAUSE {
+            // The appender may be waiting for a core, so only what may never show is soon given up.
+            let patience =
+                if cached.may_hide_overshoot() { LONGEST_PAUSE } else { EVICTION_TIMEOUT };
+            if self.began.elapsed() > patience {
                 cached.forget_overshoot();
             }
             cached.observe(size);
