@@ -11,6 +11,7 @@ All runs were on one machine of 32 cores, at a load average of 14 to 270.
 | 27 | 104 | 56 | 504, 942, 1,082 | **failed** on that alone |
 | 48 | 181 | 98 | 705, 1,151, 1,280 | **failed** on that alone |
 | 12, with the cure below | 47 | 27 | 433, 505, 560 | within the limit, by 3 MiB; too short to tell |
+| 60, at b14a7f1 | 223 | 125 | 531, 605, 644 | within the limits; but it still rose by 6%, and a mount's was 126, 150 and 168 |
 
 No run had an error or a wrong byte. Disk, latency, threads, open files and the other spared nodes' memory were level.
 
