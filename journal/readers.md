@@ -50,6 +50,9 @@ So the judge was wrong, and it now leaves out one thing: a cell that is torn acr
 such readers made 7,143 of 305,812 calls, and 4 of their reads were torn. That few had ever been judged, so we added `cached-readers`, where nearly all are, and no cell crosses a page.
 Its first long run failed too: 7 of 309,085 calls stopped at the end of a page, as the file had been cut below the next. Each had the right bytes, and was right that no more followed. Such a read is now judged as two.
 
+**We then took the excuse for torn cells back.** It made `overlapping-writes` less strict than it was before readers had the page cache, and nothing as strict stood in its place.
+So that check can fail again, as it did with seed 912, until a cached read shows a write whole. The last check's runs of it were judged with the excuse.
+
 ## The size was the hard part
 
 With pages the kernel's own idea of the size matters, and we set that only by replies, which [it may discard](old-kernels.md#what-the-kernel-does).

@@ -4,8 +4,6 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
-use std::mem::{replace, take};
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::thread::{self, sleep};
@@ -16,7 +14,7 @@ use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, fallocate, fcntl};
 use rand::RngExt;
 use shoal_bench::door::Door;
-use shoal_shared_file::cells::{TORN, fill, identify};
+use shoal_shared_file::cells::{fill, identify};
 use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, Op};
 
 use super::{Subject, Topic};
@@ -29,8 +27,6 @@ use crate::verdict::{Promise, Verdict};
 
 pub const READS_OF_UNSYNCED: &str = "reads of what another client had written and not synced";
 const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
-const CACHED_CALLS: &str = "calls of readers that may use the page cache";
-const TORN_BY_PAGES: &str = "reads of theirs that show a part of a write";
 const BETWEEN_FILES: Duration = Duration::from_secs(4);
 const PAGE_BYTES: u64 = 4096;
 const READERS_LEAD: Duration = Duration::from_millis(300);
@@ -171,8 +167,6 @@ impl<'a> Descriptor<'a> {
                 }
             };
             (got.cells, got.number) = (answer.cells, answer.bytes);
-            got.is_paged =
-                op == Op::Open { writes: false } && self.on_mount.is_some() && !*IS_OLD_KERNEL;
             Ok(())
         })
     }
@@ -220,56 +214,24 @@ pub fn audit(subject: &str) -> Vec<Action> {
     vec![Action::Shared { path: subject.into(), descriptor: 0, op: habit(subject).audit() }]
 }
 
-/// Whether this opened a reader on a mount while no client surely had the file open for writing.
-fn may_be_cached(open: &Record, file: &Subject) -> bool {
-    let calls = |wanted: Op| {
-        file.records.iter().filter_map(move |it| match it.action {
-            Action::Shared { descriptor, op, .. } if op == wanted && it.is_ok() => {
-                Some((descriptor, it))
-            }
-            _ => None,
-        })
-    };
-    let has_writer = || {
-        let mut earlier = calls(Op::Open { writes: true }).filter(|(_, it)| it.end < open.start);
-        earlier.any(|(writer, _)| {
-            calls(Op::Close).any(|(it, close)| it == writer && open.end < close.start)
-        })
-    };
-    open.outcome.is_paged
-        && (matches!(Topic::of(file.path), Some((Topic::CachedReaders, _))) || !has_writer())
-}
-
-/// The kernel puts a cached read together from pages, which may be of different ages. So the looks that
-/// it comes to are parted where that shows: at a cell that is torn across two pages, which is in none of
-/// them, and at the end of a page after which it found that the file had been cut.
-fn looks_of_cached(call: Call, cell_bytes: u64) -> Vec<Call> {
-    let (Op::Read { mut first, len }, Some(answer)) = (call.op, &call.answer) else {
+/// A cached read copies the pages that the kernel has, and may then find that the file has been cut
+/// below the next, as on ext4. It is then two looks: one found those bytes, and one none after them.
+fn part_at_missing_page(call: Call, cell_bytes: u64) -> Vec<Call> {
+    let (Op::Read { first, len }, Some(answer)) = (call.op, &call.answer) else {
         return vec![call];
     };
-    let (end, mut cells, mut looks) = (first + len, Vec::new(), Vec::new());
-    let mut look = |range: Range<u64>, cells| {
-        let op = Op::Read { first: range.start, len: range.end - range.start };
-        let answer = Some(Answer { cells, bytes: None });
-        looks.extend((!range.is_empty()).then_some(Call { op, answer, ..call }));
-    };
-    for (cell, &stamp) in (first..).zip(&answer.cells) {
-        if stamp == TORN && cell * cell_bytes % PAGE_BYTES + cell_bytes > PAGE_BYTES {
-            look(replace(&mut first, cell + 1)..cell, take(&mut cells));
-        } else {
-            cells.push(stamp);
-        }
+    let found = answer.cells.len() as u64;
+    if found == 0 || found == len || !((first + found) * cell_bytes).is_multiple_of(PAGE_BYTES) {
+        return vec![call];
     }
-    let stop = first + cells.len() as u64;
-    if (stop * cell_bytes).is_multiple_of(PAGE_BYTES) {
-        look(replace(&mut first, stop)..stop, take(&mut cells));
-    }
-    look(first..end, cells);
-    looks
+    let rest = Op::Read { first: first + found, len: len - found };
+    let rest = Call { op: rest, answer: Some(Answer::default()), ..call };
+    vec![Call { op: Op::Read { first, len: found }, ..call }, rest]
 }
 
 pub fn judge(file: &Subject, verdict: &mut Verdict) {
     let (mut calls, mut records) = (Vec::new(), Vec::<&Record>::new());
+    let is_cached = matches!(Topic::of(file.path), Some((Topic::CachedReaders, _)));
     let (mut cached, cell_bytes) = (BTreeSet::new(), habit(file.path).cell_bytes);
     for &record in &file.records {
         let Action::Shared { descriptor, op, .. } = record.action else { continue };
@@ -282,13 +244,9 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
             calls.push(Call { client, descriptor, op, start, end: start, answer });
         }
         let call = Call { client, descriptor, op, start, end, answer };
-        cached.extend(may_be_cached(record, file).then_some(descriptor));
+        cached.extend((is_cached && op == Op::Open { writes: false }).then_some(descriptor));
         match cached.contains(&descriptor) {
-            true => {
-                verdict.count(CACHED_CALLS, 1);
-                verdict.count(TORN_BY_PAGES, outcome.cells.contains(&TORN).into());
-                calls.extend(looks_of_cached(call, cell_bytes));
-            }
+            true => calls.extend(part_at_missing_page(call, cell_bytes)),
             false => calls.push(call),
         }
         records.resize(calls.len(), record);
@@ -302,29 +260,5 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
             let evidence = breach.calls.iter().map(|index| records[*index]);
             verdict.contradicted(Promise::SharedFile, breach.why, evidence);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cached_read_is_parted_only_at_the_ends_of_pages() {
-        let parted = |cell_bytes, first, len, cells: &[u64]| {
-            let (op, answer) =
-                (Op::Read { first, len }, Answer { cells: cells.into(), bytes: None });
-            let call =
-                Call { client: 0, descriptor: 0, op, start: 0, end: 1, answer: Some(answer) };
-            Vec::from_iter(looks_of_cached(call, cell_bytes).into_iter().map(|look| {
-                let Op::Read { first, len } = look.op else { unreachable!() };
-                (first..first + len, look.answer.unwrap().cells)
-            }))
-        };
-        // Cell 372 has bytes 4,092 to 4,102.
-        assert_eq!(parted(11, 371, 4, &[8, TORN, 9]), [(371..372, vec![8]), (373..375, vec![9])]);
-        assert_eq!(parted(11, 370, 4, &[8, TORN, 9]), [(370..374, vec![8, TORN, 9])]);
-        assert_eq!(parted(512, 6, 4, &[8, TORN]), [(6..8, vec![8, TORN]), (8..10, vec![])]);
-        assert_eq!(parted(512, 6, 4, &[8]), [(6..10, vec![8])]);
     }
 }
