@@ -7,6 +7,7 @@
 //! ```
 
 mod cluster;
+pub mod known_bug;
 mod room;
 mod squatter;
 

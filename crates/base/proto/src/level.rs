@@ -13,6 +13,8 @@ use crate::manager::Refusal;
 impl Level {
     /// Operators can say why a server is drained or in maintenance.
     pub const REASONS: Self = Self(2);
+    /// Nodes tell each other what it takes to notice a disk that has gone back, or is running full.
+    pub const SAFEGUARDS: Self = Self(3);
 }
 
 /// The levels from `oldest` to `newest`.
@@ -24,7 +26,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those at which this build can work.
-    pub const OURS: Self = Self { oldest: Level(1), newest: Level(2) };
+    pub const OURS: Self = Self { oldest: Level(1), newest: Level(3) };
 
     pub fn contains(self, level: Level) -> bool {
         (self.oldest..=self.newest).contains(&level)

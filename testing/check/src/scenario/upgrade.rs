@@ -26,7 +26,7 @@ const OLD: Level = Level(NEW.0 - 1);
 /// Time for replicas to compare their digests twice.
 const UNDISTURBED: Duration = Duration::from_secs(5);
 const TELLING_LIMIT: Duration = Duration::from_secs(30);
-/// What only the new level can store.
+/// What the old release stores, and every step must keep.
 const REASON: &str = "firmware";
 
 #[derive(Clone, Copy)]
@@ -71,18 +71,16 @@ impl Upgrade<'_> {
     fn play(&self) -> Result<(), Error> {
         let Self { rig, old } = *self;
         let switch_on = format!("upgrade --level {NEW}");
-        let use_new_level = format!("server maintain object5 --reason {REASON}");
         // One of each role in turn, so that every group is of mixed releases for most of a roll.
         let mut servers = Vec::from_iter(rig.servers());
         servers.sort_by_key(|node| node.name.chars().last());
         let (last, others) = servers.split_last().expect("there are servers");
 
         sleep(UNDISTURBED);
-        self.refuses(&use_new_level, "not switched on")?;
+        self.run_old(&format!("server maintain object5 --reason {REASON}"))?;
         self.roll("upgraded", others, &rig.cluster)?;
         self.refuses(&switch_on, &format!("{} runs", last.name))?;
         self.roll("upgraded", &[last], &rig.cluster)?;
-        self.refuses(&use_new_level, "not switched on")?;
         self.expect_releases(NEW, OLD);
 
         servers.reverse();
@@ -91,7 +89,6 @@ impl Upgrade<'_> {
         self.roll("upgraded", &servers, &rig.cluster)?;
 
         run(&mut rig.command(&switch_on))?;
-        run(&mut rig.command(&use_new_level))?;
         sleep(UNDISTURBED);
         self.expect_releases(NEW, NEW);
         self.refuses(&format!("upgrade --level {OLD}"), "no way back")?;
@@ -102,12 +99,13 @@ impl Upgrade<'_> {
             rig.heal()?;
         }
         // Old clients can still come, too.
-        for arguments in
-            ["status --wait 60", "bench checkpoint --clients 8 --ranks 80 --bytes 65536"]
-        {
-            let mut command = Command::new(old.program());
-            run(command.args(arguments.split(' ')).arg("--config").arg(old.client_config()))?;
-        }
+        self.run_old("status --wait 60")?;
+        self.run_old("bench checkpoint --clients 8 --ranks 80 --bytes 65536")
+    }
+
+    fn run_old(&self, arguments: &str) -> Result<(), Error> {
+        let mut command = Command::new(self.old.program());
+        run(command.args(arguments.split(' ')).arg("--config").arg(self.old.client_config()))?;
         Ok(())
     }
 
@@ -169,7 +167,7 @@ impl Upgrade<'_> {
                 let old_clients = it.clients.iter().find(|clients| clients.level == OLD);
                 releases.all(|release| release.is_some_and(|it| it.levels.newest == newest))
                     && it.level == Some(Switch::at(active))
-                    && has_reason(it) == (active == NEW)
+                    && has_reason(it)
                     && old_clients.is_some_and(|clients| clients.count == SHAPE.mounts as u64 - 1)
             },
         );
