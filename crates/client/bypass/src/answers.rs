@@ -27,7 +27,7 @@ const MOST_ANSWERS: usize = 1 << 15;
 pub struct Answers {
     board: *const Board,
     /// The thread's `mountinfo`. Something may be mounted on a name that an answer has passed.
-    mounts: Hidden,
+    pub mounts: Hidden,
     known: HashMap<(Start, Vec<u8>), Known>,
     path_bytes: usize,
     last_asked: Time,

@@ -1,12 +1,10 @@
 //! Descriptors that the program knows nothing of, and so may close, and use the numbers of.
 
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
-use rustix::fs::{AtFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::process::Resource;
-
-use crate::cancellation::Uncancellable;
 
 /// They are moved up to here, out of the way of programs that count on the lowest free number.
 const HIGH_NUMBER: u64 = 768;
@@ -26,6 +24,16 @@ impl Hidden {
         Some(Self { identity: identify(&descriptor)?, descriptor: ManuallyDrop::new(descriptor) })
     }
 
+    /// Has the kernel walk to a directory. It stays the same, whatever becomes of the path.
+    pub fn directory(path: &[u8]) -> Option<Self> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        Self::new(rustix::fs::open(path, flags, Mode::empty()).ok()?)
+    }
+
+    pub fn number(&self) -> RawFd {
+        self.descriptor.as_raw_fd()
+    }
+
     pub fn is_ours(&self) -> bool {
         identify(&self.descriptor) == Some(self.identity)
     }
@@ -40,8 +48,6 @@ impl AsFd for Hidden {
 impl Drop for Hidden {
     fn drop(&mut self) {
         if self.is_ours() {
-            // A thread's links also end when it does, outside of any call.
-            let _until_closed = Uncancellable::begin();
             // SAFETY: this is its last use.
             unsafe { ManuallyDrop::drop(&mut self.descriptor) };
         }

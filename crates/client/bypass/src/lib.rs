@@ -8,21 +8,21 @@
 //! `errno` alone, is no point of cancellation, and needs none of the functions that it replaces.
 
 mod answers;
-mod cancellation;
 mod hidden;
+mod inside;
 mod link;
 pub mod message;
 mod open;
 mod places;
 mod stat;
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use cancellation::Uncancellable;
+use inside::Inside;
+pub use inside::load;
 use link::Link;
 use message::{OpenDirectory, Removal, Reply, Request, Stat};
 pub use open::open;
@@ -45,7 +45,7 @@ pub fn stat_at(at: c_int, path: &CStr, follows: bool) -> Option<Outcome<Status>>
     let ask = || {
         let open = OpenDirectory { descriptor: at, inode: place.start.stx_ino };
         let request = Request::Stat { path: place.rest, from: from_descriptor.then_some(open) };
-        let linked = if from_descriptor { place.mountpoint()? } else { place };
+        let linked = if from_descriptor { place.mountpoints().next()? } else { place };
         let call = |link: &mut Link| link.shares_ids.then(|| link.call(&place, &request))?;
         Some(match link::with(&linked, call)? {
             Ok(Reply::Stat(stat)) => Ok(stat),
@@ -101,6 +101,14 @@ pub fn is_regular_file(descriptor: c_int) -> bool {
     found.is_some_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
 }
 
+/// Closes `descriptor` if it is one of this thread's hidden ones. A shell asks whether a number is taken
+/// before it redirects that, and would take ours for its own and put it back.
+pub fn make_way(descriptor: c_int) {
+    if let Some(_inside) = Inside::enter() {
+        link::end_if(|link| link.descriptors().any(|it| it.number() == descriptor));
+    }
+}
+
 /// Ends a call as the C library does.
 pub fn finish(outcome: Outcome<c_int>) -> c_int {
     outcome.unwrap_or_else(|errno| {
@@ -123,23 +131,4 @@ pub unsafe fn c_path<'a>(path: *const libc::c_char) -> Option<&'a CStr> {
 /// False for the first page, and for the kernel's half of the address space.
 pub fn is_addressable<T>(pointer: *const T) -> bool {
     pointer as isize >= 4096
-}
-
-/// Keeps a signal handler, or a call of our own, from entering a second time.
-struct Inside(#[expect(dead_code, reason = "it acts when dropped")] Uncancellable);
-
-thread_local! {
-    static IS_INSIDE: Cell<bool> = const { Cell::new(false) };
-}
-
-impl Inside {
-    fn enter() -> Option<Self> {
-        (!IS_INSIDE.replace(true)).then(|| Self(Uncancellable::begin()))
-    }
-}
-
-impl Drop for Inside {
-    fn drop(&mut self) {
-        IS_INSIDE.set(false);
-    }
 }

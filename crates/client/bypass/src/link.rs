@@ -4,9 +4,12 @@
 //! files, fork, or become another user, so each use begins by looking for all of that.
 
 use std::cell::RefCell;
+use std::ffi::c_void;
 use std::io::{IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::OwnedFd;
+use std::ptr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::fs::{Statx, XattrFlags};
@@ -23,8 +26,9 @@ use shoal_proto::codec;
 use crate::Outcome;
 use crate::answers::{Answers, now};
 use crate::hidden::Hidden;
+use crate::inside::Inside;
 use crate::message::{
-    Greeting, Known, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
+    Greeting, Known, Nonce, REPLY_BYTES, Reply, Request, Stat, VERSION, XATTR, user_namespace,
 };
 use crate::open::Directories;
 use crate::places::{self, Place};
@@ -36,6 +40,7 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Link {
     socket: Socket,
+    pub nonce: Nonce,
     credentials: UCred,
     /// User and group ids mean the same to the daemon as to us.
     pub shares_ids: bool,
@@ -64,15 +69,46 @@ enum Slot {
     Refused(i64),
 }
 
+type Slots = RefCell<Vec<(Key, Slot)>>;
+
 thread_local! {
-    /// Most recently used last.
-    static SLOTS: RefCell<Vec<(Key, Slot)>> = const { RefCell::new(Vec::new()) };
+    /// Most recently used last. To register a destructor would call the program's `malloc`, perhaps
+    /// from a signal's handler, so [`exit_key`] empties it.
+    static SLOTS: ManuallyDrop<Slots> = const { ManuallyDrop::new(RefCell::new(Vec::new())) };
 }
+
+static EXIT_KEY: OnceLock<Option<libc::pthread_key_t>> = OnceLock::new();
+
+/// A thread that gives this key a value has its links closed when it ends.
+pub fn exit_key() -> Option<libc::pthread_key_t> {
+    extern "C" fn at_exit(_: *mut c_void) {
+        if let Some(_inside) = Inside::enter() {
+            SLOTS.with(|slots| slots.take());
+        }
+    }
+    *EXIT_KEY.get_or_init(|| {
+        let mut key = 0;
+        // SAFETY: there is room for the key, and `ON_UNLOAD` deletes it before `at_exit` is unmapped.
+        (unsafe { libc::pthread_key_create(&raw mut key, Some(at_exit)) } == 0).then_some(key)
+    })
+}
+
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static ON_UNLOAD: extern "C" fn() = {
+    extern "C" fn on_unload() {
+        // SAFETY: a thread that uses it later only gets an error.
+        EXIT_KEY.get().copied().flatten().map(|key| unsafe { libc::pthread_key_delete(key) });
+    }
+    on_unload
+};
 
 /// Runs `call` on the link that serves `place`, if there can be one.
 pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Option<T> {
     let key = Key::current(&place.start)?;
-    let run = |slots: &RefCell<Vec<(Key, Slot)>>| {
+    // SAFETY: the value is never read.
+    (unsafe { libc::pthread_setspecific(exit_key()?, ptr::dangling()) } == 0).then_some(())?;
+    SLOTS.with(|slots| {
         let mut slots = slots.borrow_mut();
         slots.retain(|(other, _)| other.has_owner_of(&key));
         let known = slots.iter().position(|(other, _)| *other == key).map(|at| slots.remove(at).1);
@@ -87,23 +123,26 @@ pub fn with<T>(place: &Place, call: impl FnOnce(&mut Link) -> Option<T>) -> Opti
         }
         slots.push((key, slot));
         result
-    };
-    // A thread that is exiting has no slots any more.
-    SLOTS.try_with(run).ok()?
+    })
+}
+
+/// Closes those of the thread's links that are `due`.
+pub fn end_if(due: impl Fn(&Link) -> bool) {
+    let is_due = |slot: &Slot| matches!(slot, Slot::Linked(link) if due(link));
+    SLOTS.with(|slots| slots.borrow_mut().retain(|(_, slot)| !is_due(slot)));
 }
 
 /// What `lstat` gives for `path` from `start`, if no daemon need be asked.
 pub fn known(start: &Statx, path: &[u8]) -> Option<Outcome<Stat>> {
     let key = Key::current(start)?;
-    let search = |slots: &RefCell<Vec<(Key, Slot)>>| {
+    SLOTS.with(|slots| {
         slots.borrow_mut().iter_mut().rev().find_map(|(other, slot)| match slot {
             Slot::Linked(link) if other.has_owner_of(&key) => {
                 link.answers.as_mut()?.get(start, path)
             }
             _ => None,
         })
-    };
-    SLOTS.try_with(search).ok()?
+    })
 }
 
 impl Key {
@@ -134,8 +173,12 @@ impl Slot {
 
 impl Link {
     fn connect(place: &Place, key: &Key) -> Option<Self> {
+        // A symlink on the way may move, and another thread may change the working directory.
+        let start = Hidden::directory(place.lead)?;
+        Key::current(&places::look_into(start.number())?).filter(|now| now == key)?;
+        let lead = format!("/proc/thread-self/fd/{}", start.number());
         let mut address = [0; 108];
-        let length = rustix::fs::getxattr(place.lead, XATTR, &mut address).ok()?;
+        let length = rustix::fs::getxattr(&lead, XATTR, &mut address).ok()?;
         let mut socket = Socket::new()?;
         let address = SocketAddrUnix::new(&address[..length]).ok()?;
         socket.limit_waits(Some(GREETING_TIMEOUT))?;
@@ -145,19 +188,23 @@ impl Link {
         let shares_clock = (began.0..=now().0).contains(&greeting.now);
         socket.limit_waits(None)?;
 
-        rustix::fs::setxattr(place.lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
+        rustix::fs::setxattr(&lead, XATTR, &greeting.nonce, XattrFlags::empty()).ok()?;
         let board = socket.receive_admission()?;
-        // Another thread may have changed the working directory in between.
-        Key::current(&places::look_at(place.lead)?).filter(|now| now == key)?;
         let shares_ids = greeting.user_namespace == user_namespace();
         Some(Self {
             socket,
+            nonce: greeting.nonce,
             credentials: UCred { pid: rustix::process::getpid(), uid: key.user.0, gid: key.user.1 },
             shares_ids,
             directories: Directories::default(),
             answers: board.filter(|_| shares_clock && shares_ids).and_then(Answers::new),
             is_broken: false,
         })
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = &Hidden> {
+        let mounts = self.answers.as_ref().map(|answers| &answers.mounts);
+        self.directories.descriptors().chain(mounts).chain([&self.socket.descriptor])
     }
 
     /// `None` if the daemon has done nothing. If it dies with the request, that may have been

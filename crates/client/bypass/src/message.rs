@@ -17,7 +17,7 @@ use shoal_proto::{Errno, Name, Timestamp};
 /// namespace the kernel asks for no right to the directory, which is often a root that few may write.
 pub const XATTR: &str = "system.shoal.bypass";
 /// A library and a daemon that differ in this leave everything to the kernel.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
 /// Room for the longest path, as many bytes of names, and the rest of their request.
@@ -29,6 +29,11 @@ pub const REPLY_BYTES: usize = 32 << 10;
 
 /// Shown to the mount by a program, so that the kernel says whose its connection is.
 pub type Nonce = [u8; 16];
+
+/// A connection's thread finds the file that it has just made under this name, in every directory.
+pub fn private_name(nonce: &Nonce) -> String {
+    format!(".shoal-{:032x}", u128::from_le_bytes(*nonce))
+}
 
 /// The daemon's first message. The next, once the nonce is back, is [`Reply::Done`], with a descriptor
 /// of the [`Board`](shoal_proto::board::Board) if there is one.

@@ -1,20 +1,24 @@
 //! Has the daemon open a file, and then fetches it through the kernel.
 
 use std::ffi::{CStr, c_int};
-use std::os::fd::{IntoRawFd, RawFd};
+use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 
 use rustix::fs::{CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
 
+use crate::Outcome;
 use crate::hidden::Hidden;
+use crate::inside::Inside;
 use crate::link::{self, Link};
-use crate::message::{Reply, Request};
+use crate::message::{Reply, Request, private_name};
 use crate::places::Place;
-use crate::{Inside, Outcome};
 
 /// From this open on, a thread holds so many [`Directories`].
 const MANY_OPENS: u64 = 32;
 const MOST_HELD: usize = 4;
+/// How often a new file is asked for by its private name. The kernel may refuse it for a moment, as
+/// when another thread has just been told of a `chmod`.
+const PRIVATE_TRIES: usize = 16;
 
 /// As `open(2)`. The descriptor is the kernel's own, like any other of the mount.
 pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<RawFd>> {
@@ -36,6 +40,8 @@ pub fn open(path: &CStr, flags: c_int, mode: libc::mode_t) -> Option<Outcome<Raw
     Place::of(path).and_then(open_at).or_else(|| by_parent().and_then(open_at))
 }
 
+/// The call takes effect in the daemon. What follows must reach that very file, and must not fail if
+/// the file is new, whatever has become of the path.
 fn open_on(
     link: &mut Link,
     place: &Place,
@@ -43,7 +49,6 @@ fn open_on(
     flags: c_int,
     mode: libc::mode_t,
 ) -> Option<Outcome<RawFd>> {
-    // Without a descriptor to spare `umask` fails, and then the kernel creates no file either.
     let (mode, umask) =
         if flags & libc::O_CREAT != 0 { (mode as u16 & 0o7777, umask()?) } else { (0, 0) };
     let request = Request::Open { path: place.rest, flags, mode, umask };
@@ -55,18 +60,30 @@ fn open_on(
     // To truncate a new file would cost a request, and its mode may not allow it.
     let done = libc::O_CREAT | libc::O_EXCL | if is_new { libc::O_TRUNC } else { 0 };
     let flags = OFlags::from_bits_retain((flags & !done) as u32);
+    let (lead, name) = Place::split_last(path).unwrap_or((b".", path.to_bytes()));
     let dir = (place.start.stx_dev_major, place.start.stx_dev_minor, dir);
-    let last = Place::split_last(path).filter(|_| place.rest.contains(&b'/'));
-    let fetched =
-        match last.and_then(|(lead, name)| Some((link.directories.hold(lead, dir)?, name))) {
-            Some((dir, name)) => openat(dir, name, flags, Mode::empty()),
-            None => openat(CWD, path, flags, Mode::empty()),
-        };
-    Some(
-        fetched
-            .map(IntoRawFd::into_raw_fd)
-            .inspect_err(|_| _ = link.call(place, &Request::Abandon)),
-    )
+    let by_name = link.directories.within(lead, dir, |dir| openat(dir, name, flags, Mode::empty()));
+    let fetched = match by_name.unwrap_or(Err(Errno::NOENT)) {
+        Err(errno) if is_new => Some(fetch_privately(link, place, flags).ok_or(errno)),
+        // The path has changed. Nothing is done yet, so the kernel may begin anew.
+        Err(Errno::NOENT | Errno::ACCESS) => None,
+        fetched => Some(fetched),
+    };
+    if !matches!(fetched, Some(Ok(_))) {
+        link.call(place, &Request::Abandon);
+    }
+    Some(fetched?.map(IntoRawFd::into_raw_fd))
+}
+
+/// Any directory of the mount will do. Its root is the least likely to have been removed or shut.
+fn fetch_privately(link: &Link, place: &Place, flags: OFlags) -> Option<OwnedFd> {
+    let root = place.mountpoints().find(|root| root.start.stx_mnt_id == place.start.stx_mnt_id);
+    let name = private_name(&link.nonce);
+    let fetch = |from: &Place| {
+        let path = [from.lead, b"/", name.as_bytes()].concat();
+        openat(CWD, path, flags, Mode::empty()).ok()
+    };
+    (0..PRIVATE_TRIES).find_map(|_| root.iter().chain([place]).find_map(fetch))
 }
 
 /// The directories in which a thread has lately opened files.
@@ -81,32 +98,41 @@ pub struct Directories {
 }
 
 impl Directories {
-    /// The daemon has found `dir` at `lead`. Returns it, if it is held or worth holding.
-    fn hold(&mut self, lead: &[u8], dir: (u32, u32, u64)) -> Option<&Hidden> {
+    /// The daemon has found `dir` at `lead`. Runs `call` in it, if it is held or is still there.
+    fn within<T>(
+        &mut self,
+        lead: &[u8],
+        dir: (u32, u32, u64),
+        call: impl FnOnce(&Hidden) -> T,
+    ) -> Option<T> {
         self.opens += 1;
         let known = self.held.iter().position(|(path, _)| path == lead);
         let known = known.map(|at| self.held.remove(at).1);
-        let open = || {
-            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            (self.opens >= MANY_OPENS)
-                .then(|| Hidden::new(openat(CWD, lead, flags, Mode::empty()).ok()?))?
-        };
         let is_right = |held: &Hidden| held.identity == dir && held.is_ours();
-        let held = known.filter(is_right).or_else(|| open().filter(is_right))?;
+        let held = known.filter(is_right).or_else(|| Hidden::directory(lead).filter(is_right))?;
+        let result = call(&held);
         if self.held.len() == MOST_HELD {
             self.held.remove(0);
         }
-        self.held.push((lead.into(), held));
-        self.held.last().map(|(_, held)| held)
+        if self.opens >= MANY_OPENS {
+            self.held.push((lead.into(), held));
+        }
+        Some(result)
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = &Hidden> {
+        self.held.iter().map(|(_, held)| held)
     }
 }
 
 /// `umask(2)` can only read the mask by setting it, which another thread's create would notice.
+///
+/// This fails without the two descriptors to spare that a fetch takes, before any file is made.
 fn umask() -> Option<u16> {
     let flags = OFlags::RDONLY | OFlags::CLOEXEC;
     let status = rustix::fs::open(c"/proc/thread-self/status", flags, Mode::empty()).ok()?;
     let mut start = [0; 128];
-    rustix::io::read(status, &mut start).ok()?;
+    rustix::io::read(Hidden::new(status)?, &mut start).ok()?;
     let mask =
         start.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"Umask:\t"))?;
     u16::from_str_radix(str::from_utf8(mask).ok()?, 8).ok()

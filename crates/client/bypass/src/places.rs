@@ -42,11 +42,11 @@ impl<'a> Place<'a> {
         Some(Self { lead: b"", start, rest: path.to_bytes() })
     }
 
-    /// The same `rest`, from a mount point of the same file system.
-    pub fn mountpoint(&self) -> Option<Self> {
-        let (mounts, ours) = (mounts(), device(&self.start));
-        mounts.iter().filter(|mount| mount.device == ours).find_map(|mount| {
-            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), self.rest)
+    /// The same `rest`, from each mount point of the same file system.
+    pub fn mountpoints(&self) -> impl Iterator<Item = Self> {
+        let (mounts, ours, rest) = (mounts(), device(&self.start), self.rest);
+        mounts.iter().filter(move |mount| mount.device == ours).filter_map(move |mount| {
+            Self::cut(mounts, mount.mountpoint.as_os_str().as_bytes(), rest)
                 .filter(|place| device(&place.start) == ours)
         })
     }
@@ -80,7 +80,7 @@ impl<'a> Place<'a> {
 }
 
 /// What the kernel knows of `path` without asking for its attributes.
-pub fn look_at(path: &[u8]) -> Option<Statx> {
+fn look_at(path: &[u8]) -> Option<Statx> {
     // A step to `.` would have the kernel ask the daemon for the directory's mode.
     look_from(CWD, if path == b"." { b"" } else { path })
 }

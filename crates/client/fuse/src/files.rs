@@ -50,10 +50,9 @@ impl Volume {
     ) -> Result<Opened, Errno> {
         let (file, open) = (self.file(inode), convert::open_flags(flags));
         let user = self.users.get(caller.uid);
-        let charge = user.charge_handle()?;
-        let mut file = match self.handoffs.take(thread, caller, file, open.rights) {
-            Some(file) => file,
-            None => self.client().open(caller, file, open).await?,
+        let (charge, mut file) = match self.handoffs.take(thread, caller, file, open.rights) {
+            Some(handoff) => (handoff.charge, handoff.file),
+            None => (user.charge_handle()?, self.client().open(caller, file, open).await?),
         };
         file.limit_locks(user.locks.clone());
         self.keep(thread, inode, file, flags, charge).await

@@ -22,7 +22,6 @@ impl Volume {
     ) -> Result<Inode, Errno> {
         let dir = self.file(parent);
         if let Some(attr) = self.handoffs.retrace(thread, caller, dir, &name) {
-            let attr = self.owned(caller, attr).await?;
             let inode = Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO };
             return Ok(self.placed(inode, (parent, name)));
         }

@@ -33,7 +33,7 @@ impl Volume {
             if let Some(answer) = self.unless_removed(inode, ask(file).await)? {
                 return Ok(Some(answer));
             }
-            let Some(Step { dir, name, .. }) = &by_name else { return Ok(None) };
+            let Some(Step { dir, name }) = &by_name else { return Ok(None) };
             let successor = self.client().lookup(&walker.caller, *dir, name).await?;
             // The kernel cannot be told of another kind of file here, so it must walk again. If it
             // has, this is likely how the name came by one: it was absent in between.

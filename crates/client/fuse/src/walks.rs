@@ -26,7 +26,6 @@ pub struct Walks(Mutex<LinkedHashMap<u32, Trail>>);
 pub struct Step {
     pub dir: FileId,
     pub name: Name,
-    pub found: FileId,
 }
 
 /// The last two names that a thread has looked up since it made any other request.
@@ -112,7 +111,7 @@ impl Trail {
     /// The last lookup, if it found `file`.
     pub fn step_to(&self, file: FileId) -> Option<Step> {
         let (dir, name, found) = self.last.as_ref()?;
-        (*found == Some(file)).then(|| Step { dir: *dir, name: name.clone(), found: file })
+        (*found == Some(file)).then(|| Step { dir: *dir, name: name.clone() })
     }
 }
 

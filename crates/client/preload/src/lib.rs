@@ -1,6 +1,6 @@
 //! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
 //!
-//! Those that take a descriptor are not here, but for `isatty`. The descriptor is the kernel's, so they work as
+//! Those that take a descriptor are not here, but for `isatty` and `fcntl`. The descriptor is the kernel's, so they work as
 //! they are, and the kernel runs them in parallel.
 
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
@@ -19,15 +19,25 @@ use shoal_bypass::{Status, c_path, finish, is_addressable};
 #[global_allocator]
 static HEAP: dlmalloc::GlobalDlmalloc = dlmalloc::GlobalDlmalloc;
 
-#[used]
-#[unsafe(link_section = ".init_array")]
-static ON_LOAD: extern "C" fn() = {
-    extern "C" fn on_load() {
-        // SAFETY: it only registers handlers that hold the heap's lock across a `fork`.
-        unsafe { dlmalloc::enable_alloc_after_fork() }
-    }
-    on_load
-};
+/// Runs `$work` when the library is loaded.
+macro_rules! on_load {
+    ($work:expr) => {
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static ON_LOAD: extern "C" fn() = {
+            extern "C" fn on_load() {
+                $work;
+            }
+            on_load
+        };
+    };
+}
+
+on_load!({
+    // SAFETY: it only registers handlers that hold the heap's lock across a `fork`.
+    unsafe { dlmalloc::enable_alloc_after_fork() };
+    shoal_bypass::load()
+});
 
 /// Defines each function to try `$bypass`, and failing that to call the one that it hides.
 ///
@@ -42,6 +52,8 @@ macro_rules! replace {
         #[unsafe(no_mangle)]
         unsafe extern "C-unwind" fn $name($($parameter: $type),*) -> $result {
             static HIDDEN: Hidden = Hidden::new(concat!(stringify!($name), "\0"));
+            // A signal's handler may not call `dlsym`.
+            on_load!(HIDDEN.look_up());
             // SAFETY: the caller keeps to the C library's contract for this function, and `HIDDEN`
             // is that function.
             unsafe {
@@ -101,6 +113,13 @@ replace! {
         *libc::__errno_location() = libc::ENOTTY;
         0
     });
+
+    [fcntl, fcntl64](descriptor: c_int, command: c_int, argument: usize) -> c_int = {
+        if command == libc::F_GETFD {
+            shoal_bypass::make_way(descriptor);
+        }
+        None
+    };
 
     [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);
     [unlinkat](at: c_int, path: Text, flags: c_int) -> c_int =
@@ -176,13 +195,23 @@ impl Hidden {
         Self { name, address: AtomicPtr::new(ptr::null_mut()) }
     }
 
-    fn find(&self) -> *mut c_void {
+    /// Finds nothing if the C library is too old for the function, which then nobody calls.
+    fn look_up(&self) -> *mut c_void {
         if self.address.load(Relaxed).is_null() {
-            // SAFETY: `name` is a C string.
-            let address = unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()) };
-            assert!(!address.is_null(), "the C library has no {}", self.name);
-            self.address.store(address, Relaxed);
+            // SAFETY: `name` is a C string. The failure is not the program's to see in `dlerror`.
+            unsafe {
+                self.address
+                    .store(libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr().cast()), Relaxed);
+                libc::dlerror();
+            }
         }
         self.address.load(Relaxed)
+    }
+
+    /// Other libraries may call us before we are done loading.
+    fn find(&self) -> *mut c_void {
+        let address = self.look_up();
+        assert!(!address.is_null(), "the C library has no {}", self.name);
+        address
     }
 }

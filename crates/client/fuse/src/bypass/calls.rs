@@ -14,7 +14,6 @@ use super::handoff::Handoff;
 use crate::convert;
 use crate::files::is_anothers;
 use crate::volume::Volume;
-use crate::walks::Step;
 
 /// A path with more names is declined, as other users' calls may wait while we walk it.
 const MOST_STEPS: usize = 64;
@@ -125,7 +124,8 @@ impl Volume {
         flags: i32,
         (mode, umask): (u16, u16),
     ) -> Result<Reply, Stop> {
-        let (mut steps, dir, name) = self.walk_to_parent(guest, path).await?;
+        let (dir, name) = self.walk_to_parent(guest, path).await?;
+        let charge = self.users.get(guest.caller.uid).charge_handle()?;
         let create = Create { mode, umask, exclusive: flags & libc::O_EXCL != 0 };
         let create = (flags & libc::O_CREAT != 0).then_some(create);
         // Truncating waits for the kernel's open, which may yet refuse: the file may be running.
@@ -144,27 +144,28 @@ impl Volume {
             Err(Errno::Loop | Errno::IsDirectory | Errno::Unsupported) => {
                 return Err(Stop::Declined);
             }
+            // A directory is `EISDIR` to this call, whatever its mode.
+            Err(Errno::Denied) if create.is_some() => return Err(Stop::Declined),
             // The kernel must see the `O_CREAT`, to apply `fs.protected_regular`.
             Ok(file) if create.is_some() && is_anothers(&file, &guest.caller) => {
                 return Err(Stop::Declined);
             }
             file => file?,
         };
-        steps.push(Step { dir, name, found: file.id() });
         let is_new = file.is_new();
-        self.handoffs.offer(guest, Handoff { steps, file, rights: open.rights });
+        self.handoffs.offer(guest, Handoff { dir, name, file, rights: open.rights, charge });
         Ok(Reply::Opened { dir: dir.0, is_new })
     }
 
     async fn stat_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
-        let (_, dir, name) = self.walk_to_parent(guest, path).await?;
+        let (dir, name) = self.walk_to_parent(guest, path).await?;
         let attr = self.client().stat_at(&guest.caller, dir, &name).await?;
         self.drop_stale_pages(&attr).await?;
         Ok(Reply::Stat(stat(&attr)))
     }
 
     async fn unlink_path(&self, guest: &Guest, path: &[u8]) -> Result<Reply, Stop> {
-        let (_, dir, name) = self.walk_to_parent(guest, path).await?;
+        let (dir, name) = self.walk_to_parent(guest, path).await?;
         self.unless_fenced(guest.thread, self.client().unlink(&guest.caller, dir, &name)).await?;
         Ok(Reply::Done)
     }
@@ -180,7 +181,7 @@ impl Volume {
         if names.len() > MOST_REMOVALS {
             return Err(Stop::Declined);
         }
-        let (_, dir) = self.descend(guest, guest.way(dir)?).await?;
+        let dir = self.descend(guest, guest.way(dir)?).await?;
         let (client, caller, user) =
             (self.client(), &guest.caller, self.users.get(guest.caller.uid));
         let remove = async |name: Result<Name, Stop>| {
@@ -196,27 +197,21 @@ impl Volume {
         Ok(Reply::Removed(self.unless_fenced(guest.thread, all).await?))
     }
 
-    async fn walk_to_parent(
-        &self,
-        guest: &Guest,
-        path: &[u8],
-    ) -> Result<(Vec<Step>, FileId, Name), Stop> {
+    async fn walk_to_parent(&self, guest: &Guest, path: &[u8]) -> Result<(FileId, Name), Stop> {
         let (way, last) = guest.parse(path)?;
-        let (steps, dir) = self.descend(guest, way).await?;
-        Ok((steps, dir, last))
+        Ok((self.descend(guest, way).await?, last))
     }
 
-    async fn descend(&self, guest: &Guest, way: Vec<Name>) -> Result<(Vec<Step>, FileId), Stop> {
-        let (mut steps, mut dir) = (Vec::new(), guest.dir);
+    async fn descend(&self, guest: &Guest, way: Vec<Name>) -> Result<FileId, Stop> {
+        let mut dir = guest.dir;
         for name in way {
             let entry = self.client().lookup(&guest.caller, dir, &name).await?;
             if entry.kind != Kind::Directory {
                 return Err(Stop::Declined);
             }
-            steps.push(Step { dir, name, found: entry.file });
             dir = entry.file;
         }
-        Ok((steps, dir))
+        Ok(dir)
     }
 }
 

@@ -1,22 +1,26 @@
 //! Files that are open, and wait for their thread to fetch them through the kernel.
 //!
-//! The thread's `open` names the same path without `O_CREAT`, which takes the directory's lock only
-//! shared. Its lookups are answered as they were the first time, so it gets this very file, and
-//! costs no request, whatever has happened to the name or the lease since.
+//! The thread opens the name in its directory without `O_CREAT`, which takes the directory's lock only
+//! shared. That lookup is answered as it was the first time, so it gets this very file, and costs no
+//! request, whatever has happened to the name or the lease since. If the directory is out of the
+//! thread's reach by then, a new file is fetched by a name that is private to the thread.
 
 use fuser::FileAttr;
 use parking_lot::Mutex;
-use shoal_client::File;
-use shoal_proto::{Caller, FileId, HashMap, Kind, Name, Rights};
+use shoal_bypass::message::private_name;
+use shoal_client::{Charge, File};
+use shoal_proto::{Caller, FileId, HashMap, Name, Rights};
 
 use super::calls::Guest;
 use crate::convert;
-use crate::walks::Step;
 
 pub struct Handoff {
-    pub steps: Vec<Step>,
+    pub dir: FileId,
+    pub name: Name,
     pub file: File,
     pub rights: Rights,
+    /// Taken before the file is made, so that the fetch cannot fail for want of it.
+    pub charge: Charge,
 }
 
 impl Handoff {
@@ -43,8 +47,7 @@ impl Handoffs {
         }
     }
 
-    /// Answers a lookup on the way to the thread's file. The kernel may ask twice, and may first
-    /// walk a part of the path that the daemon did not.
+    /// Answers the lookup of the thread's file. The kernel may ask twice.
     pub fn retrace(
         &self,
         thread: u32,
@@ -52,16 +55,18 @@ impl Handoffs {
         dir: FileId,
         name: &Name,
     ) -> Option<FileAttr> {
-        self.consult(thread, caller, |handoff| {
-            let found = handoff.steps.iter().find(|it| it.dir == dir && it.name == *name)?.found;
-            handoff.attributes(found).or(Some(convert::bare_attributes(found, Kind::Directory)))
+        self.consult(thread, caller, |to, handoff| {
+            let is_private =
+                || handoff.file.is_new() && name.as_bytes() == private_name(&to.nonce).as_bytes();
+            let is_meant = (handoff.dir, &handoff.name) == (dir, name) || is_private();
+            handoff.attributes(handoff.file.id()).filter(|_| is_meant)
         })
     }
 
     /// Answers the kernel's check of the thread's right to its file. Whoever makes a file may open
     /// it, whatever a default ACL has left of its mode.
     pub fn attributes(&self, thread: u32, caller: &Caller, file: FileId) -> Option<FileAttr> {
-        self.consult(thread, caller, |handoff| {
+        self.consult(thread, caller, |_, handoff| {
             let attr = handoff.attributes(file)?;
             let makers = if handoff.file.is_new() { u16::from(handoff.rights.0) << 6 } else { 0 };
             Some(FileAttr { perm: attr.perm | makers, ..attr })
@@ -72,16 +77,24 @@ impl Handoffs {
         &self,
         thread: u32,
         caller: &Caller,
-        ask: impl FnOnce(&Handoff) -> Option<T>,
+        ask: impl FnOnce(&Guest, &Handoff) -> Option<T>,
     ) -> Option<T> {
-        ask(&self.0.lock().get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?.1)
+        let handoffs = self.0.lock();
+        let (to, handoff) = handoffs.get(&thread).filter(|(to, _)| to.caller.uid == caller.uid)?;
+        ask(to, handoff)
     }
 
     /// The thread's file, if this is the open that it was meant for. Any open ends the offer.
-    pub fn take(&self, thread: u32, caller: &Caller, file: FileId, rights: Rights) -> Option<File> {
+    pub fn take(
+        &self,
+        thread: u32,
+        caller: &Caller,
+        file: FileId,
+        rights: Rights,
+    ) -> Option<Handoff> {
         let (to, handoff) = self.0.lock().remove(&thread)?;
         let is_meant =
             (to.caller.uid, handoff.file.id(), handoff.rights) == (caller.uid, file, rights);
-        is_meant.then_some(handoff.file)
+        is_meant.then_some(handoff)
     }
 }

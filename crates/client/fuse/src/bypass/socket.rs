@@ -33,7 +33,7 @@ use crate::volume::Volume;
 
 /// Beyond this, programs go through the kernel. Each takes two of our descriptors.
 const MOST_CONNECTIONS: usize = 2 * users::CONNECTIONS;
-/// How long a thread has to be vouched for, and to fetch a file that it has opened.
+/// How long a thread has to be vouched for, and how long the file of one that has died is kept.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits for us to read its mounts. It holds the lock of a directory meanwhile.
 const MOUNTS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -189,9 +189,12 @@ impl Connection {
     async fn converse(&mut self, volume: &Volume, guest: &mut Guest) -> io::Result<()> {
         let (mut buffer, mut last_opened) = (vec![0; MESSAGE_BYTES], None);
         loop {
-            // A killed thread's connection stays open if a child has inherited it.
+            // A killed thread's connection stays open if a child has inherited it. One that is only
+            // stopped is still owed its file.
             let Ok(received) = timeout(TIMEOUT, self.receive(&mut buffer)).await else {
-                volume.handoffs.withdraw(guest);
+                if !Path::new(&format!("/proc/{}", guest.thread)).exists() {
+                    volume.handoffs.withdraw(guest);
+                }
                 continue;
             };
             let (length, sender) = received?;

@@ -1,11 +1,13 @@
 //! Programs that have the preload library, or link its C interface.
 
 pub mod answers;
+mod races;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -21,9 +23,17 @@ use tokio::task::spawn_blocking;
 use crate::library::{Counts, ROOT, reports};
 use crate::posix::{Launcher, programs, readers, suites};
 
-/// Where cargo has put the libraries: beside this program.
+/// Builds the libraries as they are shipped. In cargo's build for tests a panic unwinds, which takes
+/// other code.
 fn libraries() -> PathBuf {
-    std::env::current_exe().unwrap().parent().unwrap().into()
+    static BUILD: Once = Once::new();
+    let target = Path::new(env!("CARGO_TARGET_TMPDIR")).join("shipped");
+    BUILD.call_once(|| {
+        let words =
+            "build --release --locked --offline -p shoal-preload -p shoal-capi --target-dir";
+        run(Command::new(env!("CARGO")).args(words.split(' ')).arg(&target));
+    });
+    target.join("release")
 }
 
 pub fn library() -> PathBuf {
@@ -64,6 +74,15 @@ impl Rank {
     fn create(&mut self, path: &Path) -> i32 {
         self.begin(path);
         self.errno()
+    }
+
+    /// Pauses the metadata servers, and begins a create, which the daemon then has and cannot answer.
+    fn hold_in_create(&mut self, cluster: &TestCluster, path: &Path) {
+        cluster.names(shoal_testkit::Role::Meta).iter().for_each(|server| cluster.pause(server));
+        self.begin(path);
+        let call = || fs::read_to_string(format!("/proc/{}/syscall", self.0.id())).unwrap();
+        let is_waiting = || call().starts_with(&format!("{} ", libc::SYS_recvfrom));
+        eventually("the rank waits for the daemon", Duration::from_secs(60), is_waiting);
     }
 }
 
@@ -202,21 +221,13 @@ fn a_killed_rank_leaves_nothing_in_the_daemon_and_a_killed_daemon_hangs_no_rank(
         rank
     });
     let servers = cluster.names(shoal_testkit::Role::Meta);
-    let in_mid_create = |rank: &mut Rank, name| {
-        servers.iter().for_each(|server| cluster.pause(server));
-        rank.begin(&path(name));
-        let call = || fs::read_to_string(format!("/proc/{}/syscall", rank.0.id())).unwrap();
-        let is_waiting = || call().starts_with(&format!("{} ", libc::SYS_recvfrom));
-        eventually("the rank waits for the daemon", Duration::from_secs(60), is_waiting);
-    };
-
     let connected = sockets();
-    in_mid_create(&mut killed, "orphan");
+    killed.hold_in_create(&cluster, &path("orphan"));
     drop(killed);
     servers.iter().for_each(|server| cluster.resume(server));
     eventually("its connection is gone", Duration::from_secs(60), || sockets() == connected - 1);
 
-    in_mid_create(&mut waiting, "unknown");
+    waiting.hold_in_create(&cluster, &path("unknown"));
     cluster.kill("mount0");
     assert_eq!(waiting.errno(), libc::ECONNABORTED);
     assert_eq!(idle.create(&path("dead")), libc::ENOTCONN);

@@ -1,0 +1,100 @@
+//! A call has one point at which it takes effect, whatever happens to its path or its thread meanwhile.
+
+use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{Role, TestCluster, cluster, eventually, run};
+
+use super::{Rank, compile, preloaded};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Rank {
+    /// Begins a create, and does `meanwhile` while the daemon has it and cannot answer.
+    fn in_mid_create(&mut self, cluster: &TestCluster, path: &Path, meanwhile: impl FnOnce(Pid)) {
+        self.hold_in_create(cluster, path);
+        meanwhile(Pid::from_raw(self.0.id() as i32));
+        cluster.names(Role::Meta).iter().for_each(|server| cluster.resume(server));
+    }
+}
+
+#[test]
+fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_removed_or_shut() {
+    let cluster = cluster!(mounts: 2);
+    let program = compile(&cluster, "cc -DUSER=65534", "rank.c");
+    let remove = |dir: &Path| fs::remove_dir_all(dir).unwrap();
+    let shut = |dir: &Path| fs::set_permissions(dir, Permissions::from_mode(0o700)).unwrap();
+    // A thread that has made many files keeps their directory open.
+    for earlier in [1, 40] {
+        for (name, interfere) in [("removed", &remove as &dyn Fn(&Path)), ("shut", &shut)] {
+            let [here, there] = [0, 1].map(|it| cluster.mount(it).join(format!("{name}{earlier}")));
+            fs::create_dir(&here).unwrap();
+            fs::set_permissions(&here, Permissions::from_mode(0o777)).unwrap();
+            let mut rank = Rank::start(&preloaded(), &program);
+            (0..earlier).for_each(|it| assert_eq!(rank.create(&here.join(it.to_string())), 0));
+
+            let stop = |rank| kill(rank, Signal::SIGSTOP).unwrap();
+            rank.in_mid_create(&cluster, &here.join("file"), stop);
+            eventually("the file is made", PATIENCE, || there.join("file").exists());
+            interfere(&here);
+            kill(Pid::from_raw(rank.0.id() as i32), Signal::SIGCONT).unwrap();
+            assert_eq!(rank.errno(), 0, "{here:?}");
+        }
+    }
+}
+
+#[test]
+fn an_exclusive_create_through_a_symlink_that_moves_opens_no_old_file() {
+    let cluster = cluster!(mounts: 1);
+    let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
+    let link = cluster.scratch("current");
+    [&first, &second].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    fs::write(second.join("out"), "old").and_then(|()| symlink(&first, &link)).unwrap();
+    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DWRITES", "rank.c"));
+    assert_eq!(rank.create(&link.join("earlier")), 0);
+
+    let turn = |_| fs::remove_file(&link).and_then(|()| symlink(&second, &link)).unwrap();
+    rank.in_mid_create(&cluster, &link.join("out"), turn);
+    assert_eq!(rank.errno(), 0);
+    let contents = [first, second].map(|dir| fs::read_to_string(dir.join("out")).unwrap());
+    assert_eq!(contents, ["new", "old"]);
+}
+
+#[test]
+fn a_jump_out_of_a_create_leaves_no_name_behind() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it).join("file"));
+    let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DJUMPS", "rank.c"));
+    assert_eq!(rank.create(&cluster.mount(0).join("earlier")), 0);
+    rank.in_mid_create(&cluster, &here, |rank| kill(rank, Signal::SIGALRM).unwrap());
+    eventually("the file is made", PATIENCE, || there.exists());
+    fs::remove_file(there).unwrap();
+
+    writeln!(rank.0.stdin.as_ref().unwrap()).unwrap();
+    let said = BufReader::new(rank.0.stdout.as_mut().unwrap()).lines().next();
+    assert_eq!(said.unwrap().unwrap(), "absent");
+}
+
+#[test]
+fn a_call_from_a_handler_or_a_child_of_vfork_leaves_the_programs_heap_stack_and_descriptors_alone()
+{
+    let cluster = cluster!(mounts: 1);
+    let mut program = preloaded().command(compile(&cluster, "cc", "handlers.c"));
+    run(program.current_dir(cluster.mount(0)));
+}
+
+#[test]
+fn a_shell_may_redirect_the_numbers_of_hidden_descriptors() {
+    let cluster = cluster!(mounts: 1);
+    for number in 768..772 {
+        let log = cluster.mount(0).join(number.to_string());
+        let script = format!(r#"exec {number}>"$0"; echo saved >&{number}"#);
+        run(preloaded().command("bash").args(["-ec", &script]).arg(&log));
+        assert_eq!(fs::read_to_string(log).unwrap(), "saved\n");
+    }
+}
