@@ -3,7 +3,8 @@
 //! The owner is written in the *name* of an empty file, which no flipped byte of a file can reach,
 //! and which needs no room on a full disk. So is the level that the directory is pledged to.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
@@ -77,6 +78,10 @@ pub enum Obstacle {
         ours = Levels::OURS
     )]
     Level(Level),
+    #[error(
+        "other users may enter it, and it cannot be closed to them ({0}); run `chmod 700` on it"
+    )]
+    Public(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -91,7 +96,8 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Takes a directory that has this stamp or none, making and stamping it as need be.
+    /// Takes a directory that has this stamp or none, making and stamping it as need be, and closes it
+    /// to other users.
     pub fn claim(path: &Path, stamp: &Stamp) -> Result<Self, ClaimError> {
         Self::lock_and_stamp(path, stamp)
             .map_err(|obstacle| ClaimError { path: path.into(), obstacle })
@@ -113,6 +119,13 @@ impl DataDir {
         }
         if let Some(level) = pledged(path)?.filter(|&level| !Levels::OURS.contains(level)) {
             return Err(Obstacle::Level(level));
+        }
+        // It holds everybody's files, whatever their modes.
+        let mode = handle.metadata()?.permissions().mode();
+        if mode & 0o077 != 0 {
+            handle
+                .set_permissions(Permissions::from_mode(mode & !0o077))
+                .map_err(Obstacle::Public)?;
         }
         if !was_stamped {
             File::create_new(path.join(stamp.to_string()))?;
@@ -183,6 +196,18 @@ mod tests {
         assert!(matches!(claim("ours", 2, 1), Err(Obstacle::OtherServer(NodeId(1)))));
         assert!(matches!(claim("ours", 1, 2), Err(Obstacle::Format { found: 1, known: 2 })));
         assert!(claim("ours", 1, 1).unwrap().was_stamped());
+    }
+
+    #[test]
+    fn a_directory_is_closed_to_other_users_whether_it_is_new_or_old() {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("data");
+        let stamp = Stamp { cluster: "ours".into(), server: NodeId(1), format: 1 };
+        for _ in ["new", "old"] {
+            DataDir::claim(&dir, &stamp).unwrap();
+            assert_eq!(dir.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+            fs::set_permissions(&dir, Permissions::from_mode(0o755)).unwrap();
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What an inode says about itself, and who may do what to it.
 
 use std::ops::BitOr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -59,6 +60,9 @@ pub struct Attr {
 }
 
 impl Attr {
+    /// How far an access time may be behind the last read.
+    pub const ATIME_LAG: Duration = Duration::from_secs(24 * 60 * 60);
+
     /// Those of an inode that is made at `now`, in the directory `parent`.
     pub fn new(
         Entry { file, kind }: Entry,
@@ -100,7 +104,7 @@ impl Attr {
 
     /// As with Linux's `relatime`, a read renews an access time that is a day old.
     pub fn has_old_atime(&self, now: Timestamp) -> bool {
-        now.seconds.saturating_sub(self.accessed.seconds) >= 24 * 60 * 60
+        now.seconds.saturating_sub(self.accessed.seconds) >= Self::ATIME_LAG.as_secs() as i64
     }
 
     /// Adds another stripe's share to the attributes from a directory's home.

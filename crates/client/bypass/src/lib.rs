@@ -80,12 +80,10 @@ pub fn unlink(path: &CStr) -> Option<Outcome<()>> {
     Some(reply.map(drop))
 }
 
-/// Removes `names` from the directory `top/dir`, and tells what came of each. Only in `top` are symlinks
-/// followed.
-pub fn remove(top: &[u8], dir: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
-    let request = Request::Remove { dir, names: &names.join(&b'/'), how };
-    let place = Place::at(top).filter(|_| dir.len() < message::PATH_BYTES);
-    match place.and_then(|place| link::with(&place, |link| link.call(&place, &request))) {
+/// Removes `names` from the directory `dir`, and tells what came of each.
+pub fn remove(dir: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<()>>> {
+    let request = Request::Remove { dir: b"", names: &names.join(&b'/'), how };
+    match Place::at(dir).and_then(|place| link::with(&place, |link| link.call(&place, &request))) {
         Some(Ok(Reply::Removed(outcomes))) => {
             let convert = |errno: shoal_proto::Errno| Errno::from_raw_os_error(errno.code());
             outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()

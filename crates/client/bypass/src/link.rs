@@ -59,7 +59,8 @@ struct Socket {
 #[derive(PartialEq)]
 struct Key {
     thread: Pid,
-    user: (Uid, Gid, Vec<Gid>),
+    /// With the effective capabilities, if it is root.
+    user: (Uid, Gid, Vec<Gid>, Option<u64>),
     start: (u64, u32, u32, u64),
 }
 
@@ -154,9 +155,15 @@ impl Key {
         // SAFETY: these have no preconditions, and with an id that is invalid they only report.
         let (uid, gid) = unsafe { (libc::setfsuid(u32::MAX), libc::setfsgid(u32::MAX)) };
         let (uid, gid) = (Uid::from_raw(uid as u32), Gid::from_raw(gid as u32));
+        let powers = uid.is_root().then(|| rustix::thread::capabilities(None)).transpose().ok()?;
         Some(Self {
             thread: rustix::thread::gettid(),
-            user: (uid, gid, rustix::process::getgroups().ok()?),
+            user: (
+                uid,
+                gid,
+                rustix::process::getgroups().ok()?,
+                powers.map(|it| it.effective.bits()),
+            ),
             start: (start.stx_mnt_id, start.stx_dev_major, start.stx_dev_minor, start.stx_ino),
         })
     }

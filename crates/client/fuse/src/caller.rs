@@ -2,11 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::thread::CapabilitySet;
+use shoal_bypass::message::user_namespace;
 use shoal_proto::{Caller, Errno, HashMap};
 use tokio::time::timeout;
 
@@ -20,7 +23,6 @@ const JOB_TIMEOUT: Duration = Duration::from_millis(5);
 const MOST_REMEMBERED: usize = 4096;
 const MOST_JOB_BYTES: usize = 32;
 const MOST_ENVIRONMENT_BYTES: u64 = 2 << 20;
-const CAP_SETGID: u64 = 1 << 6;
 
 /// What the kernel says of the thread behind a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +43,14 @@ struct Known {
     since: Instant,
     /// A thread that may call `setgroups` has its groups read for every request.
     has_fixed_groups: bool,
+    /// Nothing is remembered of a thread that is gone, as its id may be anybody's next.
+    is_gone: bool,
+}
+
+/// A thread's `/proc/TID/status`, as it is now.
+pub struct Status {
+    thread: u32,
+    text: Vec<u8>,
 }
 
 impl Callers {
@@ -57,7 +67,9 @@ impl Callers {
 
     async fn learn(&self, users: &Users, thread: Thread) -> Result<Caller, Errno> {
         let (known, user, all) = (Known::read(thread)?, users.get(thread.uid), self.0.clone());
-        self.remember(thread, known.clone());
+        if !known.is_gone {
+            self.remember(thread, known.clone());
+        }
         // A job that is learned late still counts for the thread's next requests. On a busy node the
         // ranks of a checkpoint would otherwise be taken for another job.
         let note_job = move || {
@@ -82,35 +94,86 @@ impl Callers {
     }
 }
 
+impl Status {
+    pub fn of(thread: u32) -> io::Result<Self> {
+        Ok(Self { thread, text: fs::read(format!("/proc/{thread}/status"))? })
+    }
+
+    /// The program's name is any bytes of its choosing, but the kernel escapes a newline in it.
+    fn field(&self, label: &str) -> Option<&[u8]> {
+        self.text.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(label.as_bytes()))
+    }
+
+    fn numbers<All: FromIterator<u32>>(&self, label: &str) -> Option<All> {
+        str::from_utf8(self.field(label)?)
+            .ok()?
+            .split_whitespace()
+            .map(|it| it.parse().ok())
+            .collect()
+    }
+
+    fn capabilities(&self, label: &str) -> Option<CapabilitySet> {
+        let bits = u64::from_str_radix(str::from_utf8(self.field(label)?).ok()?, 16).ok()?;
+        Some(CapabilitySet::from_bits_retain(bits))
+    }
+
+    pub fn process(&self) -> Option<u32> {
+        self.numbers::<Vec<_>>("Tgid:")?.pop()
+    }
+
+    /// Anybody has every capability in a user namespace of their own, so those do not count.
+    pub fn is_capable(&self, wanted: CapabilitySet) -> bool {
+        let namespace = || fs::metadata(format!("/proc/{}/ns/user", self.thread)).ok();
+        self.capabilities("CapEff:\t").is_some_and(|effective| effective.contains(wanted))
+            && namespace().map(|it| it.ino()) == user_namespace()
+    }
+
+    /// Whether the kernel would allow this thread all that we and the servers allow `caller`, who goes
+    /// by ids alone.
+    pub fn has_rights_of(&self, caller: &Caller) -> bool {
+        // The last of each line is the one for files.
+        let id = |label| self.numbers::<Vec<_>>(label)?.pop();
+        let over_modes =
+            CapabilitySet::DAC_OVERRIDE | CapabilitySet::FOWNER | CapabilitySet::FSETID;
+        (id("Uid:"), id("Gid:")) == (Some(caller.uid), Some(caller.gid))
+            && match caller.is_root() {
+                true => self.is_capable(over_modes),
+                false => self.numbers("Groups:").as_ref() == Some(&caller.groups),
+            }
+    }
+}
+
+/// Whether `caller` is root to the servers, and the kernel would not trust its thread with `wanted`.
+pub fn is_confined_root(caller: &Caller, thread: u32, wanted: CapabilitySet) -> bool {
+    caller.is_root() && !Status::of(thread).is_ok_and(|status| status.is_capable(wanted))
+}
+
 impl Known {
     /// Fails rather than leave out a group: a mode may give a group fewer rights than others.
     fn read(thread: Thread) -> Result<Self, Errno> {
         let caller = Caller::new(thread.uid, thread.gid);
-        match fs::read(format!("/proc/{}/status", thread.id)) {
+        match Status::of(thread.id) {
             Ok(status) => Self::parse(caller, &status).ok_or(Errno::Io),
             // Root's groups decide nothing, and those of a thread that we cannot see are beyond us.
-            Err(error) if caller.is_root() || error.kind() == io::ErrorKind::NotFound => {
-                Ok(Self { caller, since: Instant::now(), has_fixed_groups: true })
-            }
+            Err(error) if caller.is_root() || error.kind() == io::ErrorKind::NotFound => Ok(Self {
+                caller,
+                since: Instant::now(),
+                has_fixed_groups: true,
+                is_gone: thread.id != 0,
+            }),
             Err(_) => Err(Errno::Io),
         }
     }
 
-    /// Names the job after the program. That name is any bytes of the program's choosing, but the
-    /// kernel escapes a newline in it.
-    fn parse(mut caller: Caller, status: &[u8]) -> Option<Self> {
-        let field = |label: &str| {
-            status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(label.as_bytes()))
-        };
-        let text = |label| str::from_utf8(field(label)?).ok();
-        caller.job = String::from_utf8_lossy(field("Name:\t")?).into_owned().into();
-        let may_set_groups = u64::from_str_radix(text("CapPrm:\t")?, 16).ok()? & CAP_SETGID != 0;
+    /// Names the job after the program.
+    fn parse(mut caller: Caller, status: &Status) -> Option<Self> {
+        caller.job = String::from_utf8_lossy(status.field("Name:\t")?).into_owned().into();
+        let may_set_groups = status.capabilities("CapPrm:\t")?.contains(CapabilitySet::SETGID);
         if !caller.is_root() {
-            let groups = text("Groups:\t")?.split_whitespace().map(|group| group.parse().ok());
-            caller.groups = groups.collect::<Option<_>>()?;
+            caller.groups = status.numbers("Groups:")?;
         }
         let has_fixed_groups = caller.is_root() || !may_set_groups;
-        Some(Self { caller, since: Instant::now(), has_fixed_groups })
+        Some(Self { caller, since: Instant::now(), has_fixed_groups, is_gone: false })
     }
 
     fn is_fresh(&self) -> bool {

@@ -519,7 +519,7 @@ impl Filesystem for Kernel {
         }
         match xattrs::name(name) {
             Ok(name) => self.names.serve_walker(request, reply, move |volume, walker| async move {
-                let ask = |file| volume.xattr(&walker.caller, file, &name, room);
+                let ask = |file| volume.xattr(&walker.caller, walker.thread, file, &name, room);
                 volume.inquire(&walker, inode, ask).await?.ok_or(Errno::NoAttribute)
             }),
             Err(error) => reply.send(Err(error)),
@@ -528,7 +528,7 @@ impl Filesystem for Kernel {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            let ask = |file| volume.xattr_names(&walker.caller, file);
+            let ask = |file| volume.xattr_names(&walker.caller, walker.thread, file);
             xattrs::fit(volume.inquire(&walker, inode, ask).await?.unwrap_or_default(), room)
         });
     }

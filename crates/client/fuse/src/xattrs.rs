@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
+use rustix::thread::CapabilitySet;
 use shoal_bypass::message::XATTR as BYPASS_XATTR;
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
@@ -11,6 +12,7 @@ use shoal_proto::quota::Account;
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
 use crate::acl;
+use crate::caller::is_confined_root;
 use crate::dispatch::Fitted;
 use crate::volume::Volume;
 
@@ -66,6 +68,7 @@ impl Volume {
     pub async fn xattr(
         &self,
         caller: &Caller,
+        thread: u32,
         file: FileId,
         name: &[u8],
         room: u32,
@@ -83,6 +86,7 @@ impl Volume {
                 self.client().committed(caller, file).await?.access.project.to_string().into()
             }
             Ok(name) if let Some(page) = name.strip_prefix(USAGE_XATTR) => {
+                refuse_confined_root(caller, thread)?;
                 let page = hex::decode(page).ok().and_then(|page| codec::decode(&page).ok());
                 let (first, count) = page.ok_or(Errno::Invalid)?;
                 codec::encode(&self.client().usage(caller, first, count).await?).into()
@@ -115,6 +119,17 @@ impl Volume {
             let set = SetAttr { acl: Some((kind, list)), ..SetAttr::default() };
             return self.client().set_attr(caller, file, set).await.map(drop);
         }
+        // The kernel does not know what these take.
+        match str::from_utf8(&name) {
+            Ok(PROJECT_XATTR | LIMIT_XATTR) => refuse_confined_root(caller, thread)?,
+            Ok(LAYOUT_XATTR | STRIPES_XATTR)
+                if is_confined_root(caller, thread, CapabilitySet::FOWNER)
+                    && self.client().committed(caller, file).await?.access.uid != caller.uid =>
+            {
+                return Err(Errno::NotPermitted);
+            }
+            _ => {}
+        }
         match str::from_utf8(&name) {
             Ok(LAYOUT_XATTR) => {
                 let layout = value.map_or(Some(Layout::default()), |text| Layout::parse(&text));
@@ -144,12 +159,25 @@ impl Volume {
         }
     }
 
-    pub async fn xattr_names(&self, caller: &Caller, file: FileId) -> Result<Bytes, Errno> {
+    pub async fn xattr_names(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        file: FileId,
+    ) -> Result<Bytes, Errno> {
         let (access, all) = self.client().access_and_xattrs(caller, file).await?;
-        let visible = all.keys().filter(|name| caller.is_root() || !name.starts_with(TRUSTED));
+        let is_admin = || caller.is_root() && refuse_confined_root(caller, thread).is_ok();
+        let visible = all.keys().filter(|name| !name.starts_with(TRUSTED) || is_admin());
         let lists = acl::XATTRS.into_iter().filter(|(kind, _)| access.acl(*kind).is_some());
         let names = visible.map(|name| &name[..]).chain(lists.map(|(_, name)| name.as_bytes()));
         Ok(names.flat_map(|name| name.iter().copied().chain([0])).collect())
+    }
+}
+
+fn refuse_confined_root(caller: &Caller, thread: u32) -> Result<(), Errno> {
+    match is_confined_root(caller, thread, CapabilitySet::SYS_ADMIN) {
+        true => Err(Errno::NotPermitted),
+        false => Ok(()),
     }
 }
 

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use crate::error::At;
 use crate::plan::Plan;
 use crate::process::{Daemon, State};
-use crate::{Error, Node, Place, Role, Shape};
+use crate::{Error, Node, Place, Role, Shape, folder};
 
 /// Long enough for hundreds of nodes to start on two busy cores.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -42,6 +42,7 @@ struct Health {
 impl Cluster {
     /// The cluster in `dir`, whose nodes are run by the `shoal` at `program`.
     pub fn open(program: &Path, dir: &Path) -> Result<Self, Error> {
+        folder::check(dir)?;
         let plan = Plan::load(dir)?;
         let dir = dir.canonicalize().at(dir)?;
         Ok(Self { program: program.into(), nodes: plan.nodes(&dir), dir, plan })
@@ -49,7 +50,10 @@ impl Cluster {
 
     /// Makes a cluster in `dir`, or gives the one that is there this shape. Starts nothing.
     pub fn create(program: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
-        fs::create_dir_all(dir).at(dir)?;
+        if let Err(Error::NoCluster(_)) = folder::check(dir) {
+            folder::make(dir)?;
+        }
+        folder::check(dir)?;
         let dir = &dir.canonicalize().at(dir)?;
         let mut plan = match Self::open(program, dir) {
             Ok(old) => {
@@ -194,7 +198,7 @@ impl Cluster {
             clear(mountpoint)?;
             command.args(["-o", "bg"]).arg(mountpoint);
         }
-        fs::create_dir_all(node.place.path()).at(node.place.path())?;
+        folder::make(node.place.path())?;
         Daemon::spawn(command, &node.log, &self.record(node)).at(&self.program)
     }
 

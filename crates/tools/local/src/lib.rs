@@ -11,6 +11,7 @@
 
 mod cluster;
 mod error;
+mod folder;
 mod plan;
 mod process;
 

@@ -1,6 +1,5 @@
 //! Which nodes a cluster has, and the files that tell them so.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -9,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_config::{ClientConfig, ClusterId, Member, NodeConfig, Roster, ServerKeys, file};
 use shoal_proto::{NodeId, map};
 
-use crate::Error;
-use crate::error::At;
+use crate::{Error, folder};
 
 const FILE: &str = "plan.toml";
 const SERVER_KEY: &str = "config/server.key";
@@ -157,7 +155,7 @@ impl Plan {
     pub fn found(dir: &Path, shape: Shape) -> Result<Self, Error> {
         shape.check(shape)?;
         for part in ["config", "log", "run"] {
-            fs::create_dir_all(dir.join(part)).at(dir.join(part))?;
+            folder::make(&dir.join(part))?;
         }
         let keys = ServerKeys::generate();
         keys.save(&dir.join(SERVER_KEY))?;

@@ -1,7 +1,8 @@
 //! Daemons: processes that outlive the command that started them.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -38,7 +39,7 @@ impl Daemon {
     /// Starts `command` in a session of its own, holding nothing of ours open: a script that
     /// reads our output must see it end when we do.
     pub fn spawn(mut command: Command, log: &Path, record: &Path) -> io::Result<()> {
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = File::options().create(true).append(true).mode(0o644).open(log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/");
         // SAFETY: between fork and exec the closure makes two system calls and touches no memory.
         unsafe {
@@ -56,7 +57,9 @@ impl Daemon {
         thread::spawn(move || child.wait());
 
         let draft = record.with_extension("new");
-        fs::write(&draft, serde_json::to_vec(&Self { pid, boot: boot(), started_ticks })?)?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o644).open(&draft)?;
+        file.write_all(&serde_json::to_vec(&Self { pid, boot: boot(), started_ticks })?)?;
         fs::rename(draft, record)
     }
 

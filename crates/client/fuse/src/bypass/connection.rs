@@ -89,8 +89,8 @@ impl Connection {
         self.send(message)
     }
 
-    /// A message's length, and its sender's user and group.
-    pub async fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, (u32, u32))> {
+    /// A message's length, and its sender.
+    pub async fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, net::UCred)> {
         let receive = |socket: &OwnedFd| {
             // There is room for credentials alone, which come first.
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
@@ -101,7 +101,7 @@ impl Connection {
             match control.drain().next() {
                 Some(RecvAncillaryMessage::ScmCredentials(sender)) if !has_descriptors => {
                     net::recv(socket, &mut [0; 0], RecvFlags::empty())?;
-                    Ok((seen.bytes, (sender.uid.as_raw(), sender.gid.as_raw())))
+                    Ok((seen.bytes, sender))
                 }
                 _ => Err(io::ErrorKind::UnexpectedEof.into()),
             }

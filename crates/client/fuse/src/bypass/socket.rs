@@ -27,7 +27,7 @@ use super::board;
 use super::calls::Guest;
 use super::confinement::{Confinement, mount_of};
 use super::connection::{Closer, Connection, refuse_descriptors};
-use crate::caller::Thread;
+use crate::caller::Status;
 use crate::users;
 use crate::volume::Volume;
 
@@ -77,6 +77,9 @@ impl Volume {
         // Threads outside our namespace of process ids are all 0, and would get each other's files.
         let nonce = Nonce::try_from(nonce).ok().filter(|_| thread != 0).ok_or(Errno::Invalid)?;
         let connection = self.door.waiting.lock().remove(&nonce).ok_or(Errno::Invalid)?;
+        if !Status::of(thread).is_ok_and(|status| status.has_rights_of(caller)) {
+            return Err(Errno::NotPermitted);
+        }
         let user = self.users.get(caller.uid);
         let (is_trusted, device) = (user.is_trusted, self.page_cache().device);
         let confinement = user.run_blocking(move || Confinement::of(thread, is_trusted, device));
@@ -199,10 +202,10 @@ impl Connection {
             };
             let (length, sender) = received?;
             // A process that has dropped its privileges does not keep them here.
-            if sender != (guest.caller.uid, guest.caller.gid) {
+            if (sender.uid.as_raw(), sender.gid.as_raw()) != (guest.caller.uid, guest.caller.gid) {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
-            if !self.is_as_vouched(volume, guest).await {
+            if !self.is_as_vouched(volume, guest, sender.pid.as_raw_pid() as u32).await {
                 return self.send_last(&DECLINED).map(drop);
             }
             let request = codec::decode(&buffer[..length]).map_err(io::Error::other)?;
@@ -234,18 +237,19 @@ impl Connection {
         self.confinement.as_ref().zip(mount).is_some_and(|(table, id)| table.mounts().contains(&id))
     }
 
-    /// Whether the thread's groups, and its mounts of this file system, are still those that the kernel
+    /// Whether the thread's rights, and its mounts of this file system, are still those that the kernel
     /// went by. Other mounts come and go all the time, and only change which names are covered.
-    async fn is_as_vouched(&mut self, volume: &Volume, guest: &mut Guest) -> bool {
-        let thread = Thread { id: guest.thread, uid: guest.caller.uid, gid: guest.caller.gid };
+    async fn is_as_vouched(&mut self, volume: &Volume, guest: &mut Guest, sender: u32) -> bool {
         if let Some(outdated) = self.confinement.take_if(|mounts| mounts.has_changed()) {
-            let user = volume.users.get(thread.uid);
+            let user = volume.users.get(guest.caller.uid);
             self.confinement = user.run_blocking(move || outdated.refresh()).await;
         }
         let Some(confinement) = &self.confinement else { return false };
         guest.covered = confinement.covered();
-        let now = volume.callers.identify(&volume.users, thread).await;
-        now.is_ok_and(|now| now.groups == guest.caller.groups)
+        // No kernel checks behind us, so nothing remembered will do. Another process may have inherited
+        // the connection, and have fewer rights.
+        let look = |id| Status::of(id).ok().filter(|status| status.has_rights_of(&guest.caller));
+        look(guest.thread).is_some_and(|it| it.process() == Some(sender) || look(sender).is_some())
     }
 }
 

@@ -4,15 +4,15 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
-use shoal_mounts::Located;
 
 use self::criteria::Criteria;
 use crate::output::{Output, printed};
 use crate::reach::{self, Place};
-use crate::tree::{self, Item, Mount, Servers, Source};
+use crate::tree::{self, Held, Item, Servers, Source};
 
 /// Search a tree, many directories at a time, by asking the servers directly.
 ///
@@ -42,6 +42,7 @@ Examples:
   shoal find /scratch -type f -mmin -30 ! -user root";
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    criteria::adopt_locale();
     let (mut out, mut paths) = (BufWriter::new(io::stdout().lock()), Vec::new());
     let end = if args.print0 { b"\0" } else { b"\n" };
     let unread = args.search(|path| {
@@ -62,31 +63,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 impl Args {
     /// Returns how many directories could not be read.
     fn search(&self, print: impl FnMut(&Path) -> anyhow::Result<()>) -> anyhow::Result<usize> {
-        let Place { path: shown, config } = &self.place;
-        let start = match config.clone() {
-            Some(config) => Located { config, path: shown.clone() },
-            None => reach::locate(shown)?,
-        };
-        if config.is_none() && reach::with_key(&start.config).is_err() {
-            return reach::block_on(self.walk(&Mount, Mount::item(shown)?, print));
+        let Place { path, config } = &self.place;
+        let shown = || path.display().to_string();
+        if let Some(config) = config {
+            return reach::with_client(config, async |client, caller| {
+                let servers = Servers { client, caller };
+                self.walk(&servers, &servers.top(path).await.with_context(shown)?, print).await
+            });
         }
-        reach::with_client(&start.config, async |client, caller| {
-            let servers = Servers { client, caller };
-            let top = servers.item(&start.path, shown).await;
-            self.walk(&servers, top.with_context(|| shown.display().to_string())?, print).await
+        let tree = Held::open(path).with_context(shown)?;
+        // The servers would list what other mounts cover.
+        let covered = shoal_mounts::covered_names(&std::fs::read("/proc/self/mountinfo")?);
+        if reach::with_key(&tree.config).is_err() || !covered.is_empty() {
+            return reach::block_on(self.walk(&tree, &tree.top, print));
+        }
+        reach::with_client(&tree.config, async |client, caller| {
+            self.walk(&Servers { client, caller }, &tree.top, print).await
         })
     }
 
     async fn walk(
         &self,
         source: &impl Source,
-        top: Item,
+        top: &Arc<Item>,
         mut print: impl FnMut(&Path) -> anyhow::Result<()>,
     ) -> anyhow::Result<usize> {
         let mut meet =
-            |item: &Item| if self.criteria.admit(item) { print(&item.path) } else { Ok(()) };
-        meet(&top)?;
-        let listings = tree::walk(source, &top, self.maxdepth, self.criteria.need_facts());
+            |item: &Arc<Item>| if self.criteria.admit(item) { print(&item.path()) } else { Ok(()) };
+        meet(top)?;
+        let listings = tree::walk(source, top, self.maxdepth, self.criteria.need_facts());
         let (mut listings, mut unread) = (pin!(listings), 0);
         while let Some(listing) = listings.next().await {
             match listing.or_complain() {

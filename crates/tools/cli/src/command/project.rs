@@ -1,13 +1,14 @@
-use std::fs;
-use std::io::{Write, stdout};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Write, stdout};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::Context;
+use futures_util::StreamExt;
 use shoal_fuse::PROJECT_XATTR;
 
 use crate::output::{Output, printed};
 use crate::reach;
+use crate::tree::{self, Held, Item};
 
 /// Show the project of a file or directory, or as root set it. New files take their directory's.
 #[derive(clap::Args)]
@@ -40,24 +41,30 @@ Examples:
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut found = serde_json::Map::new();
     for top in &args.paths {
-        reach::locate(top)?;
-        let (device, mut stack) = (top.metadata()?.dev(), vec![top.canonicalize()?]);
-        while let Some(path) = stack.pop() {
-            let context = || path.display().to_string();
-            let id = visit(&path, args.project).with_context(context)?;
+        let tree = Held::open(top).with_context(|| top.display().to_string())?.canonical();
+        let mut meet = |item: &Item| {
+            let shown = || item.path().display().to_string();
+            let Some(open) = tree.reach(item).with_context(shown)? else { return Ok(()) };
+            let id = tree::unless_gone(visit(&tree::path_of(&open), args.project));
+            let Some(id) = id.with_context(shown)? else { return Ok(()) };
             match args.output.json {
-                true => drop(found.insert(context(), id.into())),
+                true => drop(found.insert(shown(), id.into())),
                 false if args.project.is_some() => {}
-                false => printed(writeln!(stdout(), "{id:>5} {}", path.display()))?,
+                false => printed(writeln!(stdout(), "{id:>5} {}", shown()))?,
             }
-            // Only now, so that what is made meanwhile inherits the project.
-            if args.recursive && path.symlink_metadata().with_context(context)?.is_dir() {
-                for entry in fs::read_dir(&path).with_context(context)? {
-                    let entry = entry?;
-                    stack.extend((entry.metadata()?.dev() == device).then(|| entry.path()));
-                }
+            anyhow::Ok(())
+        };
+        // Each directory is met before it is read, so that what is made meanwhile inherits the project.
+        meet(&tree.top)?;
+        reach::block_on(async {
+            let levels = if args.recursive { u32::MAX } else { 0 };
+            let mut listings = pin!(tree::walk(&tree, &tree.top, levels, false));
+            while let Some(tree::Listing { dir, children, .. }) = listings.next().await {
+                let children = children.with_context(|| dir.path().display().to_string())?;
+                children.iter().try_for_each(|item| meet(item))?;
             }
-        }
+            Ok(())
+        })?;
     }
     if args.output.json {
         args.output.print(&serde_json::json!({ "projects": found }))
@@ -66,11 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn visit(path: &Path, new: Option<u32>) -> anyhow::Result<u32> {
+fn visit(open: &Path, new: Option<u32>) -> io::Result<u32> {
     match new {
-        Some(id) => Ok(xattr::set(path, PROJECT_XATTR, id.to_string().as_bytes()).map(|()| id)?),
+        Some(id) => xattr::set_deref(open, PROJECT_XATTR, id.to_string().as_bytes()).map(|()| id),
         None => {
-            Ok(String::from_utf8(xattr::get(path, PROJECT_XATTR)?.unwrap_or_default())?.parse()?)
+            let id = xattr::get_deref(open, PROJECT_XATTR)?.unwrap_or_default();
+            String::from_utf8_lossy(&id).parse().map_err(io::Error::other)
         }
     }
 }

@@ -3,6 +3,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -11,11 +12,11 @@ use serde::Serialize;
 use shoal_bypass::message::Removal;
 use shoal_proto::meta::Expiry;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Kind, Timestamp};
+use shoal_proto::{Attr, Kind, Timestamp};
 
 use crate::output::{Output, printed, progress};
 use crate::reach;
-use crate::tree::{self, Batch, Item, Mount, Remover};
+use crate::tree::{self, Batch, Facts, Held, Item, Outcome, Remover, escaped};
 
 /// Remove the regular files below a directory that nobody has used for a time, with your own rights.
 ///
@@ -25,9 +26,12 @@ use crate::tree::{self, Batch, Item, Mount, Remover};
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// Such as 60d, 12h or 2s.
+    /// Such as 60d, and at least 2d. An access time can lag by a day, so it must be a day older still.
     #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
     older_than: Duration,
+    /// Take the three times as they are, with any AGE. A file that was read within AGE may then go.
+    #[arg(long)]
+    even_if_read: bool,
     /// Tell what would go, and remove nothing.
     #[arg(short = 'n', long)]
     dry_run: bool,
@@ -49,6 +53,8 @@ Examples:
 const BATCHES_WATCHED: usize = 1 << 14;
 /// A watch is lost with its shard's leader, and lasts longer while the managers are away.
 const ATTEMPTS: usize = 3;
+/// A daemon that is too busy to admit us is asked again after this.
+const DECLINED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default, Serialize)]
 struct Tally {
@@ -60,7 +66,9 @@ struct Tally {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    reach::locate(&args.path)?;
+    let cutoff = Cutoff::new(SystemTime::now(), args.older_than, args.even_if_read)?;
+    let tree = Held::open(&args.path).with_context(|| args.path.display().to_string())?;
+    ensure!(tree.top.is_directory(), "{} is no directory", args.path.display());
     let mut record: BufWriter<Box<dyn Write>> = BufWriter::new(match &args.record {
         Some(path) => {
             let file = File::options().append(true).create(true).open(path);
@@ -69,7 +77,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if args.output.json => Box::new(io::sink()),
         None => Box::new(io::stdout()),
     });
-    let tally = reach::block_on(args.purge(&mut record))?;
+    let tally = reach::block_on(args.purge(&tree.canonical(), cutoff, &mut record))?;
     match args.output.json {
         true => args.output.print(&tally)?,
         false => eprintln!("{tally}"),
@@ -78,41 +86,67 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Args {
-    async fn purge(&self, record: &mut impl Write) -> anyhow::Result<Tally> {
-        let since =
-            SystemTime::now().checked_sub(self.older_than).context("the age is too great")?;
-        let since = Timestamp::from(since);
-        let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
-        let top = Mount::item(&self.path.canonicalize()?)?;
-        ensure!(top.entry.kind == Kind::Directory, "{} is no directory", self.path.display());
+/// The times before which a file is old.
+#[derive(Clone, Copy)]
+struct Cutoff {
+    /// What the servers go by. A read after our look finds the access time due, and moves it past this.
+    since: Timestamp,
+    accessed: Timestamp,
+}
 
-        let (remover, shown) = (Remover::new(&top.path)?, progress("{human_pos} looked at; {msg}"));
+impl Cutoff {
+    fn new(now: SystemTime, age: Duration, even_if_read: bool) -> anyhow::Result<Self> {
+        let lag = if even_if_read { Duration::ZERO } else { Attr::ATIME_LAG };
+        ensure!(
+            age >= 2 * lag,
+            "access times move once a day, so an age under 2d cannot be judged; \
+             --even-if-read takes them as they are"
+        );
+        let before =
+            |age| now.checked_sub(age).map(Timestamp::from).context("the age is too great");
+        Ok(Self { since: before(age)?, accessed: before(age.saturating_add(lag))? })
+    }
+
+    fn is_old(&self, facts: Facts) -> bool {
+        facts.modified.max(facts.changed) < self.since && facts.accessed < self.accessed
+    }
+}
+
+impl Args {
+    async fn purge(
+        &self,
+        tree: &Held,
+        cutoff: Cutoff,
+        record: &mut impl Write,
+    ) -> anyhow::Result<Tally> {
+        let since = cutoff.since;
+        let last = if self.dry_run { Expiry::Rehearse { since } } else { Expiry::Remove { since } };
+        let (remover, shown) = (Remover::new(tree), progress("{human_pos} looked at; {msg}"));
         let (mut tally, mut unread) = (Tally { dry_run: self.dry_run, ..Tally::default() }, 0);
-        let seems_old = |item: &Item| {
-            item.entry.kind == Kind::File && item.facts.is_some_and(|it| it.latest() < since)
+        let seems_old = |item: &Arc<Item>| {
+            item.entry.kind == Kind::File && item.facts.is_some_and(|it| cutoff.is_old(it))
         };
-        let old = tree::walk(&Mount, &top, u32::MAX, true).flat_map(|listing| {
+        let old = tree::walk(tree, &tree.top, u32::MAX, true).flat_map(|listing| {
             let children = listing.or_complain();
             unread += u64::from(children.is_none());
             let children = children.into_iter().flatten().inspect(|_| shown.inc(1));
-            stream::iter(Batch::all(children.filter(seems_old).map(|item| item.path)))
+            stream::iter(Batch::all(children.filter(seems_old)))
         });
         {
             let ends = old.map(|batch| expire(&remover, batch, last));
             let mut ends = pin!(ends.buffer_unordered(BATCHES_WATCHED));
             while let Some(outcomes) = ends.next().await {
-                for (path, outcome) in outcomes {
+                for (item, outcome) in outcomes {
                     match outcome.as_ref().map_err(io::Error::kind) {
                         Ok(()) => {
                             tally.removed += 1;
-                            printed(writeln!(record, "{}", escaped(&path)))?;
+                            printed(writeln!(record, "{}", escaped(&item)))?;
                         }
                         Err(ErrorKind::ResourceBusy) => tally.spared += 1,
-                        Err(ErrorKind::NotFound) => {}
+                        Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {}
                         Err(_) => {
                             tally.failed += 1;
-                            eprintln!("shoal: {}: {}", escaped(&path), outcome.unwrap_err());
+                            tree::complain(&item, &outcome.unwrap_err());
                         }
                     }
                 }
@@ -125,43 +159,45 @@ impl Args {
 }
 
 /// Has the servers watch these files, and then take the `last` step.
-async fn expire(
-    remover: &Remover,
-    mut batch: Batch,
-    last: Expiry,
-) -> Vec<(PathBuf, io::Result<()>)> {
+async fn expire(remover: &Remover, mut batch: Batch, last: Expiry) -> Vec<Outcome> {
     let mut ended = Vec::new();
     for attempt in 1..=ATTEMPTS {
-        let watched = remover.remove(batch, Removal::Expire(Expiry::Watch)).await;
+        let watched = ask(remover, batch, Expiry::Watch).await;
         let Some(watched) = go_on_with(watched, io::Result::is_ok, &mut ended) else { break };
         tokio::time::sleep(READER_GRACE).await;
         let is_early = |outcome: &io::Result<()>| {
             attempt < ATTEMPTS
                 && outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
         };
-        let judged = remover.remove(watched, Removal::Expire(last)).await;
+        let judged = ask(remover, watched, last).await;
         let Some(early) = go_on_with(judged, is_early, &mut ended) else { break };
         batch = early;
     }
     ended
 }
 
-/// The paths whose outcomes pass `test`, if any do. The others have `ended`.
-fn go_on_with(
-    mut outcomes: Vec<(PathBuf, io::Result<()>)>,
-    test: impl Fn(&io::Result<()>) -> bool,
-    ended: &mut Vec<(PathBuf, io::Result<()>)>,
-) -> Option<Batch> {
-    ended.extend(outcomes.extract_if(.., |(_, outcome)| !test(outcome)));
-    (!outcomes.is_empty()).then(|| Batch(outcomes.into_iter().map(|(path, _)| path).collect()))
+async fn ask(remover: &Remover, batch: Batch, expiry: Expiry) -> Vec<Outcome> {
+    let is_declined =
+        |it: &io::Result<()>| it.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported);
+    let (mut ended, how) = (Vec::new(), Removal::Expire(expiry));
+    let mut outcomes = remover.remove(batch, how).await;
+    for _ in 1..ATTEMPTS {
+        let Some(declined) = go_on_with(outcomes, is_declined, &mut ended) else { return ended };
+        tokio::time::sleep(DECLINED_FOR).await;
+        outcomes = remover.remove(declined, how).await;
+    }
+    ended.extend(outcomes);
+    ended
 }
 
-/// On one line, whatever its owner has called it.
-fn escaped(path: &std::path::Path) -> String {
-    match path.to_str() {
-        Some(text) if !text.contains(char::is_control) => text.into(),
-        _ => format!("{path:?}"),
-    }
+/// The items whose outcomes pass `test`, if any do. The others have `ended`.
+fn go_on_with(
+    mut outcomes: Vec<Outcome>,
+    test: impl Fn(&io::Result<()>) -> bool,
+    ended: &mut Vec<Outcome>,
+) -> Option<Batch> {
+    ended.extend(outcomes.extract_if(.., |(_, outcome)| !test(outcome)));
+    (!outcomes.is_empty()).then(|| Batch(outcomes.into_iter().map(|(item, _)| item).collect()))
 }
 
 impl fmt::Display for Tally {
@@ -169,5 +205,28 @@ impl fmt::Display for Tally {
         let Self { dry_run, removed, spared, failed } = self;
         let verb = if *dry_run { "would be removed" } else { "removed" };
         write!(f, "{removed} {verb}, {spared} in use, {failed} failed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn a_file_that_may_have_been_read_within_the_age_is_not_old() {
+        let now = SystemTime::now();
+        let is_old = |even_if_read, read_hours: u32, written_hours: u32| {
+            let [accessed, modified] =
+                [read_hours, written_hours].map(|it| (now - it * HOUR).into());
+            let facts = Facts { size: 0, accessed, modified, changed: modified, uid: 0, gid: 0 };
+            Cutoff::new(now, 48 * HOUR, even_if_read).unwrap().is_old(facts)
+        };
+        // A read 23 hours after the one that set the access time has left no trace.
+        assert!(!is_old(false, 70, 1000) && is_old(true, 70, 1000));
+        assert!(is_old(false, 73, 49) && !is_old(false, 73, 47));
+        assert!(Cutoff::new(now, 47 * HOUR, false).is_err());
+        assert!(Cutoff::new(now, Duration::ZERO, true).is_ok());
     }
 }

@@ -1,15 +1,17 @@
-use std::fs;
+use std::ffi::OsStr;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
+use rustix::fs::{AtFlags, unlinkat};
 use shoal_bypass::message::Removal;
-use shoal_proto::Kind;
 
 use crate::output::{Output, progress};
 use crate::reach;
-use crate::tree::{self, Batch, Mount, Remover};
+use crate::tree::{self, Batch, Held, Remover};
 
 /// Remove files and trees with your own rights, thousands of names at a time.
 #[derive(clap::Args)]
@@ -44,51 +46,53 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn remove(&self, given: &Path) -> anyhow::Result<()> {
-        let last = given.as_os_str().as_encoded_bytes().rsplit(|&byte| byte == b'/');
-        let last = last.into_iter().find(|name| !name.is_empty());
-        ensure!(!matches!(last, None | Some(b"." | b"..")), "name the directory itself");
-        // A slash at the end would have a symlink followed.
-        let path = PathBuf::from_iter(std::path::absolute(given)?.components());
-        let found = match fs::symlink_metadata(&path) {
-            Err(error) if self.force && error.kind() == std::io::ErrorKind::NotFound => {
-                return Ok(());
-            }
+        let last = given.as_os_str().as_bytes().rsplit(|&byte| byte == b'/');
+        let name = last.into_iter().find(|name| !name.is_empty());
+        let name = name.filter(|name| !matches!(*name, b"." | b".."));
+        let name = OsStr::from_bytes(name.context("name the directory itself")?);
+        let dir = Held::open(&given.parent().unwrap_or(given).join("."));
+        let (tree, dir) = match dir.and_then(|dir| Ok((dir.below(name)?, dir))) {
+            Err(error) if self.force && error.kind() == ErrorKind::NotFound => return Ok(()),
             found => found?,
         };
-        reach::locate(path.parent().unwrap_or(&path))?;
-        if !found.is_dir() {
-            return Ok(fs::remove_file(&path)?);
+        if !tree.top.is_directory() {
+            return Ok(unlinkat(dir.top_file(), name, AtFlags::empty())?);
         }
         ensure!(self.recursive, "it is a directory; use -r");
-        reach::block_on(empty(&path))?;
-        // The kernel deals with what the daemon would not, and tells why something stays.
-        Ok(fs::remove_dir_all(&path)?)
+        let emptied = tree.top.entry;
+        reach::block_on(empty(&tree.canonical()))?;
+        let Some(now) = tree::unless_gone(dir.below(name))? else { return Ok(()) };
+        ensure!(now.top.entry == emptied, "something else has its name now, and stays");
+        tree::unless_gone(unlinkat(dir.top_file(), name, AtFlags::REMOVEDIR).map_err(Into::into))?;
+        Ok(())
     }
 }
 
-/// Removes all that it can below `top`.
-async fn empty(top: &Path) -> anyhow::Result<()> {
-    let (remover, shown, mut dirs) = (Remover::new(top)?, progress("{human_pos} removed"), vec![]);
+/// Removes all that it can below the top, and says why the rest stays.
+async fn empty(tree: &Held) -> anyhow::Result<()> {
+    let (remover, shown, mut dirs) = (Remover::new(tree), progress("{human_pos} removed"), vec![]);
     let remove = async |batch, how| {
-        let outcomes = remover.remove(batch, how).await;
-        shown.inc(outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count() as u64);
+        for (item, outcome) in remover.remove(batch, how).await {
+            match tree::unless_gone(outcome) {
+                Ok(removed) => shown.inc(removed.is_some().into()),
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+                Err(error) => tree::complain(&item, &error),
+            }
+        }
     };
-    let top = Mount::item(top)?;
-    let files = tree::walk(&Mount, &top, u32::MAX, false).flat_map(|listing| {
-        let children = listing.children.unwrap_or_default().into_iter();
-        let (below, mut files): (Vec<_>, _) =
-            children.partition(|it| it.entry.kind == Kind::Directory);
-        dirs.extend(below.into_iter().map(|dir| dir.path));
+    let files = tree::walk(tree, &tree.top, u32::MAX, false).flat_map(|listing| {
+        let (depth, children) = (listing.depth, listing.or_complain().into_iter().flatten());
+        let (below, mut files): (Vec<_>, _) = children.partition(|it| it.is_directory());
+        dirs.extend(below.into_iter().map(|dir| (depth, dir)));
         // A listing comes a shard at a time. In the order of names, each batch keeps all shards busy.
-        files.sort_unstable_by(|one, other| one.path.as_os_str().cmp(other.path.as_os_str()));
-        stream::iter(Batch::all(files.into_iter().map(|file| file.path)))
+        files.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+        stream::iter(Batch::all(files))
     });
     pin!(files).for_each_concurrent(BATCHES_READY, |batch| remove(batch, Removal::Unlink)).await;
 
-    let depth = |dir: &PathBuf| dir.components().count();
-    dirs.sort_by_cached_key(depth);
-    for level in dirs.chunk_by(|one, next| depth(one) == depth(next)).rev() {
-        let batches = stream::iter(Batch::all(level.iter().cloned()));
+    dirs.sort_by_key(|(depth, _)| *depth);
+    for level in dirs.chunk_by(|one, next| one.0 == next.0).rev() {
+        let batches = stream::iter(Batch::all(level.iter().map(|(_, dir)| dir.clone())));
         batches.for_each_concurrent(BATCHES_READY, |it| remove(it, Removal::Directory)).await;
     }
     Ok(())

@@ -1,41 +1,41 @@
 //! Has a mount's daemon remove many names at once, where the kernel would allow one in each directory.
 
-use std::ffi::OsStr;
 use std::fs::File;
-use std::io;
-use std::os::fd::AsRawFd;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nix::libc::{O_DIRECTORY, O_NOFOLLOW, O_PATH};
+use rustix::fs::{AtFlags, unlinkat};
 use shoal_bypass::message::{MOST_REMOVALS, PATH_BYTES, Removal};
 use tokio::sync::Semaphore;
 
+use super::{Held, Item, path_of};
+
 const BATCHES_AT_ONCE: usize = 8;
 
-/// Paths in one directory that fit in one request.
+/// Items of one directory that fit in one request.
 #[derive(Clone)]
-pub struct Batch(pub Vec<PathBuf>);
+pub struct Batch(pub Vec<Arc<Item>>);
+
+pub type Outcome = (Arc<Item>, io::Result<()>);
 
 impl Batch {
-    /// `paths` of one directory must be next to each other, or the batches will be small.
-    pub fn all(paths: impl IntoIterator<Item = PathBuf>) -> Vec<Self> {
+    /// `items` of one directory must be next to each other, or the batches will be small.
+    pub fn all(items: impl IntoIterator<Item = Arc<Item>>) -> Vec<Self> {
         let (mut batches, mut bytes) = (Vec::<Self>::new(), 0);
-        for path in paths {
-            let own_bytes = name(&path).len() + 1;
+        for item in items {
+            let own_bytes = item.name.len() + 1;
             bytes += own_bytes;
             match batches.last_mut() {
                 Some(Self(last))
                     if last.len() < MOST_REMOVALS
                         && bytes <= PATH_BYTES
-                        && last[0].parent() == path.parent() =>
+                        && Arc::ptr_eq(parent(&last[0]), parent(&item)) =>
                 {
-                    last.push(path);
+                    last.push(item);
                 }
                 _ => {
-                    batches.push(Self(vec![path]));
+                    batches.push(Self(vec![item]));
                     bytes = own_bytes;
                 }
             }
@@ -44,48 +44,51 @@ impl Batch {
     }
 }
 
-/// Removes what is below one directory. The daemon follows no symlink and enters no other mount, so
-/// a tree's owner cannot lead a removal out of it by changing it meanwhile.
+/// Removes what is below one top. The daemon is shown each directory's descriptor, and is given no path.
 pub struct Remover {
-    top: PathBuf,
-    /// The directory itself, whatever becomes of its path.
-    held: Arc<File>,
+    tree: Held,
     turns: Semaphore,
 }
 
 impl Remover {
-    pub fn new(top: &Path) -> io::Result<Self> {
-        let flags = O_PATH | O_DIRECTORY | O_NOFOLLOW;
-        let held = Arc::new(File::options().read(true).custom_flags(flags).open(top)?);
-        Ok(Self { top: top.into(), held, turns: Semaphore::new(BATCHES_AT_ONCE) })
+    pub fn new(tree: &Held) -> Self {
+        Self { tree: tree.clone(), turns: Semaphore::new(BATCHES_AT_ONCE) }
     }
 
-    /// What came of each path.
-    pub async fn remove(&self, batch: Batch, how: Removal) -> Vec<(PathBuf, io::Result<()>)> {
-        let (_turn, top, held) = (self.turns.acquire().await, self.top.clone(), self.held.clone());
+    /// What came of each item. One whose directory has left the tree is not found.
+    pub async fn remove(&self, Batch(items): Batch, how: Removal) -> Vec<Outcome> {
+        let (_turn, tree) = (self.turns.acquire().await, self.tree.clone());
         let ask = move || {
-            let Batch(paths) = batch;
-            let dir = paths[0].parent().and_then(|dir| dir.strip_prefix(&top).ok());
-            let dir = dir.expect("a walk stays below its top");
-            let names = Vec::from_iter(paths.iter().map(|path| name(path).as_bytes()));
-            let start = format!("/proc/self/fd/{}", held.as_raw_fd());
-            let outcomes = shoal_bypass::remove(start.as_bytes(), bytes(dir), &names, how);
-            let outcomes = outcomes.into_iter().map(|outcome| match outcome {
-                Some(outcome) => Ok(outcome?),
-                None => Err(io::Error::other(
-                    "the mount is read-only or has kernel_cache, or another is in the way",
-                )),
-            });
-            paths.into_iter().zip(outcomes).collect()
+            let all = |kind: ErrorKind| Vec::from_iter(items.iter().map(|_| Err(kind.into())));
+            let outcomes = match tree.reach(parent(&items[0])) {
+                Ok(Some(dir)) => remove_from(&dir, &items, how),
+                Ok(None) => all(ErrorKind::NotFound),
+                Err(error) => all(error.kind()),
+            };
+            items.into_iter().zip(outcomes).collect()
         };
         tokio::task::spawn_blocking(ask).await.expect("it neither panics nor is aborted")
     }
 }
 
-fn name(path: &Path) -> &OsStr {
-    path.file_name().expect("it was listed")
+fn remove_from(dir: &File, items: &[Arc<Item>], how: Removal) -> Vec<io::Result<()>> {
+    let names = Vec::from_iter(items.iter().map(|item| item.name.as_bytes()));
+    let outcomes = shoal_bypass::remove(path_of(dir).as_os_str().as_bytes(), &names, how);
+    let finish = |(name, outcome): (&[u8], Option<shoal_bypass::Outcome<()>>)| match (outcome, how)
+    {
+        (Some(outcome), _) => Ok(outcome?),
+        // The kernel deals with what the daemon would not, and tells why something stays.
+        (None, Removal::Unlink) => Ok(unlinkat(dir, name, AtFlags::empty())?),
+        (None, Removal::Directory) => Ok(unlinkat(dir, name, AtFlags::REMOVEDIR)?),
+        (None, Removal::Expire(_)) => Err(io::Error::new(
+            ErrorKind::Unsupported,
+            "the mount's daemon declines: the mount is read-only or has kernel_cache, a mount \
+             point has this name, or this process is confined",
+        )),
+    };
+    names.into_iter().zip(outcomes).map(finish).collect()
 }
 
-fn bytes(path: &Path) -> &[u8] {
-    path.as_os_str().as_bytes()
+fn parent(item: &Item) -> &Arc<Item> {
+    item.parent.as_ref().expect("it was listed")
 }

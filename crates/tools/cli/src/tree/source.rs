@@ -5,21 +5,14 @@ use std::fs::{self, FileType, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
 use shoal_client::Client;
 use shoal_proto::meta::Listed;
 use shoal_proto::{Attr, Caller, Entry, Errno, FileId, Kind, Timestamp};
 
-/// Something in the tree.
-#[derive(Clone)]
-pub struct Item {
-    /// As it is printed.
-    pub path: PathBuf,
-    pub entry: Entry,
-    /// Present if they were asked for.
-    pub facts: Option<Facts>,
-}
+use super::{Held, Item, path_of, unless_gone};
 
 /// The attributes that can be searched by.
 #[derive(Clone, Copy)]
@@ -32,15 +25,9 @@ pub struct Facts {
     pub gid: u32,
 }
 
-impl Facts {
-    pub fn latest(&self) -> Timestamp {
-        self.accessed.max(self.modified).max(self.changed)
-    }
-}
-
 pub trait Source {
     /// What is in `dir`, less whatever goes while it is being read.
-    async fn children(&self, dir: &Item, with_facts: bool) -> io::Result<Vec<Item>>;
+    async fn children(&self, dir: &Arc<Item>, with_facts: bool) -> io::Result<Vec<Arc<Item>>>;
 }
 
 /// The metadata servers themselves.
@@ -49,22 +36,20 @@ pub struct Servers<'a> {
     pub caller: &'a Caller,
 }
 
-/// The kernel's mount, for a user who has no key.
-pub struct Mount;
-
 impl Servers<'_> {
-    /// What is at `path` from the file system's root, to be printed as `shown`.
-    pub async fn item(&self, path: &Path, shown: &Path) -> io::Result<Item> {
+    /// What is at `path` from the file system's root.
+    pub async fn top(&self, path: &Path) -> io::Result<Arc<Item>> {
         let attr = self.client.paths(self.caller).stat(path.as_os_str().as_bytes()).await?;
-        Ok(Item { path: shown.into(), entry: attr.entry(), facts: Some(Facts::from(&attr)) })
+        let facts = Some(Facts::from(&attr));
+        Ok(Arc::new(Item { parent: None, name: path.into(), entry: attr.entry(), facts }))
     }
 }
 
 impl Source for Servers<'_> {
-    async fn children(&self, dir: &Item, with_facts: bool) -> io::Result<Vec<Item>> {
+    async fn children(&self, dir: &Arc<Item>, with_facts: bool) -> io::Result<Vec<Arc<Item>>> {
         let Self { client, caller } = self;
         let listing = match client.list_all(caller, dir.entry.file, with_facts).await {
-            Err(Errno::NotFound) => Vec::new(),
+            Err(Errno::Stale | Errno::NotFound) => Vec::new(),
             listing => listing?,
         };
         let mut items = Vec::with_capacity(listing.len());
@@ -76,35 +61,38 @@ impl Source for Servers<'_> {
                     found => attr = Some(found?),
                 }
             }
-            let path = dir.path.join(OsStr::from_bytes(name.as_bytes()));
-            items.push(Item { path, entry, facts: attr.as_ref().map(Facts::from) });
+            let (name, facts) =
+                (OsStr::from_bytes(name.as_bytes()), attr.as_ref().map(Facts::from));
+            items.push(Arc::new(Item {
+                parent: Some(dir.clone()),
+                name: name.into(),
+                entry,
+                facts,
+            }));
         }
         Ok(items)
     }
 }
 
-impl Mount {
-    pub fn item(path: &Path) -> io::Result<Item> {
-        let found = fs::metadata(path)?;
-        let entry = entry(found.ino(), found.file_type());
-        Ok(Item { path: path.into(), entry, facts: Some(Facts::from(&found)) })
-    }
-
-    fn read(dir: &Path, with_facts: bool) -> io::Result<Vec<Item>> {
+impl Held {
+    fn read(&self, dir: &Arc<Item>, with_facts: bool) -> io::Result<Vec<Arc<Item>>> {
         let item = |listed: fs::DirEntry| {
             let facts = with_facts.then(|| listed.metadata()).transpose()?;
+            let (name, facts) = (listed.file_name(), facts.as_ref().map(Facts::from));
             let entry = entry(listed.ino(), listed.file_type()?);
-            Ok(Item { path: listed.path(), entry, facts: facts.as_ref().map(Facts::from) })
+            Ok(Arc::new(Item { parent: Some(dir.clone()), name, entry, facts }))
         };
-        let Some(listing) = unless_gone(fs::read_dir(dir))? else { return Ok(Vec::new()) };
+        let Some(open) = self.reach(dir)? else { return Ok(Vec::new()) };
+        let listing = unless_gone(fs::read_dir(path_of(&open)))?.into_iter().flatten();
         listing.filter_map(|listed| unless_gone(listed.and_then(item)).transpose()).collect()
     }
 }
 
-impl Source for Mount {
-    async fn children(&self, dir: &Item, with_facts: bool) -> io::Result<Vec<Item>> {
-        let dir = dir.path.clone();
-        tokio::task::spawn_blocking(move || Self::read(&dir, with_facts)).await?
+/// The kernel's mount, which takes no key.
+impl Source for Held {
+    async fn children(&self, dir: &Arc<Item>, with_facts: bool) -> io::Result<Vec<Arc<Item>>> {
+        let (tree, dir) = (self.clone(), dir.clone());
+        tokio::task::spawn_blocking(move || tree.read(&dir, with_facts)).await?
     }
 }
 
@@ -130,7 +118,7 @@ impl From<&Metadata> for Facts {
 }
 
 /// No search tells special files apart.
-fn entry(inode: u64, kind: FileType) -> Entry {
+pub(super) fn entry(inode: u64, kind: FileType) -> Entry {
     let kind = match kind {
         _ if kind.is_file() => Kind::File,
         _ if kind.is_dir() => Kind::Directory,
@@ -138,11 +126,4 @@ fn entry(inode: u64, kind: FileType) -> Entry {
         _ => Kind::Fifo,
     };
     Entry { file: FileId(inode), kind }
-}
-
-fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::process::Command;
 use std::thread;
 
@@ -118,6 +119,28 @@ fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
 
     fs::write(&node.config, config).unwrap();
     cluster.up();
+}
+
+#[test]
+fn a_folder_that_a_stranger_could_have_prepared_is_refused() {
+    let public = tempfile::tempdir().unwrap();
+    let path = |name: &str| public.path().join(name);
+    for dir in ["theirs", "open", "ours", "planted/run"] {
+        fs::create_dir_all(path(dir)).unwrap();
+    }
+    symlink("ours", path("link")).unwrap();
+    for name in ["theirs", "link", "planted/run"] {
+        lchown(path(name), Some(1000), None).unwrap();
+    }
+    for name in ["", "open"] {
+        fs::set_permissions(path(name), fs::Permissions::from_mode(0o1777)).unwrap();
+    }
+    for name in ["theirs", "theirs/new", "open", "link", "link/new", "planted"] {
+        let shape = shoal_testkit::Shape::SMALLEST;
+        let made = shoal_local::Cluster::create("shoal".as_ref(), &path(name), shape);
+        assert!(made.is_err_and(|it| it.to_string().contains("another user's")), "{name}");
+    }
+    assert_eq!(fs::read_dir(path("ours")).unwrap().count(), 0);
 }
 
 #[test]

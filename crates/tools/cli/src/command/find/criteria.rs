@@ -1,10 +1,13 @@
 //! What a search asks of each path.
 
 use std::cmp::Ordering;
+use std::ffi::{CStr, CString};
+use std::os::unix::ffi::OsStrExt;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail};
 use clap::{Arg, ArgAction, ArgMatches, Command};
+use nix::libc;
 use nix::unistd::{Group, User};
 use shoal_proto::{Kind, Timestamp};
 
@@ -25,7 +28,7 @@ type Parse = fn(&str) -> anyhow::Result<Test>;
 /// Each option's names, value and help.
 #[rustfmt::skip]
 const OPTIONS: [(&str, Option<char>, &str, &str, Parse); 13] = [
-    ("name", Some('n'), "PATTERN", "The last part of its path matches this shell pattern", |it| Ok(Test::Name(it.parse()?))),
+    ("name", Some('n'), "PATTERN", "The last part of its path matches this shell pattern", |it| Ok(Test::Name(CString::new(it)?))),
     ("type", Some('t'), "f|d|l", "It is a file, a directory or a symlink", kind),
     ("size", Some('s'), "[+-]N", "Its size in bytes, or in k, M, G or T", |it| bound(it).map(Test::Size)),
     ("atime", Some('A'), "[+-]N", "The whole days since it was read", |it| age(it, ACCESSED, DAY_S)),
@@ -45,7 +48,7 @@ pub struct Criteria(Vec<(Test, bool)>);
 
 #[derive(Clone)]
 enum Test {
-    Name(glob::Pattern),
+    Name(CString),
     Kind(Kind),
     Size(Bound),
     Age { clock: Clock, unit_s: i64, bound: Bound },
@@ -67,11 +70,12 @@ impl Criteria {
 }
 
 impl Test {
-    fn passes(&self, Item { path, entry, facts }: &Item) -> bool {
+    fn passes(&self, Item { name, entry, facts, .. }: &Item) -> bool {
         let facts = || facts.expect("facts are fetched if a test needs them");
         match self {
             Self::Name(pattern) => {
-                pattern.matches(&path.file_name().unwrap_or(path.as_os_str()).to_string_lossy())
+                let last = name.as_bytes().rsplit(|&byte| byte == b'/').find(|it| !it.is_empty());
+                CString::new(last.unwrap_or(b"/")).is_ok_and(|last| matches(pattern, &last))
             }
             Self::Kind(kind) => entry.kind == *kind,
             Self::Size(Bound(side, limit)) => facts().size.cmp(limit) == *side,
@@ -86,6 +90,20 @@ impl Test {
             Self::Gid(gid) => facts().gid == *gid,
         }
     }
+}
+
+/// Has patterns tell characters and ranges as the user's other programs do. Call it before any thread
+/// is started.
+pub fn adopt_locale() {
+    for category in [libc::LC_CTYPE, libc::LC_COLLATE] {
+        // SAFETY: no other thread uses the locale yet.
+        unsafe { libc::setlocale(category, c"".as_ptr()) };
+    }
+}
+
+fn matches(pattern: &CStr, name: &CStr) -> bool {
+    // SAFETY: both are C strings.
+    unsafe { libc::fnmatch(pattern.as_ptr(), name.as_ptr(), 0) == 0 }
 }
 
 fn kind(letter: &str) -> anyhow::Result<Test> {

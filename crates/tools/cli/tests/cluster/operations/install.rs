@@ -22,6 +22,7 @@ fn the_packages_helper_mounts_and_remounts_and_its_units_and_pages_are_there() {
     verify.args(["verify", "--man=no", "--recursive-errors=no", "--root"]).arg(&root);
     run(verify.args(["manager", "meta", "object"].map(|role| format!("shoal-{role}@a.service"))));
     assert!(root.join("usr/share/man/man1/shoal-server-drain.1.gz").exists());
+    assert!(root.join("sbin/mount.fuse.shoal").exists());
     assert!(root.join("usr/lib/libshoal_preload.so").exists());
     let completions = root.join("usr/share/bash-completion/completions/shoal");
     assert!(fs::read_to_string(completions).unwrap().contains("getdirstripe"));
@@ -50,6 +51,43 @@ fn the_packages_helper_mounts_and_remounts_and_its_units_and_pages_are_there() {
     assert_eq!(remounted, [(true, refused), (false, refused), (true, Ok(()))]);
     assert_eq!(flags.trim(), "rw,nodev,relatime");
     assert_eq!(fs::read(cluster.mount(0).join("notes")).unwrap(), b"hello");
+}
+
+#[test]
+fn the_helper_drops_no_restriction_and_succeeds_only_with_the_mount_that_was_asked_for() {
+    let cluster = cluster!();
+    let [dir, fstab, log, other] =
+        ["scratch", "fstab", "mount.log", "other.toml"].map(|it| cluster.scratch(it));
+    fs::create_dir(&dir).and(fs::copy(cluster.config(), &other)).unwrap();
+    let line =
+        format!("{} {} shoal _netdev,nofail 0 0\n", cluster.config().display(), dir.display());
+    fs::write(&fstab, line).unwrap();
+    let mounts = |config: &Path, options: &str| {
+        let mut helper = Command::new("sh");
+        helper.arg(format!("{PACKAGING}/mount.shoal")).args([config, &dir]);
+        helper.arg("-o").arg(format!("{options},log={}", log.display()));
+        let build = cluster.local().program().parent().unwrap().display();
+        helper.env("PATH", format!("{build}:/usr/bin:/bin")).env("LIBMOUNT_FSTAB", &fstab);
+        helper.status().unwrap().success()
+    };
+    let flags = || run(Command::new("findmnt").args(["-no", "VFS-OPTIONS", "-M"]).arg(&dir));
+    let ours = cluster.config();
+
+    assert!(mounts(&ours, "rw,noexec,noatime"));
+    let remounted = ["ro", "rw"].map(|it| (mounts(&ours, &format!("{it},remount")), flags()));
+    let again = ["rw,noexec", "ro", "rw,sync", "rw,subdir=part"].map(|it| mounts(&ours, it));
+    let anothers = mounts(&other, "rw");
+    let table = shoal_mounts::mounts().unwrap();
+    table.iter().find(|it| it.mountpoint == dir).unwrap().abort().unwrap();
+    let over_the_dead = mounts(&ours, "rw");
+    // Its daemon may have been quick enough to take the mount with it.
+    let is_alive = rustix::fs::statfs(&dir).is_ok();
+    _ = shoal_mounts::detach(&dir);
+
+    let kept = ["ro", "rw"].map(|it| (true, format!("{it},nosuid,nodev,noexec,noatime\n")));
+    assert_eq!(remounted, kept);
+    assert_eq!((again, anothers), ([true, false, false, false], false));
+    assert!(is_alive || !over_the_dead);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod monitoring;
 mod removal;
 mod servers;
 mod space;
+mod trees;
 mod verbs;
 
 use std::fs::{self, File};

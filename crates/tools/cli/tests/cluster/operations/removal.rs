@@ -12,7 +12,7 @@ use shoal_testkit::{cluster, eventually, run};
 use super::verbs::as_nobody;
 use super::*;
 
-fn files_below(dir: &Path) -> BTreeSet<String> {
+pub fn files_below(dir: &Path) -> BTreeSet<String> {
     let mut find = Command::new("find");
     run(find.arg(dir).args(["-type", "f", "-printf", "%P\n"])).lines().map(String::from).collect()
 }
@@ -59,7 +59,7 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
     fs::read(there.join("cached")).unwrap();
 
     let purge = |flags: &str, meanwhile: &dyn Fn()| {
-        let mut purge = shoal(&cluster, &format!("purge --older-than {flags}"));
+        let mut purge = shoal(&cluster, &format!("purge --even-if-read --older-than {flags}"));
         let purge = purge.arg(&here).stdout(Stdio::piped()).spawn().unwrap();
         thread::sleep(Duration::from_secs(20));
         meanwhile();
@@ -71,6 +71,7 @@ fn a_purge_spares_what_is_open_anywhere_and_what_is_used_while_it_runs() {
         paths.lines().map(within).collect::<BTreeSet<_>>()
     };
     let mut all = files_below(&there);
+    assert!(complaint(shoal(&cluster, "purge --older-than 47h").arg(&here)).contains("under 2d"));
     let rehearsed = purge("0s --dry-run", &|| {});
     assert_eq!(Vec::from_iter(&rehearsed - &idle), ["cached", "chmodded", "written"]);
     assert_eq!(files_below(&there), all);

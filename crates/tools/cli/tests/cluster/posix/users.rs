@@ -11,6 +11,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use rustix::net::{
     self, AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
     SocketAddrUnix, SocketType,
 };
-use rustix::thread::{Gid, Uid};
+use rustix::thread::{CapabilitySet, CapabilitySets, Gid, Uid};
 use serde::de::DeserializeOwned;
 use shoal_bypass::message::{Greeting, Known, OpenDirectory, Reply, Request, XATTR};
 use shoal_proto::codec;
@@ -109,6 +110,29 @@ fn unshare_mounts() {
     // SAFETY: the table of descriptors stays shared.
     assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
     run(Command::new("mount").args(["--make-rprivate", "/"]));
+}
+
+/// Runs `work` as `USER`. The function that it is given has root [`bind`] a path meanwhile.
+fn as_user_with_own_mounts(work: impl FnOnce(&dyn Fn(&Path, &str)) + Send) {
+    on_a_thread(|| {
+        unshare_mounts();
+        let (order, orders) = mpsc::channel::<(PathBuf, String)>();
+        let (done, is_done) = mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                become_user(USER, &[]);
+                work(&|path, options| {
+                    order.send((path.into(), options.into())).unwrap();
+                    is_done.recv().unwrap()
+                });
+            });
+            for (path, options) in orders {
+                bind(&path, &options);
+                done.send(()).unwrap();
+            }
+            drop(done);
+        });
+    });
 }
 
 fn bind(path: &Path, options: &str) {
@@ -255,19 +279,15 @@ fn the_socket_leads_past_no_mount() {
     for name in ["scratch", "bound", "inputs/file", "later/file"] {
         fs::write(job.join(name), "").unwrap();
     }
-    on_a_thread(|| {
-        unshare_mounts();
+    as_user_with_own_mounts(|bind| {
         bind(&inputs, "bind,ro");
         bind(&job.join("bound"), "bind,ro");
-        let intruder = as_user(USER, || {
-            assert_eq!(errno(Intruder::enter(&inputs)), libc::EROFS);
-            let intruder = Intruder::enter(&job).unwrap();
-            assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
-            assert!(intruder.unlinks("scratch"));
-            intruder
-        });
+        assert_eq!(errno(Intruder::enter(&inputs)), libc::EROFS);
+        let intruder = Intruder::enter(&job).unwrap();
+        assert!(!intruder.unlinks("inputs/file") && !intruder.unlinks("bound"));
+        assert!(intruder.unlinks("scratch"));
         bind(&job.join("later"), "bind,ro");
-        assert!(!as_user(USER, || intruder.unlinks("later/file")));
+        assert!(!intruder.unlinks("later/file"));
     });
 }
 
@@ -276,12 +296,11 @@ fn a_connection_does_not_outlast_a_remount_for_reading_only() {
     let cluster = cluster!(mounts: 1);
     let job = users_directory(cluster.mount(0).join("job"), 0o700);
     fs::write(job.join("file"), "").unwrap();
-    on_a_thread(|| {
-        unshare_mounts();
+    as_user_with_own_mounts(|bind| {
         bind(&job, "bind");
-        let intruder = as_user(USER, || Intruder::enter(&job).unwrap());
+        let intruder = Intruder::enter(&job).unwrap();
         bind(&job, "remount,bind,ro");
-        assert!(!as_user(USER, || intruder.unlinks("file")));
+        assert!(!intruder.unlinks("file"));
     });
 }
 
@@ -299,12 +318,49 @@ fn a_connection_outlasts_mounts_elsewhere() {
     let (job, elsewhere) = (cluster.mount(0).join("job"), cluster.scratch("elsewhere"));
     fs::write(users_directory(job.clone(), 0o700).join("file"), "").unwrap();
     fs::create_dir(&elsewhere).unwrap();
-    on_a_thread(|| {
-        unshare_mounts();
-        let guest = as_user(USER, || Intruder::enter(&job).unwrap());
+    as_user_with_own_mounts(|bind| {
+        let guest = Intruder::enter(&job).unwrap();
         bind(&elsewhere, "bind,ro");
-        assert!(as_user(USER, || guest.unlinks("file")));
+        assert!(guest.unlinks("file"));
     });
+}
+
+#[test]
+fn a_connection_ends_with_the_thread_that_was_vouched_for() {
+    let cluster = cluster!(mounts: 1);
+    let job = users_directory(cluster.mount(0).join("job"), 0o700);
+    fs::write(job.join("file"), "").unwrap();
+    let (orphan, thread) =
+        as_user(USER, || (Intruder::enter(&job).unwrap(), rustix::thread::gettid().as_raw_pid()));
+    let is_gone = || !Path::new(&format!("/proc/{thread}")).exists();
+    eventually("it is gone", Duration::from_secs(60), is_gone);
+    // Or the daemon would go by the groups of nobody, or of whoever has that id next.
+    assert!(!as_user(USER, || orphan.unlinks("file")));
+}
+
+#[test]
+fn root_without_capabilities_is_refused_what_the_kernel_would_refuse() {
+    let cluster = cluster!(mounts: 1);
+    let (root, dir) = (cluster.mount(0), users_directory(cluster.mount(0).join("dir"), 0o700));
+    let (file, shared) = (dir.join("file"), users_directory(root.join("shared"), 0o777));
+    fs::write(&file, "text").unwrap();
+    xattr::set(&shared, "trusted.note", b"").unwrap();
+    await_service(&dir);
+    on_a_thread(|| {
+        let earlier = Intruder::enter(&root).unwrap();
+        learn(|| assert_eq!(size(&file), Some(Ok(4))));
+        let (none, sets) = (CapabilitySet::empty(), rustix::thread::capabilities(None).unwrap());
+        rustix::thread::set_capabilities(None, CapabilitySets { effective: none, ..sets }).unwrap();
+
+        assert_eq!(size(&file), None);
+        assert!(!earlier.unlinks("dir/file"));
+        assert_eq!(errno(Intruder::enter(&root)), libc::EPERM);
+        assert_eq!(xattr::list(&shared).unwrap().count(), 0);
+        for name in ["shoal.project", "shoal.stripes", "system.shoal.limit"] {
+            assert_eq!(errno(xattr::set(&shared, name, b"2")), libc::EPERM, "{name}");
+        }
+    });
+    assert!(file.exists());
 }
 
 /// There a user may `chroot`, and so hide the mounts that confine them from their table.
