@@ -14,7 +14,7 @@ use crate::panics;
 use crate::user::User;
 use crate::world::{Host, Millis};
 
-const FLOCK: FileLock = FileLock {
+pub const FLOCK: FileLock = FileLock {
     family: LockFamily::Flock,
     mode: LockMode::Exclusive,
     owner: 1,
@@ -29,7 +29,7 @@ static BYTES: [u8; 100_000] = [7; 100_000];
 const COLLECTION: Millis = 75_000;
 
 /// Tells `story` of a settled cluster of five metadata servers, a victim and another client.
-fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+pub fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     let outcome = panics::catch(|| {
         let mut cluster = Cluster::boot(0);
         while cluster.hosts_of(Some(Role::Meta)).len() < 5 {
@@ -44,7 +44,7 @@ fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
 }
 
 /// A file in the root, and so on the root's shard.
-async fn open(client: &Client, path: &str) -> Rc<File> {
+pub async fn open(client: &Client, path: &str) -> Rc<File> {
     let flags = OpenFlags::READ_WRITE.create(0o644);
     Rc::new(client.paths(&Caller::root()).open(path, flags).await.unwrap())
 }
@@ -124,11 +124,11 @@ fn is_readable(cluster: &mut Cluster, holder: &User, file: Rc<File>) -> bool {
     read.is_ok_and(|bytes| bytes == BYTES[..])
 }
 
-fn session(cluster: &mut Cluster, user: &User) -> SessionId {
+pub fn session(cluster: &mut Cluster, user: &User) -> SessionId {
     user.run(cluster, async |client| client.session().id())
 }
 
-fn pause(cluster: &mut Cluster, user: &User, span: Millis) {
+pub fn pause(cluster: &mut Cluster, user: &User, span: Millis) {
     cluster.world.set_paused(user.host, true);
     cluster.world.run_for(span);
     cluster.world.set_paused(user.host, false);

@@ -23,6 +23,8 @@ mod job;
 #[cfg(test)]
 mod leases;
 mod linearize;
+#[cfg(test)]
+mod losses;
 mod model;
 #[cfg(test)]
 mod neighbours;

@@ -117,9 +117,11 @@ impl Client {
         capability: Option<Capability>,
     ) -> Result<Attr, Errno> {
         // The shard would recall our write lock. A commit that ends it saves that round trip.
-        let session_state = self.current();
-        if let Some(open) = session_state.files.get(file) {
-            open.commit_last(&session_state).await?;
+        let session_state = self.session_state().await?;
+        if let Some(open) = session_state.files.get(file)
+            && open.commit_last(&session_state).await.is_err()
+        {
+            open.write_off(&session_state).await;
         }
         let change = Change::SetAttr { file, set, capability };
         let send = || self.change(file.shard(), caller, change.clone());

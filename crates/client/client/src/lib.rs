@@ -40,8 +40,8 @@ use tokio::runtime::Handle;
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
-use file::Reports;
 pub use file::{Create, File, OpenFlags};
+use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};
 pub use listing::{Attributes, Listing, ListingMemory};
@@ -86,6 +86,7 @@ struct Shared {
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
     reports: Reports,
+    losses: Arc<Losses>,
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
@@ -113,8 +114,9 @@ impl Client {
 
     /// As [`Self::connect`], on any network and clock. A process's clients should share `endpoint`.
     pub async fn start(endpoint: Endpoint, options: Options) -> Result<Self, OpenError> {
-        let runtime = Handle::current();
-        let session_state = SessionState::begin(&runtime, &endpoint, options.clone()).await?;
+        let (runtime, losses) = (Handle::current(), Arc::<Losses>::default());
+        let session_state =
+            SessionState::begin(&runtime, &endpoint, options.clone(), losses.clone()).await?;
         Ok(Self(Arc::new(Shared {
             endpoint,
             options,
@@ -124,6 +126,7 @@ impl Client {
             former: Mutex::default(),
             is_closed: tokio::sync::Mutex::new(false),
             reports: Reports::default(),
+            losses,
             space: Mutex::default(),
             questions: SingleFlight::default(),
             stripes: SingleFlight::default(),
@@ -161,6 +164,11 @@ impl Client {
         }
     }
 
+    /// Resolves at the first loss of unflushed writes after this call. See [`File::losses`].
+    pub fn next_loss(&self) -> impl Future<Output = ()> {
+        self.0.losses.noted.notified()
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         self.current().session.map()
     }
@@ -181,6 +189,12 @@ impl Client {
         self.0.session_state.read().clone()
     }
 
+    /// The latest, and then those of ended sessions in which handles lie idle.
+    fn session_states(&self) -> Vec<Arc<SessionState>> {
+        let former = self.0.former.lock();
+        [self.current()].into_iter().chain(former.iter().filter_map(Weak::upgrade)).collect()
+    }
+
     /// The state of a session that is not known to have ended.
     async fn session_state(&self) -> Result<Arc<SessionState>, Errno> {
         let session_state = self.current();
@@ -192,7 +206,7 @@ impl Client {
     }
 
     async fn begin_anew(&self) -> Result<Arc<SessionState>, Errno> {
-        let Shared { runtime, endpoint, options, session_state, is_closed, .. } = &*self.0;
+        let Shared { runtime, endpoint, options, session_state, is_closed, losses, .. } = &*self.0;
         let is_closed = is_closed.lock().await;
         if *is_closed {
             return Err(Errno::Io);
@@ -200,7 +214,9 @@ impl Client {
         let old = self.session();
         if old.is_ended() {
             tracing::warn!(session = %old.id(), "evicted: unflushed writes and file locks are gone");
-            let new = SessionState::begin(runtime, endpoint, options.clone()).await;
+            // Before any handle can be opened that these losses are not for.
+            self.current().files.all().iter().for_each(|inode| _ = inode.note_if_ended());
+            let new = SessionState::begin(runtime, endpoint, options.clone(), losses.clone()).await;
             let new = new.map_err(|error| {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use crate::Options;
 use crate::cache::{Cache, Topic};
-use crate::file::OpenFiles;
+use crate::file::{Losses, OpenFiles};
 
 /// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
 const CACHE_CAPACITY: usize = 1 << 20;
@@ -33,12 +33,13 @@ impl SessionState {
         runtime: &Handle,
         endpoint: &Endpoint,
         options: Options,
+        losses: Arc<Losses>,
     ) -> Result<Arc<Self>, OpenError> {
         let (session, notices) = Session::open(endpoint, options.session).await?;
         let session_state = Arc::new(Self {
             runtime: runtime.clone(),
             data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
-            files: OpenFiles::default(),
+            files: OpenFiles::new(losses),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });

@@ -5,7 +5,7 @@
 //! on it counts if the shard that found the writer silent says, afterwards, that it still is.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
@@ -104,9 +104,7 @@ impl Client {
         session_state: &Arc<SessionState>,
         file: FileId,
     ) -> Result<Option<Node>, Errno> {
-        let former = Vec::from_iter(self.0.former.lock().iter().filter_map(Weak::upgrade));
-        let writer =
-            [session_state].into_iter().chain(&former).find_map(|it| it.files.get(file)?.writer());
+        let writer = self.session_states().iter().find_map(|it| it.files.get(file)?.writer());
         let Some(mut writer) = writer else { return Ok(None) };
         // The handle has not been used since an eviction, which ended its capability.
         if !Arc::ptr_eq(&writer.session_state, session_state) {

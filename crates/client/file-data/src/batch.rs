@@ -1,5 +1,6 @@
 //! The writes that one commit will make visible, and the uploads that carry them off meanwhile.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,9 +40,28 @@ struct State {
     dirty: Dirty,
     /// Counts the log toward what all of the client's files hold unsent.
     charge: Option<Charge>,
+    sealed: VecDeque<Sealed>,
     uploads: Vec<JoinHandle<()>>,
     /// Once one chunk is lost, the rest must never be committed.
     failed: Option<Errno>,
+}
+
+/// A chunk that waits for room to be sent.
+struct Sealed {
+    chunk: ChunkId,
+    bytes: Bytes,
+    _charge: Option<Charge>,
+}
+
+impl State {
+    fn seal(&mut self) {
+        let _charge = self.charge.take();
+        self.sealed.extend(self.dirty.seal().map(|(chunk, bytes)| Sealed {
+            chunk,
+            bytes,
+            _charge,
+        }));
+    }
 }
 
 impl Batch {
@@ -86,21 +106,22 @@ impl Batch {
         self.0.state.lock().dirty.clean_around(bytes)
     }
 
+    pub fn holes_from(&self, offset: u64) -> (u64, u64) {
+        self.0.state.lock().dirty.holes_from(offset)
+    }
+
     /// Waits only while the client has as much on its way to the object servers as it may.
-    pub async fn write(&self, mut offset: u64, mut bytes: &[u8]) -> Result<(), Errno> {
-        while !bytes.is_empty() {
-            let (taken, is_full) = self.log(offset, bytes)?;
-            (offset, bytes) = (offset + taken as u64, &bytes[taken..]);
-            if is_full {
-                self.send().await;
-            }
-        }
+    pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.send_sealed().await;
+        self.log(offset, bytes)?;
+        self.send_sealed().await;
         Ok(())
     }
 
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let (data, began) = (&self.0.data, Instant::now());
+        self.send_sealed().await;
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.inline_bytes() {
             match self.may_join_a_pack() {
@@ -152,43 +173,54 @@ impl Batch {
         }
     }
 
-    /// Logs as much as fits in one object. Says how much, and whether the log must now be sent.
-    fn log(&self, offset: u64, bytes: &[u8]) -> Result<(usize, bool), Errno> {
+    /// Logs all of a write in one step, so that no read and no other write meets a part of it. Each log
+    /// that it fills is sealed.
+    fn log(&self, mut offset: u64, mut bytes: &[u8]) -> Result<(), Errno> {
         let data = &self.0.data.0;
         let state = &mut *self.0.state.lock();
         state.failed.map_or(Ok(()), Err)?;
 
-        let logged = state.dirty.logged_bytes();
-        let may_stay_inline = logged + bytes.len() <= self.0.data.inline_bytes();
-        let limit = if may_stay_inline {
-            usize::MAX
-        } else {
-            place::object_bytes(&data.objects.map(), self.0.layout)
-        };
-        if logged == 0 && state.dirty.has_chunks() && !may_stay_inline {
-            state.dirty.reserve(limit);
+        while !bytes.is_empty() {
+            let logged = state.dirty.logged_bytes();
+            let may_stay_inline = logged + bytes.len() <= self.0.data.inline_bytes();
+            let limit = if may_stay_inline {
+                usize::MAX
+            } else {
+                place::object_bytes(&data.objects.map(), self.0.layout)
+            };
+            if logged == 0 && state.dirty.has_chunks() && !may_stay_inline {
+                state.dirty.reserve(limit);
+            }
+            let taken = bytes.len().min(limit.saturating_sub(logged));
+            if taken > 0 {
+                state.dirty.write(offset, &bytes[..taken]);
+            }
+            (offset, bytes) = (offset + taken as u64, &bytes[taken..]);
+            let logged = state.dirty.logged_bytes();
+            state.charge.get_or_insert_with(|| data.memory.charge()).set(logged);
+            if !may_stay_inline && (logged >= limit || data.memory.is_short()) {
+                state.seal();
+            }
         }
-        let taken = bytes.len().min(limit.saturating_sub(logged));
-        if taken > 0 {
-            state.dirty.write(offset, &bytes[..taken]);
-        }
-        let logged = state.dirty.logged_bytes();
-        state.charge.get_or_insert_with(|| data.memory.charge()).set(logged);
-        Ok((taken, !may_stay_inline && (logged >= limit || data.memory.is_short())))
+        Ok(())
     }
 
     /// Seals the log, and starts to upload it.
     pub async fn send(&self) {
-        let logged = self.0.state.lock().dirty.logged_bytes();
-        let room = self.0.data.0.memory.room_to_send(logged).await;
-        let state = &mut *self.0.state.lock();
-        // Another writer, which waited for room as well, has sent it.
-        if state.dirty.logged_bytes() < logged {
-            return;
+        self.0.state.lock().seal();
+        self.send_sealed().await;
+    }
+
+    async fn send_sealed(&self) {
+        let next = || self.0.state.lock().sealed.front().map(|it| (it.chunk, it.bytes.len()));
+        while let Some((chunk, len)) = next() {
+            let room = self.0.data.0.memory.room_to_send(len).await;
+            let state = &mut *self.0.state.lock();
+            // Another writer, which waited for room as well, may have sent it.
+            if let Some(Sealed { bytes, .. }) = state.sealed.pop_front_if(|it| it.chunk == chunk) {
+                self.upload(state, chunk, bytes, room, None);
+            }
         }
-        state.charge = None;
-        let Some((chunk, bytes)) = state.dirty.seal() else { return };
-        self.upload(state, chunk, bytes, room, None);
     }
 
     fn upload(

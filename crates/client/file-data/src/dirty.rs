@@ -123,6 +123,17 @@ impl Dirty {
         gaps.into_iter().reduce(|one, other| one.start.max(other.start)..one.end.min(other.end))
     }
 
+    /// Where a hole that has been punched at `offset` ends, and where the next written byte is.
+    pub fn holes_from(&self, offset: u64) -> (u64, u64) {
+        let rest = offset..MAX_FILE_BYTES;
+        let hole = self.settled.get_key_value(&offset).filter(|it| *it.1 == Settled::Hole);
+        let sealed = self.settled.overlapping(&rest).find(|it| *it.1 != Settled::Hole);
+        let logged = self.logged.overlapping(&rest).next();
+        let written = sealed.map(|it| it.0).into_iter().chain(logged.map(|it| it.0));
+        let written = written.map(|range| range.start.max(offset)).min();
+        (hole.map_or(offset, |it| it.0.end), written.unwrap_or(rest.end))
+    }
+
     /// The length of the log, overwritten bytes included.
     pub fn logged_bytes(&self) -> usize {
         self.log.len()

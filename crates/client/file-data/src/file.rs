@@ -4,7 +4,7 @@ mod commit;
 mod read;
 mod seek;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use parking_lot::Mutex;
 use shoal_proto::data::{MAX_FILE_BYTES, Segment};
@@ -141,9 +141,40 @@ impl FileData {
         matches!(state.unflushed, Unflushed::None).then_some(state.committed.attr.version)
     }
 
+    /// Up to the committed version, from the oldest that differs from it only by our own changes.
+    pub fn versions(&self) -> RangeInclusive<u64> {
+        let known = &self.state.lock().committed;
+        known.own_since..=known.attr.version
+    }
+
+    /// The first of [`Self::versions`]. Waits for a commit, whose version another answer may bring first.
+    pub async fn own_since(&self) -> u64 {
+        let _turn = self.turn.read().await;
+        *self.versions().start()
+    }
+
+    /// Takes in the outcome of a change of ours that has made a version, and the [`Self::versions`] from
+    /// before it was sent. If it has made the very next one, nobody has come between.
+    pub fn note_own_change(&self, before: RangeInclusive<u64>, attr: &Attr) {
+        self.refresh(attr, None);
+        let known = &mut self.state.lock().committed;
+        if attr.version == before.end() + 1 && known.own_since == attr.version {
+            known.own_since = *before.start();
+        }
+    }
+
     /// Whether [`commit`](Self::commit) has anything to do, or an error to report.
     pub fn is_dirty(&self) -> bool {
         !matches!(self.state.lock().unflushed, Unflushed::None)
+    }
+
+    /// Why the unflushed writes are lost, if they are. Reads and the size then leave them out.
+    pub fn failure(&self) -> Option<Errno> {
+        let state = self.state.lock();
+        match state.unflushed {
+            Unflushed::Sent { .. } if self.turn.try_read().is_err() => None,
+            _ => state.batch().and_then(|batch| batch.map_or(Ok(()), |it| it.check())).err(),
+        }
     }
 
     /// The widest range around `bytes` in which nothing is unflushed. `None` too if only a commit
@@ -193,6 +224,10 @@ impl FileData {
         Ok(())
     }
 
+    fn new_batch(&self, link: &impl Link, state: &State) -> Batch {
+        Batch::new(&self.data, link.capability(), state.committed.attr.layout, CommitMode::Write)
+    }
+
     /// The open batch, with a share of the turn.
     async fn batch(&self, link: &impl Link) -> Result<(RwLockReadGuard<'_, ()>, Batch), Errno> {
         loop {
@@ -200,9 +235,7 @@ impl FileData {
             let batch = {
                 let mut state = self.state.lock();
                 state.batch()?.unwrap_or_else(|| {
-                    let layout = state.committed.attr.layout;
-                    let batch =
-                        Batch::new(&self.data, link.capability(), layout, CommitMode::Write);
+                    let batch = self.new_batch(link, &state);
                     state.unflushed = Unflushed::Open(batch.clone());
                     batch
                 })

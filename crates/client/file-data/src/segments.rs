@@ -11,6 +11,8 @@ const MOST_KEPT: usize = 128;
 
 pub struct Segments {
     pub attr: Attr,
+    /// Every later version, up to that of `attr`, is of this client's making.
+    pub own_since: u64,
     /// By index. Invariant: all are of that version, so that no read mixes two commits.
     known: BTreeMap<u64, Vec<Extent>>,
 }
@@ -37,7 +39,7 @@ pub fn clip(extents: &[Extent], range: &Range<u64>) -> impl Iterator<Item = Exte
 
 impl Segments {
     pub fn new(attr: &Attr) -> Self {
-        Self { attr: attr.clone(), known: BTreeMap::new() }
+        Self { attr: attr.clone(), own_since: attr.version, known: BTreeMap::new() }
     }
 
     /// Takes in attributes, and with them all the segments with an index in `span`. Replies
@@ -46,8 +48,10 @@ impl Segments {
         if attr.version < self.attr.version {
             return;
         }
-        if attr.version > self.attr.version || self.known.len() > MOST_KEPT {
+        if attr.version > self.attr.version {
             *self = Self::new(attr);
+        } else if self.known.len() > MOST_KEPT {
+            self.forget();
         }
         self.attr.layout = attr.layout;
         self.known.extend(span.map(|index| (index, Vec::new())));

@@ -40,6 +40,8 @@ struct Table {
     holdings: HashMap<Owner, Holding>,
     /// The inverse of [`Holding::handles`].
     owners: HashMap<HandleId, BTreeSet<Owner>>,
+    /// The handles whose locks were unlocked only after the session had ended.
+    forfeited: BTreeSet<HandleId>,
 }
 
 #[derive(Default)]
@@ -73,6 +75,11 @@ impl HeldLocks {
         let has_lock =
             |owner: &Owner| table.holdings[owner].bytes.iter().any(|it| it.1.handle == handle);
         table.owners.get(&handle).into_iter().flatten().copied().filter(has_lock).collect()
+    }
+
+    /// Of a session that has ended: whether it then had a lock through `handle`.
+    pub fn was_held(&self, handle: HandleId) -> bool {
+        !self.owners(handle).is_empty() || self.0.lock().forfeited.contains(&handle)
     }
 
     pub async fn turn(&self, owner: Owner) -> Turn<'_> {
@@ -154,6 +161,12 @@ impl Turn<'_> {
             bytes.remove(range);
             held
         })
+    }
+
+    /// Before the locks in `range` are removed from a session that has ended.
+    pub fn forfeit(&self, range: &RangeInclusive<u64>) {
+        let Table { holdings, forfeited, .. } = &mut *self.locks.0.lock();
+        forfeited.extend(holdings[&self.owner].bytes.overlapping(range).map(|(_, by)| by.handle));
     }
 
     /// The widest ranges in which no handle but `handle` has a lock.

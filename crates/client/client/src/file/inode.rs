@@ -5,21 +5,23 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use shoal_file_data::{Data, FileData};
+use shoal_file_data::FileData;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
+use shoal_session::Session;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::held::HeldLocks;
+use super::loss::{Loss, LossHistory};
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
 use crate::request::unpack;
@@ -32,6 +34,10 @@ pub struct OpenInode {
     pub file: FileId,
     pub data: FileData,
     pub locks: HeldLocks,
+    pub losses: Arc<LossHistory>,
+    session: Session,
+    /// Counts the writes that the end of the session has taken.
+    ending: Once,
     /// A write has a share of this from its look at the write lock until its bytes are in `data`.
     /// Whoever gives up any of the lock has it alone, or a write could slip in after the commit. So
     /// has an append, lest the end of the file move under it.
@@ -47,6 +53,8 @@ struct Writing {
     permit: Option<Permit>,
     /// When the latest write began, by our wall clock.
     written_at: Timestamp,
+    /// How many writes have begun.
+    writes: u64,
     /// When the first write since the last commit began.
     dirty_since: Option<Time>,
     /// From how many requests for the write lock have ended, to how many have begun.
@@ -101,11 +109,17 @@ impl Drop for Committing<'_> {
 }
 
 impl OpenInode {
-    pub(super) fn new(data: &Data, attr: &Attr, held: HeldBytes) -> Self {
+    pub(super) fn new(
+        session_state: &SessionState,
+        attr: &Attr,
+        held: HeldBytes,
+        losses: Arc<LossHistory>,
+    ) -> Self {
         let writing = Writing {
             held,
             permit: None,
             written_at: Timestamp::default(),
+            writes: 0,
             dirty_since: None,
             requests: 0..0,
             wanted: RangeSet::new(),
@@ -116,8 +130,11 @@ impl OpenInode {
         };
         Self {
             file: attr.file,
-            data: FileData::new(data, attr, None),
+            data: FileData::new(&session_state.data, attr, None),
             locks: HeldLocks::default(),
+            losses,
+            session: session_state.session.clone(),
+            ending: Once::new(),
             gate: Semaphore::new(ALONE as usize),
             writing: Mutex::new(writing),
             answered: Notify::new(),
@@ -144,13 +161,51 @@ impl OpenInode {
         }
     }
 
-    /// What is still unflushed was lost, and each writer has been told so. Returns the generation
-    /// that the shard is to hear the end of.
+    /// What is still unflushed was lost. Returns the generation that the shard is to hear the end of.
     pub(super) fn dismiss_writers(&self, next: Generation) -> Option<Generation> {
         let mut writing = self.writing.lock();
         writing.permit = None;
-        self.data.discard();
+        self.drop_writes();
         writing.held.may_be_registered().then(|| writing.held.deregister(next))
+    }
+
+    /// Whether the session has ended. If so, the writes that went with it are counted by now.
+    pub fn note_if_ended(&self) -> bool {
+        let has_ended = self.session.is_ended();
+        if has_ended {
+            self.ending.call_once(|| {
+                if self.data.is_dirty() {
+                    self.losses.note(Loss::Eviction);
+                }
+            });
+        }
+        has_ended
+    }
+
+    /// Why the unflushed writes can never be committed, if it is not for the end of the session.
+    pub(super) fn failure(&self) -> Option<Errno> {
+        self.data.failure().filter(|_| !self.note_if_ended())
+    }
+
+    /// Leaves any such failure to the handles that are open now, so that the file takes writes again.
+    pub async fn write_off(&self, session_state: &SessionState) {
+        if self.failure().is_none() {
+            return;
+        }
+        let _gate = self.enter(ALONE).await;
+        // This commit only gives up the objects.
+        if self.failure().is_some() && self.commit().await.is_err() {
+            // One whose outcome is unknown must not land over what is written from now on.
+            self.leave(session_state);
+            self.drop_writes();
+        }
+    }
+
+    fn drop_writes(&self) {
+        if self.data.is_dirty() && !self.note_if_ended() {
+            self.losses.note(Loss::Failure(self.data.failure().unwrap_or(Errno::Io)));
+        }
+        self.data.discard();
     }
 
     pub(super) fn set_room(&self, room: Option<u64>) {
@@ -165,19 +220,22 @@ impl OpenInode {
         fits
     }
 
-    /// Makes a write that a quota may refuse, in a commit of its own. So the refusal comes from that very
-    /// call, and takes no earlier write along. The caller has the gate alone.
-    pub(super) async fn write_through<T>(
+    /// Without room, a quota may refuse the write. It then gets a commit of its own, so that the refusal
+    /// comes from that very call and takes no earlier write along. For that the caller has the gate alone.
+    pub(super) async fn write(
         &self,
-        write: impl Future<Output = Result<T, Errno>>,
-    ) -> Result<T, Errno> {
-        self.commit().await?;
-        let written = write.await?;
-        let committed = self.commit().await;
-        if committed == Err(Errno::OverQuota) {
-            self.data.discard();
+        by: &Permit,
+        offset: u64,
+        bytes: &[u8],
+        has_room: bool,
+    ) -> Result<(), Errno> {
+        if has_room {
+            return self.data.write(by, offset, bytes).await;
         }
-        committed.and(Ok(written))
+        self.commit().await?;
+        self.writing.lock().commits += 1;
+        let _committing = Committing(&self.writing);
+        Box::pin(self.data.write_through(by, offset, bytes)).await
     }
 
     /// Waits until the session has the write lock on `span`, and keeps it while the result lives.
@@ -188,6 +246,54 @@ impl OpenInode {
         is_alone: bool,
     ) -> Result<SemaphorePermit<'_>, Errno> {
         let shares = if is_alone || matches!(span, Span::Tail) { ALONE } else { 1 };
+        let gate = self.hold(by, span, shares).await?;
+        // Only now, since the wait may have been as long as an eviction.
+        self.note_write(by);
+        Ok(gate)
+    }
+
+    /// Has `look` see `bytes` as of one instant, with every write that has returned on any client.
+    ///
+    /// Others commit what they have written there. But a write of ours or another's commit that comes
+    /// after that may follow another's next write, and must not show without it. Then we take the lock on them.
+    pub(super) async fn look_past_writers<T, F: Future<Output = Result<T, Errno>>>(
+        &self,
+        by: &Permit,
+        bytes: Range<u64>,
+        look: impl Fn() -> F,
+    ) -> Result<T, Errno> {
+        let progress = |bytes: &Range<u64>| {
+            let writing = self.writing.lock();
+            (writing.writes, writing.held.tenure(bytes))
+        };
+        // Past the end, any later write decides whether these bytes are a hole or not there at all.
+        let end = if bytes.end > self.data.size() { WHOLE_FILE.end } else { bytes.end };
+        let shown = bytes.start..end;
+        let ((writes, tenure), known) = (progress(&shown), *self.data.versions().end());
+        let flushed = by.flushed(bytes).await?.attr;
+        self.data.refresh(&flushed, None);
+        let found = look().await?;
+        let (writes_now, tenure_now) = progress(&shown);
+        let was_ours = tenure.is_some() && tenure == tenure_now;
+        if was_ours
+            || (writes_now == writes && *self.data.versions().start() <= known.max(flushed.version))
+        {
+            return Ok(found);
+        }
+        shoal_proto::mark!("a read that writes had overtaken took the write lock");
+        let again = async {
+            let _gate = self.hold(by, Span::Bytes(shown, Ahead::default()), 1).await?;
+            look().await
+        };
+        Box::pin(again).await
+    }
+
+    async fn hold(
+        &self,
+        by: &Permit,
+        span: Span,
+        shares: u32,
+    ) -> Result<SemaphorePermit<'_>, Errno> {
         let mut gate = self.enter(shares).await;
         loop {
             let (bytes, ahead) = match span.clone() {
@@ -197,8 +303,6 @@ impl OpenInode {
                 }
             };
             if self.writing.lock().held.covers(&bytes) {
-                // Only now, since the wait may have been as long as an eviction.
-                self.note_write(by);
                 return Ok(gate);
             }
             drop(gate);
@@ -249,6 +353,7 @@ impl OpenInode {
 
     fn note_write(&self, by: &Permit) {
         let mut writing = self.writing.lock();
+        writing.writes += 1;
         writing.written_at = by.session_state.session.env().wall();
         writing.dirty_since.get_or_insert(by.session_state.now());
         if !by.caller.is_root() && writing.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
@@ -256,8 +361,8 @@ impl OpenInode {
         }
     }
 
-    /// Makes the session's writes durable and visible. A failure repeats itself to every writer
-    /// until all have closed, so a caller that has nobody to tell may drop it.
+    /// Makes the session's writes durable and visible. Every open handle learns of a failure, so a
+    /// caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
         self.commit_with(false).await.map(drop)
     }
@@ -273,12 +378,15 @@ impl OpenInode {
         }
         let _gate = self.enter(ALONE).await;
         if !self.commit_with(true).await? {
-            let ended = self.deregister(session_state);
-            session_state
-                .session
-                .release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
+            self.leave(session_state);
         }
         Ok(())
+    }
+
+    /// Gives up the write lock, and tells the shard.
+    fn leave(&self, session_state: &SessionState) {
+        let ended = self.deregister(session_state);
+        self.session.release(self.file.shard(), Releases::Files(vec![(self.file, ended)]));
     }
 
     /// Gives up the write lock, and returns the generation that ends.

@@ -42,8 +42,11 @@ fn deregister(session_state: &SessionState, closed: HashMap<FileId, Generation>)
     }
 }
 
-fn tidy(session_state: &SessionState, inode: Arc<OpenInode>) {
-    if let Some(lock) = inode.release_committed() {
+fn tidy(session_state: &Arc<SessionState>, inode: Arc<OpenInode>) {
+    if inode.failure().is_some() {
+        let owner = session_state.clone();
+        session_state.runtime.spawn(async move { inode.write_off(&owner).await });
+    } else if let Some(lock) = inode.release_committed() {
         session_state.session.release(inode.file.shard(), Releases::WriteLock(lock));
     } else if inode
         .dirty_for(session_state.now())

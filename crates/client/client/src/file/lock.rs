@@ -3,15 +3,17 @@
 use std::ops::RangeInclusive;
 use std::pin::pin;
 
-use shoal_proto::Errno;
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::meta::{Change, Query};
+use shoal_proto::{Caller, Errno};
 
 use super::File;
 use super::held::{Hold, Turn};
+use super::inode::OpenInode;
 use super::table::Binding;
 use crate::Budget;
-use crate::request::unpack;
+use crate::request::{errno, unpack};
+use crate::session_state::SessionState;
 
 impl File {
     /// Charges each range that is locked through this handle to `budget`. Beyond it, `ENOLCK`.
@@ -30,12 +32,10 @@ impl File {
             return Err(Errno::Invalid);
         }
         if lock.mode == LockMode::Unlocked {
-            let binding = self.bound();
-            let turn = self.turn(&binding, lock).await?;
-            return binding.unlock(&turn, lock.first..=lock.last).await;
+            return self.unlock(lock).await;
         }
-        let binding = self.binding().await?;
-        binding.lock(self.turn(&binding, lock).await?, lock).await?;
+        let binding = self.binding().await.map_err(|_| Errno::Io)?;
+        binding.lock(self.turn(&binding.inode, lock).await?, lock).await?;
         self.catch_up().await?;
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }
@@ -74,8 +74,19 @@ impl File {
         self.conflict(lock, false).await
     }
 
-    async fn turn<'a>(&self, binding: &'a Binding, lock: FileLock) -> Result<Turn<'a>, Errno> {
-        let turn = binding.inode.locks.turn((lock.family, lock.owner)).await;
+    /// The owner may have taken its locks through any handle, and so in any session.
+    async fn unlock(&self, lock: FileLock) -> Result<(), Errno> {
+        let mut result = Ok(());
+        for session_state in self.client.session_states() {
+            let Some(inode) = session_state.files.get(self.id()) else { continue };
+            let (turn, range) = (self.turn(&inode, lock).await?, lock.first..=lock.last);
+            result = result.and(inode.unlock(&session_state, &self.caller(), &turn, range).await);
+        }
+        result
+    }
+
+    async fn turn<'a>(&self, inode: &'a OpenInode, lock: FileLock) -> Result<Turn<'a>, Errno> {
+        let turn = inode.locks.turn((lock.family, lock.owner)).await;
         if let Some(budget) = &self.lock_budget {
             turn.reserve(&(lock.first..=lock.last), lock.mode, budget)?;
         }
@@ -83,9 +94,9 @@ impl File {
     }
 
     async fn conflict(&self, lock: FileLock, wait: bool) -> Result<Option<HeldLock>, Errno> {
-        let (file, binding) = (self.id(), self.bound());
+        let file = self.id();
         let query = Query::TestLock { file, lock, wait };
-        let answer = self.client.query(file.shard(), &binding.permit.caller, query).await?;
+        let answer = self.client.query(file.shard(), &self.caller(), query).await?;
         unpack!(answer, Conflict(holder) => holder)
     }
 }
@@ -115,18 +126,7 @@ impl Binding {
     }
 
     async fn unlock(&self, turn: &Turn<'_>, range: RangeInclusive<u64>) -> Result<(), Errno> {
-        if !turn.overlaps(&range) {
-            return Ok(());
-        }
-        let _told_to_writers = self.inode.commit().await;
-        let ((family, owner), (first, last)) = (turn.owner, range.clone().into_inner());
-        let lock = FileLock { family, mode: LockMode::Unlocked, owner, pid: 0, first, last };
-        let held = turn.remove(range);
-        let result = self.permit.change(Change::Lock { file: self.inode.file, lock }).await;
-        if result.is_err() && !self.has_ended() {
-            held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
-        }
-        result.map(drop)
+        self.inode.unlock(&self.permit.session_state, &self.permit.caller, turn, range).await
     }
 
     /// Ends the locks that were last taken through this handle.
@@ -139,5 +139,31 @@ impl Binding {
             }
         }
         result
+    }
+}
+
+impl OpenInode {
+    async fn unlock(
+        &self,
+        session_state: &SessionState,
+        caller: &Caller,
+        turn: &Turn<'_>,
+        range: RangeInclusive<u64>,
+    ) -> Result<(), Errno> {
+        if !turn.overlaps(&range) {
+            return Ok(());
+        }
+        let _told_to_writers = self.commit().await;
+        if session_state.session.is_ended() {
+            turn.forfeit(&range);
+        }
+        let ((family, owner), (first, last)) = (turn.owner, range.clone().into_inner());
+        let lock = FileLock { family, mode: LockMode::Unlocked, owner, pid: 0, first, last };
+        let (held, change) = (turn.remove(range), Change::Lock { file: self.file, lock });
+        let result = session_state.change(self.file.shard(), caller, &change).await;
+        if result.is_err() && !session_state.session.is_ended() {
+            held.into_iter().for_each(|(range, hold)| turn.insert(range, hold));
+        }
+        result.map(drop).map_err(errno)
     }
 }

@@ -7,6 +7,7 @@ mod inode;
 mod keeper;
 mod latest;
 mod lock;
+mod loss;
 mod open;
 mod pattern;
 mod permit;
@@ -26,7 +27,9 @@ use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
 
 use crate::session_state::SessionState;
 use crate::{Budget, Client};
+use eviction::Standing;
 use inode::Span;
+pub use loss::Losses;
 pub use open::{Create, OpenFlags, Opening};
 use pattern::Pattern;
 pub(crate) use permit::Permit;
@@ -39,6 +42,8 @@ pub use table::OpenFiles;
 /// If it is open for writing, its reads see every write that has returned on any client. If not, they
 /// see this client's writes, and others' as of the latest open, `stat`, sync or lock of the file by this
 /// client. Dropping it closes it in the background, where errors reach nobody.
+///
+/// If the file's unflushed writes are lost, every handle that is open by then fails until it is closed.
 pub struct File {
     client: Client,
     flags: OpenFlags,
@@ -47,19 +52,8 @@ pub struct File {
     had_other_writers: bool,
     opened_in: SessionId,
     lock_budget: Option<Budget>,
-    state: Mutex<State>,
-}
-
-struct State {
-    /// Replaced after an eviction, unless that has cost the handle something.
-    binding: Arc<Binding>,
-    /// An eviction took its locks or its unflushed writes. It then fails for good: what the program
-    /// has read under the lock may be out of date, and what it would write is the second half of
-    /// something whose first half is gone.
-    is_lost: bool,
-    /// How many [`File::write_back`] calls are under way. Their bytes count as unflushed.
-    write_backs: usize,
-    pattern: Pattern,
+    standing: Standing,
+    pattern: Mutex<Pattern>,
 }
 
 enum Edit<'a> {
@@ -70,7 +64,7 @@ enum Edit<'a> {
 }
 
 impl Client {
-    fn bind(
+    async fn bind(
         &self,
         session_state: Arc<SessionState>,
         caller: &Caller,
@@ -81,14 +75,11 @@ impl Client {
         let opened_in = session_state.session.id();
         let opened = opened.ok_or(Errno::Io)?;
         let had_other_writers = opened.has_writers;
+        if let Some(open) = session_state.files.get(attr.file) {
+            open.write_off(&session_state).await;
+        }
         let binding = Binding::new(session_state, caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
-        let state = Mutex::new(State {
-            binding: Arc::new(binding),
-            is_lost: false,
-            write_backs: 0,
-            pattern: Pattern::default(),
-        });
         self.begin_reporting(attr.file);
         Ok(File {
             client: self.clone(),
@@ -98,7 +89,8 @@ impl Client {
             had_other_writers,
             opened_in,
             lock_budget: None,
-            state,
+            standing: Standing::new(binding),
+            pattern: Mutex::default(),
         })
     }
 }
@@ -120,12 +112,12 @@ impl File {
 
     /// The size as this handle's reads see it. Asks nobody.
     pub fn size(&self) -> u64 {
-        self.bound().inode.data.size()
+        self.latest_inode().data.size()
     }
 
     /// The version that this handle's reads see at least, unless they may see unflushed writes too.
     pub fn version(&self) -> Option<u64> {
-        self.bound().inode.data.clean_version()
+        self.latest_inode().data.clean_version()
     }
 
     /// Whether another client seemed to have the file open to write when this was opened.
@@ -135,17 +127,20 @@ impl File {
 
     /// Whether any of the session's handles has the file open to write.
     pub fn has_writers(&self) -> bool {
-        self.bound().permit.session_state.files.writers(self.id()) > 0
+        self.latest_inode().writer().is_some() || self.is_writable()
     }
 
     pub async fn stat(&self) -> Result<Attr, Errno> {
-        self.client.stat(&self.bound().permit.caller, self.id()).await
+        self.client.stat(&self.caller(), self.id()).await
     }
 
     /// As [`Client::set_attr`], but a file that is open to write can be truncated whatever its mode.
     pub async fn set_attr(&self, set: SetAttr) -> Result<Attr, Errno> {
         loop {
             let binding = self.binding().await?;
+            // Or it could follow writes that are then lost.
+            binding.inode.commit_last(&binding.permit.session_state).await?;
+            self.check()?;
             let permit = &binding.permit;
             let capability = permit.may_write().then_some(permit.capability);
             match self
@@ -181,24 +176,20 @@ impl File {
         .await
     }
 
-    /// A writer first has other clients commit what they have written of `bytes`.
     async fn look_at<T, F: Future<Output = Result<T, Errno>>>(
         &self,
         bytes: Range<u64>,
         look: impl Fn(Arc<Binding>) -> F,
     ) -> Result<T, Errno> {
         loop {
-            let binding = self.binding().await?;
-            let found = async {
-                if self.is_writable() && !bytes.is_empty() {
-                    let flushed = binding.permit.flushed(bytes.clone()).await?;
-                    binding.inode.data.refresh(&flushed.attr, None);
-                }
-                look(binding.clone()).await
+            let binding = self.binding().await.map_err(|_| Errno::Io)?;
+            let look = || look(binding.clone());
+            let found = match self.is_writable() && !bytes.is_empty() {
+                true => binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await,
+                false => look().await,
             };
-            match found.await {
-                Err(_) if binding.has_ended() => {}
-                result => return result,
+            if found.is_ok() || !binding.has_ended() {
+                return self.check().map_err(|_| Errno::Io).and(found);
             }
         }
     }
@@ -226,7 +217,11 @@ impl File {
 
     /// As `fsync`: makes all of this client's writes to the file durable and visible, together.
     pub async fn sync(&self) -> Result<(), Errno> {
-        self.intact()?.inode.commit().await?;
+        let committed = match self.present() {
+            Some((_, inode)) => inode.commit().await,
+            None => Ok(()),
+        };
+        self.check_synced().and(committed)?;
         self.catch_up().await
     }
 
@@ -246,17 +241,18 @@ impl File {
         if !self.is_writable() {
             return Ok(());
         }
-        let binding = self.bound();
-        if binding.has_fellow_writers() {
-            Box::pin(binding.inode.gather_writes()).await;
+        if let Some((session_state, inode)) = self.present() {
+            if session_state.files.writers(self.id()) > 1 {
+                Box::pin(inode.gather_writes()).await;
+            }
+            inode.commit_last(&session_state).await?;
         }
-        let binding = self.intact()?;
-        binding.inode.commit_last(&binding.permit.session_state).await
+        self.check()
     }
 
     /// As [`Self::flush`], and ends the locks that were taken through this handle.
     pub async fn close(self) -> Result<(), Errno> {
-        self.flush().await.and(self.bound().end_locks().await)
+        self.flush().await.and(self.end_locks().await)
     }
 
     fn is_writable(&self) -> bool {
@@ -282,28 +278,22 @@ impl File {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
-            let apply = async {
-                match edit {
-                    Edit::Write { offset, bytes } => {
-                        data.write(link, offset, bytes).await.and(Ok(offset))
-                    }
-                    Edit::Append(bytes) => {
-                        let end = data.size();
-                        data.write(link, end, bytes).await.and(Ok(end))
-                    }
-                    Edit::Punch { offset, len } => {
-                        data.punch(link, offset, len).await.and(Ok(offset))
-                    }
-                    Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
+            // Writes may have been dropped during the wait, and this one must not follow the gap.
+            self.check()?;
+            let start = match edit {
+                Edit::Write { offset, bytes } => {
+                    binding.inode.write(link, offset, bytes, has_room).await.and(Ok(offset))
                 }
-            };
-            let start = match has_room {
-                true => apply.await?,
-                false => Box::pin(binding.inode.write_through(apply)).await?,
-            };
+                Edit::Append(bytes) => {
+                    let end = data.size();
+                    binding.inode.write(link, end, bytes, has_room).await.and(Ok(end))
+                }
+                Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
+                Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
+            }?;
             // Another thread may have found nothing unflushed just before, and opened the file anew.
             if binding.has_ended() {
-                self.state.lock().is_lost = true;
+                self.note_eviction();
                 return Err(Errno::Io);
             }
             return Ok(start);
@@ -320,22 +310,6 @@ impl File {
         };
         let end =
             start.checked_add(len).filter(|end| *end <= MAX_FILE_BYTES).ok_or(Errno::TooLarge)?;
-        Ok((len > 0).then(|| Span::Bytes(start..end, self.state.lock().pattern.note(start..end))))
-    }
-}
-
-impl Drop for File {
-    fn drop(&mut self) {
-        self.client.end_reporting(self.id());
-        let binding = &self.state.get_mut().binding;
-        let is_unsettled = binding.permit.may_write() && binding.inode.is_unsettled();
-        if is_unsettled || binding.holds_locks() {
-            // The binding keeps the file in the table, where its next handle finds these locks.
-            let binding = binding.clone();
-            self.client.0.runtime.spawn(async move {
-                let _told_to_writers = binding.inode.commit().await;
-                binding.end_locks().await
-            });
-        }
+        Ok((len > 0).then(|| Span::Bytes(start..end, self.pattern.lock().note(start..end))))
     }
 }

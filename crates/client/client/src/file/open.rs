@@ -110,7 +110,7 @@ impl Client {
                 let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
                     Ok(node) => {
-                        let file = self.bind(session_state, caller, node, flags, true)?;
+                        let file = self.bind(session_state, caller, node, flags, true).await?;
                         return Ok(Opening::File(file));
                     }
                     Err(Errno::Exists) if !create.exclusive => {}
@@ -137,7 +137,7 @@ impl Client {
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
         let mut file = match node.attr.kind {
-            Kind::File => self.bind(session_state, caller, node, flags, false)?,
+            Kind::File => self.bind(session_state, caller, node, flags, false).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.

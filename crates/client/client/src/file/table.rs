@@ -14,12 +14,13 @@ use super::held::HandleId;
 use super::inode::OpenInode;
 use super::keeper;
 use super::latest::Latest;
+use super::loss::Losses;
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
 use crate::session_state::SessionState;
 
-#[derive(Default)]
 pub struct OpenFiles {
+    losses: Arc<Losses>,
     table: Mutex<Table>,
     last_generation: AtomicU64,
 }
@@ -64,6 +65,14 @@ pub struct Binding {
 }
 
 impl OpenFiles {
+    pub fn new(losses: Arc<Losses>) -> Self {
+        Self { losses, table: Mutex::default(), last_generation: AtomicU64::default() }
+    }
+
+    pub fn all(&self) -> Vec<Arc<OpenInode>> {
+        self.table.lock().rows.values().map(|row| row.inode.clone()).collect()
+    }
+
     pub fn get(&self, file: FileId) -> Option<Arc<OpenInode>> {
         self.table.lock().rows.get(&file).map(|row| row.inode.clone())
     }
@@ -171,8 +180,9 @@ impl Binding {
             true => HeldBytes::of_creator(),
             false => HeldBytes::none(session_state.files.new_generation()),
         };
+        let losses = || session_state.files.losses.of(attr.file);
         let row = table.rows.entry(attr.file).or_insert_with(|| Row {
-            inode: Arc::new(OpenInode::new(&session_state.data, attr, held())),
+            inode: Arc::new(OpenInode::new(session_state, attr, held(), losses())),
             handles: 0,
             writers: 0,
         });
@@ -195,11 +205,6 @@ impl Binding {
             session_state.with_cache(|cache, _| cache.withdraw(LockKey::Inode(attr.file)));
         }
         Self { inode, permit, handle }
-    }
-
-    /// Whether several of the session's handles have the file open to write.
-    pub fn has_fellow_writers(&self) -> bool {
-        self.permit.session_state.files.writers(self.inode.file) > 1
     }
 
     pub fn has_ended(&self) -> bool {

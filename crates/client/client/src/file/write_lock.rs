@@ -62,6 +62,11 @@ impl HeldBytes {
         self.bytes.get(&bytes.start).is_some_and(|held| bytes.end <= held.end)
     }
 
+    /// `Some` if it covers `bytes`. Two that are equal show that it has done so all along.
+    pub fn tenure(&self, bytes: &Range<u64>) -> Option<(Generation, Stamp)> {
+        self.covers(bytes).then_some((self.generation, self.seen))
+    }
+
     /// What it holds from `offset` on without a break.
     pub fn run_from(&self, offset: u64) -> Range<u64> {
         offset..self.bytes.get(&offset).map_or(offset, |held| held.end)

@@ -6,7 +6,7 @@ use shoal_proto::data::{Extent, ObjectId};
 use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
 
-use super::{FileData, Link, Unflushed};
+use super::{FileData, Link, Unflushed, end_of};
 use crate::batch::Batch;
 use crate::segments;
 
@@ -26,8 +26,37 @@ impl FileData {
             Ok(_) => Unflushed::None,
             Err(errno) => Unflushed::Lost(errno),
         };
-        let Committed { attr, mut scattered, .. } = result?;
+        Ok(Some(self.compact_after(link, result?).await))
+    }
 
+    /// Makes one write and commits it, for a caller who has just committed and lets no other write in.
+    /// If a quota refuses it, nobody has seen it and nothing is lost.
+    pub async fn write_through(
+        &self,
+        link: &impl Link,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Errno> {
+        end_of(offset, bytes.len() as u64)?;
+        let _turn = self.turn.write().await;
+        let batch = {
+            let mut state = self.state.lock();
+            assert!(state.batch()?.is_none(), "a write came beside one that is written through");
+            state.unflushed = Unflushed::Sent { size: 0 };
+            self.new_batch(link, &state)
+        };
+        let _kept_by_the_batch = batch.write(offset, bytes).await;
+        let result = self.send(link, &batch).await;
+        self.state.lock().unflushed = match result {
+            Ok(_) | Err(Errno::OverQuota) => Unflushed::None,
+            Err(errno) => Unflushed::Lost(errno),
+        };
+        self.compact_after(link, result?).await;
+        Ok(())
+    }
+
+    async fn compact_after(&self, link: &impl Link, committed: Committed) -> Attr {
+        let Committed { attr, mut scattered, .. } = committed;
         // Whoever scatters a segment waits while it is compacted. Writers that scatter the same ones
         // start at different places, lest they keep spoiling each other's attempts.
         if !scattered.is_empty() {
@@ -39,7 +68,7 @@ impl FileData {
                 tracing::debug!(file = %self.file, due.segment, %errno, "compaction gave way");
             }
         }
-        Ok(Some(attr))
+        attr
     }
 
     /// Writes the file's share of a pack again elsewhere, so that the pack can be deleted. It does
@@ -53,7 +82,13 @@ impl FileData {
     async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
             Ok(mut commit) => {
+                let before = self.versions();
                 let result = self.insist(link, &mut commit).await;
+                if let Ok(committed) = &result
+                    && (commit.writes() || !commit.extents.is_empty())
+                {
+                    self.note_own_change(before, &committed.attr);
+                }
                 (commit.abandon_below > 0, result)
             }
             Err(errno) => (true, Err(errno)),

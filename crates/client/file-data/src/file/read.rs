@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, MAX_FILE_BYTES};
 use tokio::time::sleep;
 
 use super::{FileData, Link};
-use crate::segments;
+use crate::segments::{self, SegmentPage};
 
 /// How many segments are fetched beyond those that a read needs.
 const SEGMENTS_AHEAD: u64 = 4;
@@ -95,23 +96,42 @@ impl FileData {
                 return Ok((known.attr.size, extents));
             }
         }
-        let Range { start: mut first, end } = segments::indexes(range);
-        let (mut size, mut extents) = (u64::MAX, Vec::new());
-        while first < end {
-            let beyond = (end + SEGMENTS_AHEAD).min(first + u64::from(u8::MAX));
-            let page = link.segments(first, (beyond - first) as u32).await?;
-            let span = first..page.next.min(beyond);
-            if span.is_empty() {
-                return Err(Errno::Io);
+        let Range { start, end } = segments::indexes(range);
+        // Each page is asked for from its first segment. A read shows one version, so if they are of
+        // several, all are asked for again and at once, which leaves a commit little time to come between.
+        let mut firsts = vec![start];
+        let mut pages: Vec<SegmentPage> = Vec::new();
+        loop {
+            pages.push(self.page(link, firsts[pages.len()]..end).await?);
+            while pages.iter().any(|page| page.attr.version != pages[0].attr.version) {
+                pages =
+                    try_join_all(firsts.iter().map(|first| self.page(link, *first..end))).await?;
             }
-            size = size.min(page.attr.size);
-            for segment in &page.segments {
-                extents.extend(segments::clip(&segment.extents, range));
+            // A page that was asked for again may end elsewhere.
+            let joined = (1..pages.len()).find(|at| pages[at - 1].next != firsts[*at]);
+            pages.truncate(joined.unwrap_or(pages.len()));
+            firsts.truncate(pages.len());
+            match pages[pages.len() - 1].next {
+                next if next < end => firsts.push(next),
+                _ => break,
             }
-            first = span.end;
-            self.state.lock().committed.learn(&page.attr, span, page.segments);
         }
-        Ok((size, extents))
+        let found = pages.iter().flat_map(|page| &page.segments);
+        let extents = found.flat_map(|segment| segments::clip(&segment.extents, range));
+        Ok((pages[0].attr.size, extents.collect()))
+    }
+
+    /// The first of these segments, and as many after it as the shard sends along.
+    async fn page(&self, link: &impl Link, wanted: Range<u64>) -> Result<SegmentPage, Errno> {
+        let first = wanted.start;
+        let beyond = (wanted.end + SEGMENTS_AHEAD).min(first + u64::from(u8::MAX));
+        let page = link.segments(first, (beyond - first) as u32).await?;
+        let next = page.next.min(beyond);
+        if next <= first {
+            return Err(Errno::Io);
+        }
+        self.state.lock().committed.learn(&page.attr, first..next, page.segments.clone());
+        Ok(SegmentPage { next, ..page })
     }
 
     /// Notes a read, and if it continues earlier ones starts to fetch what comes next.

@@ -1,7 +1,7 @@
 //! Finds holes, and what lies between them, from the extents alone.
 
 use shoal_proto::Errno;
-use shoal_proto::data::{Extent, SEGMENT_BYTES};
+use shoal_proto::data::{Extent, MAX_FILE_BYTES, SEGMENT_BYTES};
 
 use super::{FileData, Link};
 
@@ -49,10 +49,13 @@ impl FileData {
         if start >= self.size() {
             return Ok(start);
         }
-        let page = link.segments(segment, u32::MAX).await?;
+        let (hole_end, written) = match self.state.lock().visible() {
+            Some(batch) => batch.holes_from(start),
+            None => (start, MAX_FILE_BYTES),
+        };
+        let page = link.segments(hole_end / SEGMENT_BYTES, u32::MAX).await?;
         let committed =
             page.segments.first().map_or(page.next, |first| first.index) * SEGMENT_BYTES;
-        let unflushed = self.clean_around(&(start..start + 1)).map_or(start, |clean| clean.end);
-        Ok(committed.min(unflushed))
+        Ok(committed.max(hole_end).min(written))
     }
 }

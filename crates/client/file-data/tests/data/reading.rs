@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_file_data::{Link, SegmentPage};
+use shoal_file_data::{Link, SegmentPage, Sought};
 use shoal_proto::Capability;
+use shoal_proto::data::SEGMENT_BYTES;
 use shoal_proto::meta::{Commit, Committed};
 use shoal_proto::object::Part;
 use tokio::time::{Instant, sleep};
@@ -176,4 +177,39 @@ async fn a_read_beside_a_write_at_the_end_of_the_file_meets_no_hole() {
         assert!(!tail.contains(&0));
     }
     writing.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_across_segments_that_come_one_by_one_shows_one_version() {
+    let (servers, shard, start) = (Servers::start(3), Shard::new(1), SEGMENT_BYTES as usize - 1);
+    shard.file().has_large_segments = true;
+    let writer = Handle::open(&servers, &shard);
+    writer.save(start, b"aa").await;
+    let (reader, detour) = (Handle::open(&servers, &shard), Detour(shard.clone()));
+    let (read, ()) = tokio::join!(reader.file.read(&detour, start as u64, 2), async {
+        sleep(Duration::from_millis(500)).await;
+        writer.save(start, b"bb").await;
+    });
+    assert_eq!(read.unwrap(), &b"bb"[..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seek_passes_over_an_unflushed_hole_or_lost_writes_in_a_few_requests() {
+    const END: u64 = 1000 * SEGMENT_BYTES;
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    let handle = Handle::open(&servers, &shard);
+    handle.save(END as usize, b"end").await;
+    let seek = async || {
+        shard.file().queries = 0;
+        let found = handle.file.seek(&shard, 0, Sought::Data).await.unwrap();
+        assert!(shard.file().queries < 9, "{}", shard.file().queries);
+        found
+    };
+    handle.file.punch(&shard, 0, END + 1).await.unwrap();
+    assert_eq!(seek().await, Some(END + 1));
+    handle.write(END as usize / 2, b"middle").await.unwrap();
+    assert_eq!(seek().await, Some(END / 2));
+    shard.file().refusal = Some(Errno::OverQuota);
+    assert_eq!(handle.commit().await, Err(Errno::OverQuota));
+    assert_eq!(seek().await, Some(END));
 }

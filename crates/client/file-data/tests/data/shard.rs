@@ -26,6 +26,10 @@ pub struct File {
     pub refusal: Option<Errno>,
     /// Another client writes the same bytes again right after each commit.
     pub is_contended: bool,
+    /// Each segment is so large that it fills an answer.
+    pub has_large_segments: bool,
+    /// How often segments were asked for.
+    pub queries: usize,
 }
 
 impl Shard {
@@ -126,8 +130,11 @@ impl Link for Shard {
 
     async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
         tokio::task::yield_now().await;
-        let (file, next) = (self.file(), first + u64::from(count));
-        let segments = (first..next).map(|index| file.segment(index));
+        let mut file = self.file();
+        file.queries += 1;
+        let next = first + u64::from(if file.has_large_segments { count.min(1) } else { count });
+        let used = file.extents.keys().next_back().map_or(0, |last| last / SEGMENT_BYTES + 1);
+        let segments = (first..next.min(used)).map(|index| file.segment(index));
         let segments = segments.filter(|segment| !segment.extents.is_empty()).collect();
         Ok(SegmentPage { attr: file.attr(), segments, next })
     }

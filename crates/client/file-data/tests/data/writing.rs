@@ -127,6 +127,24 @@ async fn a_writer_short_of_memory_waits_and_commits_nothing_early() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_waits_for_memory_is_one_step_to_readers_and_to_other_writers() {
+    let (servers, shard) = (Servers::start(12), Shard::new(1));
+    shard.file().layout.stripe_bytes = 16 << 10;
+    servers.set_speed(1);
+    let client = servers.client(Settings { write_memory_bytes: MIB, ..Settings::default() });
+    let handle = Handle::of(&client, &shard);
+    let write_and_read = async |letter: u8| {
+        tokio::time::sleep(Duration::from_millis(letter.into())).await;
+        for _ in 0..10 {
+            let read = handle.read(0, MIB).await.unwrap();
+            assert!(read.is_empty() || read == vec![read[0]; 1_000_000]);
+            handle.write(0, &vec![letter; 1_000_000]).await.unwrap();
+        }
+    };
+    join_all((1..4).map(write_and_read)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn interleaved_writers_of_one_file_each_make_full_objects_and_one_commit() {
     let (servers, shard, bytes) = (Servers::start(12), Shard::new(1), noise(1, 47_008 * 1400));
     let write = async |client| {

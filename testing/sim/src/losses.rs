@@ -1,0 +1,187 @@
+//! What a sync or a close confirms is there, and the handles that were open are told of what is not.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use shoal_client::{Client, File, OpenFlags};
+use shoal_proto::lock::{FileLock, LockFamily, LockMode};
+use shoal_proto::meta::SetAttr;
+use shoal_proto::quota::{Account, SetLimit};
+use shoal_proto::{Caller, Errno, SessionId};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::eviction::{FLOCK, open, pause, session, tell};
+use crate::patience::committed_size;
+use crate::user::User;
+
+const FCNTL: FileLock = FileLock { family: LockFamily::Fcntl, ..FLOCK };
+const UNLOCK: FileLock = FileLock { mode: LockMode::Unlocked, ..FCNTL };
+const WRITE: OpenFlags = OpenFlags::READ_WRITE.create(0o644);
+
+fn evict(cluster: &mut Cluster, victim: &User) {
+    let first = session(cluster, victim);
+    pause(cluster, victim, 40_000);
+    cluster.world.run_for(5000);
+    victim.run(cluster, async |client| drop(open(client, "/awake").await));
+    assert_ne!(session(cluster, victim), first);
+}
+
+/// A handle that may write, and one that may not.
+async fn open_both(client: &Client) -> [Rc<File>; 2] {
+    let writer = open(client, "/file").await;
+    let reader = client.open(&Caller::root(), writer.id(), OpenFlags::READ).await.unwrap();
+    [writer, reader.into()]
+}
+
+fn user() -> Caller {
+    Caller::new(1000, 1000)
+}
+
+/// Opens a file of the user's.
+async fn open_own(client: &Client, flags: OpenFlags) -> File {
+    let open_to_all = SetAttr { mode: Some(0o777), ..SetAttr::default() };
+    client.paths(&Caller::root()).set_attr("/", open_to_all).await.unwrap();
+    client.paths(&user()).open("/own", flags).await.unwrap()
+}
+
+async fn limit(client: &Client, bytes: u64) {
+    let set = SetLimit { account: Account::User(user().uid), bytes: Some(bytes), inodes: None };
+    client.set_limit(&Caller::root(), set).await.unwrap();
+}
+
+/// A writer and a reader, whose write the timer has tried to commit and the quota has refused.
+fn lose_a_write(cluster: &mut Cluster, owner: &User) -> [File; 2] {
+    let files = owner.run(cluster, async |client| {
+        let files = [open_own(client, WRITE).await, open_own(client, OpenFlags::READ).await];
+        files[0].write(0, b"saved").await.and(files[0].sync().await).unwrap();
+        files[0].write(0, &[7; 5000]).await.unwrap();
+        limit(client, 1000).await;
+        files
+    });
+    cluster.world.run_for(35_000);
+    files
+}
+
+#[test]
+fn a_handle_that_lay_idle_across_an_eviction_syncs_and_closes_for_the_others_too() {
+    tell(|cluster, victim, _| {
+        let [writer, reader] = victim.run(cluster, open_both);
+        let closed = victim.run(cluster, async |client| open(client, "/file").await);
+        evict(cluster, victim);
+        victim.run(cluster, async move |client| {
+            let busy = open(client, "/file").await;
+            let calls = [writer.sync().boxed(), reader.sync().boxed(), closed.flush().boxed()];
+            for call in calls {
+                let end = busy.append(b"x").await.unwrap() + 1;
+                assert_eq!((call.await, committed_size(client, busy.id()).await), (Ok(()), end));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_handle_that_lay_idle_across_an_eviction_ends_its_owners_locks() {
+    tell(|cluster, victim, other| {
+        let idle = victim.run(cluster, async |client| open(client, "/file").await);
+        evict(cluster, victim);
+        let _locker = victim.run(cluster, async move |client| {
+            let locker = open(client, "/file").await;
+            locker.try_lock(FCNTL).await.and(idle.try_lock(UNLOCK).await).unwrap();
+            locker
+        });
+        other.run(cluster, async |it| open(it, "/file").await.try_lock(FCNTL).await.unwrap());
+    });
+}
+
+#[test]
+fn a_handle_that_lies_idle_is_told_of_writes_that_a_later_eviction_takes() {
+    tell(|cluster, victim, _| {
+        let [writer, reader] = victim.run(cluster, open_both);
+        evict(cluster, victim);
+        let busy = victim.run(cluster, async |client| open(client, "/file").await);
+        let _busy = victim.run(cluster, async move |_| busy.write(0, b"lost").await.and(Ok(busy)));
+        evict(cluster, victim);
+        victim.run(cluster, async move |client| {
+            assert_eq!([writer.sync().await, writer.flush().await], [Err(Errno::Io); 2]);
+            assert_eq!([reader.sync().await, reader.sync().await], [Err(Errno::Io), Ok(())]);
+            assert_eq!(open(client, "/file").await.sync().await, Ok(()));
+        });
+    });
+}
+
+#[test]
+fn a_refused_commit_fails_the_reads_of_every_handle_that_was_open() {
+    tell(|cluster, owner, _| {
+        let [writer, reader] = lose_a_write(cluster, owner);
+        owner.run(cluster, async move |_| {
+            assert_eq!(writer.read(0, 5000).await, Err(Errno::Io));
+            assert_eq!(writer.close().await, Err(Errno::OverQuota));
+            assert_eq!(reader.read(0, 5000).await, Err(Errno::Io));
+        });
+    });
+}
+
+#[test]
+fn a_refused_commit_spares_truncations_and_later_handles() {
+    tell(|cluster, owner, _| {
+        let [writer, _] = lose_a_write(cluster, owner);
+        owner.run(cluster, async move |client| {
+            let cut = SetAttr { size: Some(4), ..SetAttr::default() };
+            client.set_attr(&user(), writer.id(), cut.clone()).await.unwrap();
+            let later = open_own(client, WRITE).await;
+            later.append(b"!").await.and(later.sync().await).unwrap();
+            assert_eq!(writer.write(0, b"after a gap").await, Err(Errno::OverQuota));
+            assert_eq!(later.read(0, 99).await.unwrap(), &b"save!"[..]);
+
+            // Nor does one fail that has itself found the writes refused.
+            limit(client, 0).await;
+            later.append(b"?").await.and(later.sync().await).unwrap();
+            later.append(&[7; 5000]).await.unwrap();
+            limit(client, 1000).await;
+            client.set_attr(&user(), writer.id(), cut).await.unwrap();
+            assert_eq!(later.close().await, Err(Errno::OverQuota));
+        });
+    });
+}
+
+#[test]
+fn a_write_back_that_is_refused_fails_every_handle_that_was_open() {
+    tell(|cluster, owner, _| {
+        owner.run(cluster, async |client| {
+            limit(client, 1000).await;
+            let [first, second] = [open_own(client, WRITE).await, open_own(client, WRITE).await];
+            let refused = second.write_back(SessionId::default(), 0, &[7; 5000]).await;
+            assert_eq!(refused, Err(Errno::OverQuota));
+            let later = open_own(client, WRITE).await;
+            assert_eq!([second.flush().await, second.close().await], [refused; 2]);
+            assert_eq!([first.close().await, later.close().await], [refused, Ok(())]);
+        });
+    });
+}
+
+#[test]
+fn a_read_shows_no_write_without_one_that_had_returned_before_it() {
+    tell(|cluster, here, there| {
+        let [ours, theirs] =
+            [here, there].map(|it| it.run(cluster, async |client| open(client, "/file").await));
+        let write = |cluster: &mut Cluster, user: &User, file: &Rc<File>, offset| {
+            let file = file.clone();
+            user.run(cluster, async move |_| file.write(offset, b"x").await.unwrap());
+        };
+        write(cluster, there, &theirs, 0);
+        let reader = ours.clone();
+        // It has had the other client commit, and then stands still.
+        let [read] = here.run(cluster, async move |_| {
+            let mut read = async move { reader.read(0, 9).await }.boxed_local();
+            assert!(read.as_mut().now_or_never().is_none());
+            sleep(Duration::from_secs(1)).await;
+            [read]
+        });
+        write(cluster, there, &theirs, 1);
+        write(cluster, here, &ours, 2);
+        let read = here.run(cluster, async move |_| read.await.unwrap());
+        assert!(b"xxx".starts_with(&read), "{read:?}");
+    });
+}
