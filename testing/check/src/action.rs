@@ -122,9 +122,6 @@ pub struct Outcome {
     pub runs: Vec<Run>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<Stamp>,
-    /// The open gave a descriptor whose reads and writes the kernel serves page by page.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_paged: bool,
     /// When an `fsync` returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub synced: Option<Nanos>,

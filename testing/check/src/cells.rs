@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -20,9 +20,9 @@ use crate::action::{Action, Outcome};
 use crate::actor::Actor;
 use crate::blocks::Stamp;
 
-/// Before Linux 6.6 a descriptor that could be mapped must go through the page cache.
-pub static IS_OLD_KERNEL: LazyLock<bool> =
-    LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it < KernelVersion::new(6, 6, 0)));
+/// Before Linux 6.6 a mount refuses shared mappings.
+pub static CAN_MAP: LazyLock<bool> =
+    LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(6, 6, 0)));
 
 /// Offsets and lengths are in cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +71,6 @@ pub struct Descriptor<'a> {
     actor: &'a Actor,
     path: String,
     cell_bytes: u64,
-    is_direct: bool,
     file: RefCell<Option<File>>,
     mapping: RefCell<Option<MmapMut>>,
 }
@@ -80,12 +79,7 @@ impl<'a> Descriptor<'a> {
     /// It is not open yet.
     pub fn new(actor: &'a Actor, path: String, cell_bytes: u64) -> Self {
         let (file, mapping) = Default::default();
-        Self { actor, path, cell_bytes, is_direct: false, file, mapping }
-    }
-
-    /// On an old kernel, has it opened with `O_DIRECT`. Then its calls are atomic, but it cannot be mapped.
-    pub fn direct_if(self, is_wanted: bool) -> Self {
-        Self { is_direct: is_wanted && *IS_OLD_KERNEL, ..self }
+        Self { actor, path, cell_bytes, file, mapping }
     }
 
     /// Makes a call and records it. False if it failed.
@@ -102,8 +96,6 @@ impl<'a> Descriptor<'a> {
         if let Call::Open { creates, truncates } = call {
             let mut options = File::options();
             options.read(true).write(true).create(creates).truncate(truncates);
-            options.custom_flags(if self.is_direct { OFlag::O_DIRECT.bits() } else { 0 });
-            got.is_paged = *IS_OLD_KERNEL && !self.is_direct;
             *file = Some(options.open(root.join(self.path.trim_start_matches('/')))?);
         }
         let (mut open, bytes) = (file.as_ref().ok_or(Errno::EBADF)?, self.cell_bytes);

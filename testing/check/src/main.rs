@@ -48,7 +48,7 @@ enum Check {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
-    /// As overlapping-writes, under readers that came before the writers and use the page cache.
+    /// As overlapping-writes, under readers that came before the writers.
     #[command(mut_arg("count", |it| it.default_value("18")))]
     CachedReaders {
         #[command(flatten)]

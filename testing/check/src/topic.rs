@@ -59,7 +59,7 @@ pub enum Topic {
     DisjointWrites,
     /// The same bytes of each file are written and read by all clients at once.
     OverlappingWrites,
-    /// The same, under readers that came first and so use the page cache.
+    /// The same, under readers that came before the writers.
     CachedReaders,
 }
 
@@ -105,11 +105,6 @@ pub struct Subject<'a> {
 }
 
 impl Subject<'_> {
-    /// Whether a read may show part of a change that it overlaps in time, as it may on ext4.
-    fn is_paged(&self) -> bool {
-        self.records.iter().any(|record| record.outcome.is_paged)
-    }
-
     /// The last call of the audit, if there was one.
     fn audit(&self) -> Option<&Record> {
         self.records.last().copied().filter(|record| record.client == OUTSIDER)

@@ -58,9 +58,13 @@ impl Habit {
         Self { cell_bytes, has_readers, first, len, mix }
     }
 
-    /// One whose cells each lie within a page of the kernel's, so that old pages beside new ones tear none.
-    pub fn within_pages(seed: u64) -> Self {
-        Self { cell_bytes: [512, 4096][seed as usize % 2], first: 0, ..Self::new(3 * seed + 1) }
+    /// Small cells from the start of the file on. Those of one size lie across pages.
+    pub fn dense(seed: u64) -> Self {
+        Self {
+            cell_bytes: [512, 4096, 3000][seed as usize % 3],
+            first: 0,
+            ..Self::new(3 * seed + 1)
+        }
     }
 
     /// The next call on an open descriptor. `size` is the last that its caller has heard of, in bytes.

@@ -152,7 +152,8 @@ fn a_write_back_that_is_refused_fails_every_handle_that_was_open() {
         owner.run(cluster, async |client| {
             limit(client, 1000).await;
             let [first, second] = [open_own(client, WRITE).await, open_own(client, WRITE).await];
-            let refused = second.write_back(SessionId::default(), 0, &[7; 5000]).await;
+            let refused =
+                second.write_back(SessionId::default(), 0, 5000, &|_, _| Ok(vec![7; 5000])).await;
             assert_eq!(refused, Err(Errno::OverQuota));
             let later = open_own(client, WRITE).await;
             assert_eq!([second.flush().await, second.close().await], [refused; 2]);

@@ -118,11 +118,13 @@ impl Client {
     ) -> Result<Attr, Errno> {
         // The shard would recall our write lock. A commit that ends it saves that round trip.
         let session_state = self.session_state().await?;
-        if let Some(open) = session_state.files.get(file)
+        let open = session_state.files.get(file);
+        if let Some(open) = &open
             && open.commit_last(&session_state).await.is_err()
         {
             open.write_off(&session_state).await;
         }
+        let before = open.as_ref().map(|open| open.data.versions());
         let change = Change::SetAttr { file, set, capability };
         let send = || self.change(file.shard(), caller, change.clone());
         let (attr, compaction) = match self.share_change(caller, &change, send).await? {
@@ -133,6 +135,9 @@ impl Client {
         };
         if attr.kind == Kind::File {
             self.current().files.note(session_state.now(), &attr);
+        }
+        if let Some((open, before)) = open.zip(before) {
+            open.data.note_own_change(before, &attr);
         }
         if let Some((scattered, capability)) = compaction {
             let permit = Permit::new(session_state, caller.clone(), capability);

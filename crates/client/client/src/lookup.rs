@@ -116,6 +116,13 @@ impl Client {
         Ok(attr)
     }
 
+    /// The oldest version of an open file from which that of `attr` differs only by our own changes.
+    pub async fn own_since(&self, attr: &Attr) -> u64 {
+        let Some(inode) = self.current().files.get(attr.file) else { return attr.version };
+        inode.data.refresh(attr, None);
+        inode.data.own_since().await.min(attr.version)
+    }
+
     /// Whether the cache knows what `name` stands for, or that it is absent.
     pub fn is_cached(&self, dir: FileId, name: &Name) -> bool {
         self.peek(|cache, now| cache.lookup(now, dir, name)).is_some()

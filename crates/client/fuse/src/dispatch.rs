@@ -74,6 +74,7 @@ impl Dispatcher {
         F: Future<Output = Result<R::Answer, Errno>> + Send + 'static,
     {
         self.serve_walker(request, reply, |volume, walker| async move {
+            volume.check_writable()?;
             volume.unless_fenced(walker.thread, work(volume.clone(), walker)).await
         });
     }

@@ -24,7 +24,7 @@ use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
 use crate::removed::Walker;
 use crate::volume::Volume;
-use crate::{Runtimes, acl, locks, xattrs};
+use crate::{Runtimes, acl, inodes, locks, xattrs};
 
 /// What we use if the kernel has it. Without any one of them the mount still works.
 ///
@@ -102,11 +102,15 @@ impl Kernel {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
+            // Whoever this lets in must find what was stored under the lock.
+            if lock.mode != LockMode::Exclusive && open.file.has_locks() {
+                open.collect_stores().await?;
+            }
             match lock.mode {
                 LockMode::Unlocked => open.file.try_lock(lock).await,
                 _ => {
                     volume.unless_fenced(thread, open.lock(thread, lock, wait)).await?;
-                    volume.after_lock(thread, handle).await
+                    volume.refresh(thread, &open).await
                 }
             }
         });
@@ -121,17 +125,21 @@ fn range_lock(owner: LockOwner, first: u64, last: u64, lock_type: i32, pid: u32)
 impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mut agreed = WANTED & config.capabilities();
-        let can_map_direct = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
-            && self.names.volume.kernel_cache.is_zero();
-        // Where writers are cached, the kernel must ask before each read.
-        agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, !can_map_direct);
+        let is_cached = !self.names.volume.kernel_cache.is_zero();
+        if !is_cached && !agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
+            tracing::warn!(
+                "shared mappings will give ENODEV: before Linux 6.6 they take reads and writes \
+                 through the page cache, which cannot be kept right"
+            );
+        }
+        // This has a cached read ask, once the attributes have run out.
+        agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, is_cached);
         // This has the kernel heed ACLs in its own checks, but would also turn those on.
         agreed.set(InitFlags::FUSE_POSIX_ACL, self.names.volume.is_kernel_guard);
         let refused = |what| io::Error::other(format!("the kernel refused {what}"));
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
         config.set_max_background(BACKGROUND_REQUESTS).map_err(|_| refused("a long queue"))?;
-        self.names.volume.can_map_direct.get_or_init(|| can_map_direct);
         Ok(())
     }
 
@@ -168,7 +176,8 @@ impl Filesystem for Kernel {
                 None => {
                     let thread = walker.thread;
                     let found = volume.attributes(walker, inode).await?;
-                    volume.send_size(thread, inode, found.attr.size).await.and(Ok(found))
+                    volume.send_size(thread, inode, found.attr.size).await;
+                    Ok(found)
                 }
             }
         });
@@ -197,17 +206,19 @@ impl Filesystem for Kernel {
         let mode = mode.map(permissions);
         let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            let changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
-            if size.is_none() {
-                return volume
-                    .send_size(walker.thread, inode, changed.attr.size)
-                    .await
-                    .and(Ok(changed));
+            if size.is_some() {
+                // It would pass the file's pages by, as an open would.
+                inodes::plain(inode).ok_or(Errno::Stale)?;
             }
-            // A drop would never end: the kernel writes no page back during a truncation. It drops
-            // them itself afterwards.
-            volume.page_cache().with(inode, |cached| cached.send_size(changed.attr.size));
-            volume.after_change(inode).await.and(Ok(changed))
+            let changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
+            match size {
+                None => volume.send_size(walker.thread, inode, changed.attr.size).await,
+                // A probe would never end: the kernel takes no other size during a truncation.
+                Some(_) => {
+                    _ = volume.page_cache().with(inode, |it| it.send_size(changed.attr.size))
+                }
+            }
+            Ok(changed)
         });
     }
 
@@ -347,7 +358,7 @@ impl Filesystem for Kernel {
 
     fn read(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -356,13 +367,12 @@ impl Filesystem for Kernel {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let thread = request.pid();
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match reader {
                 Some(_) => open.file.read(offset, size as usize).await,
                 // The page cache reads in nobody's name.
-                None => open.fetch_pages(thread, offset, size).await,
+                None => open.fetch_pages(offset, size as usize).await,
             }
         });
     }
@@ -370,34 +380,29 @@ impl Filesystem for Kernel {
     fn write(
         &self,
         request: &Request,
-        inode: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         offset: u64,
         bytes: &[u8],
         origin: WriteFlags,
         flags: OpenFlags,
-        writer: Option<LockOwner>,
+        _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (bytes, thread) = (Bytes::copy_from_slice(bytes), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            let written = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => open.write_back(offset, &bytes).await,
-                false => {
-                    // The page cache writes through in nobody's name.
-                    let write = open.write(offset, &bytes, flags.0, writer.is_some());
-                    volume.unless_fenced(thread, write).await
-                }
-            };
-            volume.after_change(inode).await.and(written)
+                false => volume.unless_fenced(thread, open.write(offset, &bytes, flags.0)).await,
+            }
         });
     }
 
     fn fallocate(
         &self,
         request: &Request,
-        inode: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u64,
@@ -407,8 +412,7 @@ impl Filesystem for Kernel {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await?;
-            volume.after_change(inode).await
+            volume.unless_fenced(thread, open.allocate(offset, length, mode)).await
         });
     }
 

@@ -1,13 +1,14 @@
 //! The mount: the kernel's requests, answered by a client.
 //!
 //! The kernel must ask before it uses anything that another client could change: a name or an attribute.
-//! A reader's pages are good until its next `open`, `stat`, `fsync` or lock, which ask too. So no shard's
+//! A mapping's pages are good until the next `open`, `stat`, `fsync` or lock, which ask too. So no shard's
 //! callback need reach the kernel, which could deadlock (`journal/mount.md`), and the client's own cache,
 //! which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs`, `acl` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
+//! `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
@@ -28,6 +29,7 @@ mod locks;
 mod mappings;
 mod model;
 mod names;
+mod originals;
 mod page_cache;
 mod permissions;
 mod prefetch;
@@ -74,8 +76,8 @@ pub struct Options {
     pub single_user: bool,
     /// How much of our memory one unprivileged user's open directories may take.
     pub listing_bytes: usize,
-    /// How long the kernel may answer from its own copy of a name or of attributes. With anything
-    /// but zero, other clients' changes can go unseen here for that long.
+    /// How long the kernel may answer from its own copy of a name, attributes or bytes. With anything
+    /// but zero, other clients' changes can go unseen here for that long, and the mount is read-only.
     pub kernel_cache: Duration,
     /// How many threads take requests from the kernel.
     pub threads: usize,
@@ -135,6 +137,10 @@ impl Mount {
             threads::warn_if_blind();
         }
         config.mount_options = options.flags;
+        if volume.check_writable().is_err() {
+            config.mount_options.retain(|it| ![MountOption::RW, MountOption::RO].contains(it));
+            config.mount_options.push(MountOption::RO);
+        }
         config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
         config.mount_options.extend([
             MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
@@ -159,8 +165,7 @@ impl Mount {
         volume.client.get_or_init(|| client);
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
-        let _evictions =
-            AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_evictions()));
+        let _losses = AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_losses()));
         let (end, ended) = oneshot::channel();
         let (_, minor) = volume.page_cache().device;
         std::thread::Builder::new().name("mount".into()).spawn(move || {

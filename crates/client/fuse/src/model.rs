@@ -65,7 +65,6 @@ impl ModelMount {
         let threads = Arc::new(ModelThreads::default());
         let volume = Volume::new(&Options::default(), threads.clone());
         volume.client.get_or_init(|| client);
-        volume.can_map_direct.get_or_init(|| true);
         volume.page_cache.get_or_init(Arc::default);
         let (last_thread, dentries, locks, renaming) = Default::default();
         Self { volume, caller, threads, last_thread, dentries, locks, renaming }
@@ -227,17 +226,13 @@ impl ModelMount {
     /// One request's worth, as a `pread` that comes back short.
     pub async fn read(&self, file: &Descriptor, offset: u64, len: u32) -> Result<Bytes, Errno> {
         let open = self.volume.files.get(file.handle)?;
-        if open.is_cached_reader() && offset + u64::from(len) > open.file.size() {
-            self.call(async |call| self.volume.revalidate(&call.walker(), file.handle).await)
-                .await?;
-        }
         open.file.read(offset, len.min(convert::IO_BYTES) as usize).await
     }
 
     pub async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let (open, step) = (self.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
         for (offset, piece) in (offset..).step_by(step).zip(bytes.chunks(step)) {
-            open.write(offset, piece, file.flags, true).await?;
+            open.write(offset, piece, file.flags).await?;
         }
         Ok(())
     }

@@ -94,7 +94,7 @@ impl Volume {
         let file = self.file(inode);
         let stat = |file| async move {
             let attr = self.client().stat(&walker.caller, file).await?;
-            self.catch_up(walker.thread, inode, attr).await
+            self.catch_up(walker.thread, attr).await
         };
         Ok(match self.inquire(walker, inode, stat).await? {
             None => removed(file),

@@ -1,24 +1,25 @@
-//! Keeps the kernel's pages and size of a file right, by the rules in `cached`.
+//! Keeps the kernel's pages and size of a file right. An `open`, `stat`, `fsync` or lock returns only once
+//! no page is older than the last change of another client's that it found. Our own changes drop only the
+//! pages that they cover: a drop loses what is on its way into a pinned page, as by a `read` into a mapping.
 //!
-//! A reply cannot be trusted with either. The kernel silently discards the attributes in one that
+//! A reply cannot be trusted with pages or size. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, or a drop of pages. And if it takes a new size, it zeroes
 //! the last page from there on at some later time, when the file may have grown again. So pages are dropped
 //! by a notification, and the size under them is changed by a `stat` of our own, whose end we see.
 //!
-//! Both wait for other requests to be answered. So they are done only for a request of a program's, and
-//! never for a shard's callback. A request that holds a page never waits for a drop.
+//! Both wait for other requests to be answered. So they are never done for a shard's callback, nor for a
+//! request that holds a page: a fetch or a write-back.
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use fuser::{FileType, INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, statx};
-use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, HashSet};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
@@ -27,13 +28,12 @@ use tokio::time::timeout;
 use crate::cached::{Cached, Freshness};
 use crate::convert::IO_BYTES;
 use crate::dispatch::Inode;
-use crate::inodes;
 use crate::mappings::Mapping;
 use crate::threads::first_argument;
 use crate::volume::Volume;
 
-pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
-/// How long reads and writes pause at most for a try at a size. It doubles whenever it is too short.
+const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
+/// How long writes pause at most for a try at a size. It doubles whenever it is too short.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How many of a file's oldest openers may lend us their descriptor.
@@ -84,6 +84,10 @@ impl PageCache {
         }
     }
 
+    pub fn is_stale(&self, inode: INodeNo, wanted: Freshness) -> bool {
+        self.with(inode, |cached| cached.is_stale(wanted)) == Some(true)
+    }
+
     pub fn is_probing(&self, thread: u32) -> bool {
         self.probing.lock().contains(&thread)
     }
@@ -100,7 +104,7 @@ impl PageCache {
 
     /// Returns once no page that the kernel had at the call is stale.
     pub async fn drop_stale(&self, mapping: &Mapping, wanted: Freshness) -> Result<(), Errno> {
-        let is_stale = || self.with(mapping.inode, |it| it.is_stale(wanted)) == Some(true);
+        let is_stale = || self.is_stale(mapping.inode, wanted);
         if !is_stale() {
             return Ok(());
         }
@@ -113,40 +117,34 @@ impl PageCache {
         Ok(())
     }
 
-    /// Clears the way for a size that has just been recorded.
-    pub async fn drop_padding(&self, mapping: &Mapping) -> Result<(), Errno> {
-        self.drop_stale(mapping, Freshness::Uncommitted).await
-    }
-
     /// `None` unless `thread`, or one that has opened the inode, has a descriptor of it that we can see.
-    pub async fn probe<'a>(
+    async fn probe<'a>(
         self: &'a Arc<Self>,
         thread: u32,
         mapping: &'a Mapping,
         file: FileId,
     ) -> Option<SizeProbe<'a>> {
-        let mut threads = vec![thread];
-        threads.extend(mapping.openers.lock().values().take(OPENERS_SEARCHED));
-        let device = self.device;
-        let find = move || threads.into_iter().find_map(|it| find_descriptor(it, device, file));
+        let openers = |it: &Mapping| {
+            Vec::from_iter(it.openers.lock().values().take(OPENERS_SEARCHED).map(|it| it.thread))
+        };
+        let (device, openers) = (self.device, openers(mapping));
+        let find = move || {
+            // Only `thread` is known to wait for us. To ask another for its call would wait for its `execve`.
+            find_descriptor(thread, first_argument(thread), device, file).or_else(|| {
+                openers.into_iter().find_map(|it| find_descriptor(it, None, device, file))
+            })
+        };
         let descriptor = spawn_blocking(find).await.ok()??.into();
-        Some(SizeProbe {
-            page_cache: self,
-            mapping,
-            descriptor,
-            pause: FIRST_PAUSE,
-            began: Instant::now(),
-        })
+        Some(SizeProbe { page_cache: self, mapping, descriptor, pause: FIRST_PAUSE })
     }
 }
 
 /// Sees and changes the size that the kernel holds.
-pub struct SizeProbe<'a> {
+struct SizeProbe<'a> {
     page_cache: &'a Arc<PageCache>,
     mapping: &'a Mapping,
     descriptor: Arc<OwnedFd>,
     pause: Duration,
-    began: Instant,
 }
 
 impl SizeProbe<'_> {
@@ -154,33 +152,26 @@ impl SizeProbe<'_> {
         // With the record locked, so that no other size is sent between the look and its note.
         self.page_cache.with(self.mapping.inode, |cached| {
             let size = stat(&self.descriptor, AtFlags::STATX_DONT_SYNC).ok()?.stx_size;
-            // The appender may be waiting for a core, so only what may never show is soon given up.
-            let patience =
-                if cached.may_hide_overshoot() { LONGEST_PAUSE } else { EVICTION_TIMEOUT };
-            if self.began.elapsed() > patience {
-                cached.forget_overshoot();
-            }
             cached.observe(size);
             Some(size)
         })?
     }
 
-    /// Has the kernel ask us for the size, and returns the one that it holds then. `resizing` is kept until
-    /// the kernel is done with the answer, which may be after this returns.
+    /// Has the kernel ask us for the size. `resizing` is kept until the kernel is done with the answer,
+    /// which may be after this returns.
     ///
     /// A write that ends meanwhile has the answer discarded, so writes pause. Not to the end: a kernel that
     /// takes the answer drops its pages, and may wait for a write to do that, or for our caller.
-    pub async fn ask(&mut self, resizing: Option<OwnedMutexGuard<()>>) -> Option<u64> {
+    async fn ask(&mut self, resizing: OwnedMutexGuard<()>) -> Option<()> {
         // A write under way may be waiting for a silent client.
         let paused = timeout(self.pause, self.mapping.turn.write()).await;
         let (page_cache, descriptor) = (self.page_cache.clone(), self.descriptor.clone());
-        let guards = (resizing, self.mapping.begin_probe());
         let asking = spawn_blocking(move || {
-            let (_guards, thread) = (guards, rustix::thread::gettid().as_raw_pid() as u32);
+            let (_resizing, thread) = (resizing, rustix::thread::gettid().as_raw_pid() as u32);
             page_cache.probing.lock().insert(thread);
             let answer = stat(&descriptor, AtFlags::STATX_FORCE_SYNC);
             page_cache.probing.lock().remove(&thread);
-            answer.map_or_else(|error| error.kind() == io::ErrorKind::WouldBlock, |_| true)
+            answer.is_ok()
         });
         let is_in_time = match timeout(self.pause, asking).await {
             Ok(Ok(true)) => paused.is_ok(),
@@ -190,7 +181,7 @@ impl SizeProbe<'_> {
         if !is_in_time {
             self.pause = (2 * self.pause).min(LONGEST_PAUSE);
         }
-        self.observe()
+        Some(())
     }
 }
 
@@ -202,65 +193,51 @@ impl Volume {
             let new = || Held { cached: Cached::new(size), replies: 0 };
             self.page_cache().inodes.lock().entry(inode).or_insert_with(new).replies += 1;
         }
-        self.send_size(thread, inode, size).await.and(Ok(entry))
+        self.send_size(thread, inode, size).await;
+        Ok(entry)
     }
 
-    /// Before a reply that has this size. Padding in a file that is not open is left to its next open.
-    pub async fn send_size(&self, thread: u32, inode: INodeNo, size: u64) -> Result<(), Errno> {
+    /// Before a reply that has this size.
+    pub async fn send_size(&self, thread: u32, inode: INodeNo, size: u64) {
         if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages()) {
             // The reply then changes nothing: it has the kernel's size, or has been overtaken.
             self.correct_size(thread, &mapping, size).await;
         }
         self.page_cache().with(inode, |cached| cached.send_size(size));
-        match self.mappings.get(inode) {
-            Some(mapping) => self.page_cache().drop_padding(&mapping).await,
-            None => Ok(()),
-        }
     }
 
-    /// Answers a [`SizeProbe`], whose caller may hold a page. So it is refused where a drop is due, and
-    /// until the kernel has taken an append's overshoot.
+    /// Answers a [`SizeProbe`].
     pub async fn answer_probe(&self, inode: INodeNo) -> Result<Inode, Errno> {
         let attr = self.committed(inode).await?;
-        let send = |cached: &mut Cached| {
-            (!cached.would_expose_padding(attr.size) && !cached.is_overshooting())
-                .then(|| cached.send_size(attr.size))
-        };
-        self.page_cache().with(inode, send).flatten().ok_or(Errno::WouldBlock)?;
+        self.page_cache().with(inode, |cached| cached.send_size(attr.size));
         Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
     }
 
-    /// Has the readers of `inode`, if it is open, see at least the file that `attr` tells of.
+    /// Has the kernel's size and pages of a file, if it is open, show at least what `attr` tells of.
     ///
     /// Returns attributes no older than those, whose size is at most the kernel's: during a call that
     /// makes the file longer, Linux 7.3 caps the size in a `stat` at its own.
-    pub async fn catch_up(
-        &self,
-        thread: u32,
-        inode: INodeNo,
-        mut attr: Attr,
-    ) -> Result<Attr, Errno> {
-        self.catch_up_past_alias(inode, &attr).await?;
-        let Some(mapping) = self.mappings.get(inode) else { return Ok(attr) };
+    pub async fn catch_up(&self, thread: u32, mut attr: Attr) -> Result<Attr, Errno> {
+        let Some(mapping) = self.mappings.get(INodeNo(attr.file.0)) else { return Ok(attr) };
         while self.correct_size(thread, &mapping, attr.size).await.is_some_and(|it| it < attr.size)
         {
-            attr = self.committed(inode).await?;
+            attr = self.committed(mapping.inode).await?;
         }
-        self.page_cache().drop_stale(&mapping, Freshness::Version(attr.version)).await?;
-        Ok(attr)
+        self.drop_older_pages(&mapping, &attr).await.and(Ok(attr))
     }
 
-    /// A call through an alias is owed to the readers of the file's own number too.
-    pub async fn catch_up_past_alias(&self, inode: INodeNo, attr: &Attr) -> Result<(), Errno> {
-        match inodes::plain(inode) {
-            Some(_) => Ok(()),
-            None => Box::pin(self.drop_stale_pages(attr)).await,
+    /// Drops the pages if they may miss a change of another client's that `attr` tells of.
+    pub async fn drop_older_pages(&self, mapping: &Mapping, attr: &Attr) -> Result<(), Errno> {
+        if !self.page_cache().is_stale(mapping.inode, Freshness::Version(attr.version)) {
+            return Ok(());
         }
+        let wanted = Freshness::Version(self.client().own_since(attr).await);
+        self.page_cache().drop_stale(mapping, wanted).await
     }
 
     /// For a `stat` that passes the kernel by.
     pub async fn drop_stale_pages(&self, attr: &Attr) -> Result<(), Errno> {
-        self.catch_up(0, INodeNo(attr.file.0), attr.clone()).await.map(drop)
+        self.catch_up(0, attr.clone()).await.map(drop)
     }
 
     /// Has the kernel hold `size` or a later one, and returns that. `None` if we find no descriptor.
@@ -274,22 +251,13 @@ impl Volume {
         loop {
             let resizing = mapping.resizing.clone().lock_owned().await;
             let held = probe.observe()?;
-            if page_cache.with(inode, |cached| cached.is_overshooting())? {
-                drop(resizing);
-                probe.ask(None).await?;
-                continue;
-            }
             if !is_right(held, newest) {
                 newest = self.committed(inode).await.ok()?.size;
             }
             if is_right(held, newest) {
                 return Some(held);
             }
-            // A read's probe may have lowered the size, and be yet to zero what lay beyond.
-            mapping.await_probes().await;
-            page_cache.with(inode, |cached| cached.send_size(newest));
-            page_cache.drop_padding(mapping).await.ok()?;
-            probe.ask(Some(resizing)).await?;
+            probe.ask(resizing).await?;
         }
     }
 
@@ -301,11 +269,16 @@ impl Volume {
 
 /// A reference of our own to the kernel's inode, which stays good if the program closes its descriptor.
 /// Getting it takes no request, and works also if the file has no name.
-fn find_descriptor(thread: u32, device: (u32, u32), file: FileId) -> Option<OwnedFd> {
+fn find_descriptor(
+    thread: u32,
+    likeliest: Option<u64>,
+    device: (u32, u32),
+    file: FileId,
+) -> Option<OwnedFd> {
     let is_file =
         |it: Statx| ((it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == (device, file.0);
     let folder = PathBuf::from(format!("/proc/{thread}/fd"));
-    let likeliest = first_argument(thread).map(|it| folder.join(it.to_string()));
+    let likeliest = likeliest.map(|it| folder.join(it.to_string()));
     let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
     let ours = |path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let mut descriptors = likeliest.into_iter().chain(all).filter_map(ours);

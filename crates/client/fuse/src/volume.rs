@@ -18,6 +18,7 @@ use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
+use crate::originals::Copies;
 use crate::page_cache::PageCache;
 use crate::threads::Threads;
 use crate::users::Users;
@@ -30,8 +31,6 @@ pub struct Volume {
     /// The kernel checks permissions too.
     pub is_kernel_guard: bool,
     pub leaves_atimes: bool,
-    /// Whether a direct descriptor can be mapped shared. Set once the kernel has said what it can do.
-    pub can_map_direct: OnceLock<bool>,
     /// Set once it is mounted.
     pub page_cache: OnceLock<Arc<PageCache>>,
     pub threads: Arc<dyn Threads>,
@@ -41,6 +40,7 @@ pub struct Volume {
     pub walks: Walks,
     pub files: Handles<OpenFile>,
     pub mappings: Mappings,
+    pub copies: Copies,
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
     pub fence: Fence,
@@ -56,7 +56,6 @@ impl Volume {
             kernel_cache: options.kernel_cache,
             is_kernel_guard: options.is_kernel_guard(),
             leaves_atimes: options.flags.contains(&MountOption::NoAtime),
-            can_map_direct: OnceLock::new(),
             page_cache: OnceLock::new(),
             threads,
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
@@ -65,6 +64,7 @@ impl Volume {
             walks: Walks::default(),
             files: Handles::default(),
             mappings: Mappings::default(),
+            copies: Copies::default(),
             directories: Handles::default(),
             waits: Waits::default(),
             fence: Fence::default(),
@@ -80,6 +80,12 @@ impl Volume {
 
     pub fn page_cache(&self) -> &Arc<PageCache> {
         self.page_cache.get().expect("nothing is served before it is mounted")
+    }
+
+    /// A kernel that keeps what it has read would write from old pages. Such a mount is read-only, but
+    /// the kernel does not ask us before a remount.
+    pub fn check_writable(&self) -> Result<(), Errno> {
+        self.kernel_cache.is_zero().then_some(()).ok_or(Errno::NotPermitted)
     }
 
     pub fn file(&self, inode: INodeNo) -> FileId {

@@ -44,7 +44,7 @@ pub fn overlapping_writes(dir: &Path, series: &Series) -> Result<Verdict, Error>
     play(dir, series, Repertoire::Overlapping)
 }
 
-/// As [`overlapping_writes`], with readers that use the page cache.
+/// As [`overlapping_writes`], with readers that came before the writers.
 pub fn cached_readers(dir: &Path, series: &Series) -> Result<Verdict, Error> {
     play(dir, series, Repertoire::Cached)
 }

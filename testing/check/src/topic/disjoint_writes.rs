@@ -51,7 +51,7 @@ pub const SHREDS: Pattern = Pattern {
 /// In objects, which are overwritten bit by bit.
 pub const RECORDS: Pattern =
     Pattern { name: "records", cell_bytes: 47_008, cells: 48, writes_a_tick: 1, ..SHREDS };
-/// In whole pages, as two clients must not store into one.
+/// In whole pages, which are stored through mappings where the kernel allows it.
 pub const PAGES: Pattern = Pattern { name: "pages", cell_bytes: 8192, is_mapped: true, ..RECORDS };
 /// Outlives its name for longer than anything is kept that nobody has open.
 pub const ORPHAN: Pattern =
@@ -70,13 +70,12 @@ impl Pattern {
         while player.tick(TICK) {
             let era = player.era(self.life);
             let path = format!("{}/{}-{era}", Topic::DisjointWrites.directory(), self.name);
-            let file = Descriptor::new(actor, path.clone(), self.cell_bytes)
-                .direct_if(!self.is_mapped && era.is_multiple_of(2));
+            let file = Descriptor::new(actor, path.clone(), self.cell_bytes);
             let is_maker = era % company == own;
             if !file.call(Call::Open { creates: is_maker, truncates: false }) {
                 continue;
             }
-            if self.is_mapped {
+            if self.is_mapped && *cells::CAN_MAP {
                 file.call(Call::Map { len: self.first() + self.cells });
             }
             let mut unlink_at = (self.loses_its_name && is_maker)
@@ -143,7 +142,7 @@ fn patches<'a>(subject: &Subject<'a>) -> HashMap<u64, Vec<Patch<'a>>> {
 }
 
 pub fn judge(subject: &Subject, verdict: &mut Verdict) {
-    let (patches, is_paged) = (patches(subject), subject.is_paged());
+    let patches = patches(subject);
     let unlink = subject.records.iter().find(|it| matches!(it.action, Action::Name(_)));
     // When each client last began a call that brings others' writes.
     let mut refreshed = HashMap::new();
@@ -173,9 +172,8 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
             let newer = &begun[due.map_or(0, |due| due + 1)..];
             // A commit shows whole. But a store shows page by page, and a read may be two requests.
             let at = (cell - first) * cell_bytes;
-            let may_tear = is_paged
-                || cell_bytes == PAGES.cell_bytes
-                || (at < CUT.end && CUT.start < at + cell_bytes);
+            let may_tear =
+                cell_bytes == PAGES.cell_bytes || (at < CUT.end && CUT.start < at + cell_bytes);
             let is_right = found == due.map_or(HOLE, |due| begun[due].stamp)
                 || newer.iter().any(|patch| found == patch.stamp || (found == TORN && may_tear));
             if !is_right {

@@ -2,8 +2,7 @@
 //! Porcupine looks for an order that explains what they saw. Another client keeps asking for the
 //! file, so that commits also come at moments that no thread chose.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::repeat;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation, check_operations_info_timeout};
@@ -21,7 +20,6 @@ use crate::history::{NEVER, Record};
 use crate::verdict::{Promise, Verdict};
 
 pub const SEARCHED: &str = "files of many threads searched by Porcupine";
-const PAGED_LOOKS: &str = "reads and sizes judged of such files in the page cache";
 const FILE_LIFE: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(10);
 const SEARCH_LIMIT: Duration = Duration::from_secs(60);
@@ -45,7 +43,7 @@ pub fn play(player: &mut Player) {
         let era = player.era(FILE_LIFE);
         let path = file_of(player.actor.number, era);
         let (cell_bytes, first) = shape(&path);
-        let descriptor = Descriptor::new(player.actor, path, cell_bytes).direct_if(era % 4 < 2);
+        let descriptor = Descriptor::new(player.actor, path, cell_bytes);
         if !descriptor.call(Call::Open { creates: true, truncates: player.chance(0.2) }) {
             continue;
         }
@@ -100,23 +98,16 @@ impl LocalFile {
     }
 }
 
-/// A call, and the cells that it may show in any state, as the kernel served it while they changed.
-#[derive(Clone, Debug)]
-struct Step {
-    record: Record,
-    blurred: BTreeSet<u64>,
-}
-
 impl Model for LocalFile {
     type State = Self;
-    type Op = Step;
+    type Op = Record;
     type Metadata = ();
 
     fn init() -> Self {
         Self::default()
     }
 
-    fn step(file: &Self, Step { record, blurred }: &Step) -> (bool, Self) {
+    fn step(file: &Self, record: &Record) -> (bool, Self) {
         let (mut file, mut is_legal) = (file.clone(), true);
         let Action::Cells { cell_bytes, call, .. } = record.action else { return (true, file) };
         match call {
@@ -126,14 +117,6 @@ impl Model for LocalFile {
             Call::Append { stamp } => file.write(file.len, stamp),
             Call::Punch { cell } => drop(file.cells.remove(&cell)),
             Call::Size => is_legal = record.outcome.seen.got_size == Some(file.len * cell_bytes),
-            // The file may be growing too, so its end counts as holes.
-            Call::Read { first, len, .. } if !blurred.is_empty() => {
-                let found = record.outcome.cells.iter().chain(repeat(&HOLE));
-                let mut sharp =
-                    (first..first + len).zip(found).filter(|it| !blurred.contains(&it.0));
-                is_legal =
-                    sharp.all(|(cell, found)| file.cells.get(&cell).unwrap_or(&HOLE) == found);
-            }
             Call::Read { first, len, .. } => {
                 let cells = first..file.len.min(first + len);
                 let due = cells.map(|cell| file.cells.get(&cell).unwrap_or(&HOLE));
@@ -155,55 +138,27 @@ fn is_change(record: &Record) -> bool {
     }
 }
 
-/// The cells that were changing during a look into the page cache. `None` if nothing can be said of
-/// that look: it is for the size, or an append or a truncation may have changed any cell.
-fn changing_cells(subject: &Subject, look: &Record) -> Option<BTreeSet<u64>> {
-    let is_read = matches!(look.action, Action::Cells { call: Call::Read { .. }, .. });
-    let changes = subject.records.iter().filter(|it| is_change(it));
-    let cell = |change: &&Record| match change.action {
-        Action::Cells { call: Call::Write { cell, .. } | Call::Punch { cell }, .. } if is_read => {
-            Some(cell)
-        }
-        _ => None,
-    };
-    changes.filter(|it| it.start < look.end && look.start < it.acknowledged()).map(cell).collect()
-}
-
 pub fn judge(subject: &Subject, verdict: &mut Verdict) {
-    let is_paged = subject.is_paged();
     let step = |&record: &&Record| {
-        let blurred = match record.action {
-            _ if is_change(record) => BTreeSet::new(),
-            Action::Cells { call: Call::Size | Call::Read { .. }, .. } if record.is_ok() => {
-                if is_paged {
-                    changing_cells(subject, record)?
-                } else {
-                    BTreeSet::new()
-                }
-            }
-            _ => return None,
-        };
-        Some(Operation::<LocalFile> {
+        let is_look =
+            matches!(record.action, Action::Cells { call: Call::Size | Call::Read { .. }, .. });
+        (is_change(record) || (is_look && record.is_ok())).then(|| Operation::<LocalFile> {
             client_id: None,
             call_time: record.start,
             return_time: if record.is_ok() { record.end } else { NEVER },
-            op: Step { record: record.clone(), blurred },
+            op: record.clone(),
             metadata: None,
         })
     };
     let steps = Vec::from_iter(subject.records.iter().filter_map(step));
     verdict.count(SEARCHED, 1);
-    if is_paged {
-        verdict
-            .count(PAGED_LOOKS, steps.iter().filter(|it| !is_change(&it.op.record)).count() as u64);
-    }
     match check_operations_info_timeout(&steps, SEARCH_LIMIT) {
         (CheckResult::Ok, _) => {}
         (CheckResult::Unknown, _) => {
             verdict.broken(Promise::OneMount, format!("{}: the search gave up", subject.path));
         }
         (CheckResult::Illegal, search) => {
-            let why = super::first_unexplained(&steps, &search).map(|step| &step.record);
+            let why = super::first_unexplained(&steps, &search);
             verdict.contradicted(Promise::OneMount, "no order explains", why);
         }
     }

@@ -1,10 +1,9 @@
 //! All clients write, append, punch, truncate and read the same bytes of a file that they keep open.
 //! The calls and their judge are the simulator's too.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -20,7 +19,6 @@ use shoal_shared_file::{Answer, Call, Habit, LibraryDescriptor, Op};
 use super::{Subject, Topic};
 use crate::action::{Action, Outcome};
 use crate::actor::{Actor, OUTSIDER, Player};
-use crate::cells::IS_OLD_KERNEL;
 use crate::history::Record;
 use crate::syscall::errno;
 use crate::verdict::{Promise, Verdict};
@@ -28,7 +26,6 @@ use crate::verdict::{Promise, Verdict};
 pub const READS_OF_UNSYNCED: &str = "reads of what another client had written and not synced";
 const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
 const BETWEEN_FILES: Duration = Duration::from_secs(4);
-const PAGE_BYTES: u64 = 4096;
 const READERS_LEAD: Duration = Duration::from_millis(300);
 
 /// Starts threads on each new file, even while those on the last wait for somebody's eviction.
@@ -51,8 +48,8 @@ pub fn play(player: &mut Player) {
     });
 }
 
-/// Each file is filled an era ahead, and its readers open it before its writers. So those on mounts
-/// read from the kernel's pages.
+/// Each file is filled an era ahead, and its readers open it before its writers. So a mount that
+/// kept what they have read would be found out.
 pub fn play_cached(player: &mut Player) {
     let (actor, topic) = (player.actor, Topic::CachedReaders);
     actor.split(topic.directory());
@@ -130,7 +127,7 @@ fn work(actor: &Actor, topic: Topic, file: u64, may_write: bool, mut rng: Rng) {
 pub fn habit(path: &str) -> Habit {
     let file = path.rsplit('/').next().and_then(|file| file.parse().ok()).unwrap_or(0);
     match Topic::of(path) {
-        Some((Topic::CachedReaders, _)) => Habit::within_pages(file),
+        Some((Topic::CachedReaders, _)) => Habit::dense(file),
         _ => Habit::new(file),
     }
 }
@@ -173,13 +170,11 @@ impl<'a> Descriptor<'a> {
 
     fn call_on(&mut self, root: &Path, op: Op) -> io::Result<Answer> {
         let (mut answer, unit) = (Answer::default(), self.cell_bytes);
-        // An old kernel splits a call into pages, unless it bypasses the page cache.
-        let flags = if *IS_OLD_KERNEL { OFlag::O_DIRECT } else { OFlag::empty() };
         let file = self.on_mount.as_ref().ok_or(Errno::EBADF);
         match op {
             Op::Open { writes } => {
                 let mut options = File::options();
-                options.read(true).write(writes).create(writes).custom_flags(flags.bits());
+                options.read(true).write(writes).create(writes);
                 self.on_mount = Some(options.open(root.join(self.path.trim_start_matches('/')))?);
             }
             Op::Close => nix::unistd::close(self.on_mount.take().ok_or(Errno::EBADF)?)?,
@@ -187,9 +182,9 @@ impl<'a> Descriptor<'a> {
                 file?.write_all_at(&fill(stamp, len, unit), first * unit)?;
             }
             Op::Append { len, stamp } => {
-                fcntl(file?, FcntlArg::F_SETFL(flags | OFlag::O_APPEND))?;
+                fcntl(file?, FcntlArg::F_SETFL(OFlag::O_APPEND))?;
                 let written = file?.write_all(&fill(stamp, len, unit));
-                fcntl(file?, FcntlArg::F_SETFL(flags))?;
+                fcntl(file?, FcntlArg::F_SETFL(OFlag::empty()))?;
                 written?;
             }
             Op::Punch { first, len } => {
@@ -214,25 +209,9 @@ pub fn audit(subject: &str) -> Vec<Action> {
     vec![Action::Shared { path: subject.into(), descriptor: 0, op: habit(subject).audit() }]
 }
 
-/// A cached read copies the pages that the kernel has, and may then find that the file has been cut
-/// below the next, as on ext4. It is then two looks: one found those bytes, and one none after them.
-fn part_at_missing_page(call: Call, cell_bytes: u64) -> Vec<Call> {
-    let (Op::Read { first, len }, Some(answer)) = (call.op, &call.answer) else {
-        return vec![call];
-    };
-    let found = answer.cells.len() as u64;
-    if found == 0 || found == len || !((first + found) * cell_bytes).is_multiple_of(PAGE_BYTES) {
-        return vec![call];
-    }
-    let rest = Op::Read { first: first + found, len: len - found };
-    let rest = Call { op: rest, answer: Some(Answer::default()), ..call };
-    vec![Call { op: Op::Read { first, len: found }, ..call }, rest]
-}
-
 pub fn judge(file: &Subject, verdict: &mut Verdict) {
     let (mut calls, mut records) = (Vec::new(), Vec::<&Record>::new());
-    let is_cached = matches!(Topic::of(file.path), Some((Topic::CachedReaders, _)));
-    let (mut cached, cell_bytes) = (BTreeSet::new(), habit(file.path).cell_bytes);
+    let cell_bytes = habit(file.path).cell_bytes;
     for &record in &file.records {
         let Action::Shared { descriptor, op, .. } = record.action else { continue };
         let Record { client, start, ref outcome, .. } = *record;
@@ -243,12 +222,7 @@ pub fn judge(file: &Subject, verdict: &mut Verdict) {
             let (op, answer) = (Op::Open { writes: true }, Some(Answer::default()));
             calls.push(Call { client, descriptor, op, start, end: start, answer });
         }
-        let call = Call { client, descriptor, op, start, end, answer };
-        cached.extend((is_cached && op == Op::Open { writes: false }).then_some(descriptor));
-        match cached.contains(&descriptor) {
-            true => calls.extend(part_at_missing_page(call, cell_bytes)),
-            false => calls.push(call),
-        }
+        calls.push(Call { client, descriptor, op, start, end, answer });
         records.resize(calls.len(), record);
     }
     match shoal_shared_file::judge(&calls, cell_bytes, &file.history.silences()) {

@@ -323,13 +323,13 @@ fn a_history_does_not_pass_for_having_nothing_to_judge() {
 }
 
 #[test]
-fn a_paged_read_may_be_torn_only_where_a_write_overlaps_it() {
+fn a_read_is_not_torn_even_by_a_write_that_overlaps_it() {
     let cells =
         |call| Action::Cells { path: "/check-one-mount-threads/x".into(), cell_bytes: 512, call };
-    for (found, broken) in [([5, TORN], &[][..]), ([HOLE, 6], &[Promise::OneMount])] {
+    let wrong = &[Promise::OneMount][..];
+    for (found, broken) in [([5, 6], &[][..]), ([5, TORN], wrong), ([HOLE, 6], wrong)] {
         let mut story = Story::default();
-        story.call(cells(Call::Open { creates: true, truncates: false }), "ok").outcome.is_paged =
-            true;
+        story.call(cells(Call::Open { creates: true, truncates: false }), "ok");
         story.call(cells(Call::Write { cell: 0, stamp: 5 }), "ok");
         story.call(cells(Call::Write { cell: 1, stamp: 6 }), "ok").end += 2 * SECOND;
         story.call(cells(Call::Read { first: 0, len: 2, fresh: false }), "ok").outcome.cells =

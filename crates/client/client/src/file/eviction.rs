@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use shoal_proto::meta::Intent;
 use shoal_proto::{Caller, Errno, SessionId};
 
-use super::File;
 use super::inode::OpenInode;
 use super::loss::{Loss, LossCount};
 use super::table::Binding;
+use super::{Edit, File, Merge};
 use crate::session_state::SessionState;
 
 /// A handle's binding, and what it has lost.
@@ -82,21 +82,23 @@ impl File {
 
     /// Writes bytes that have waited in a cache of the caller's, such as a mapping's pages, which
     /// was empty before the session `cached_since`. If they may have been there during an eviction,
-    /// or cannot be written, they are lost as any other unflushed write is.
+    /// or cannot be written, they are lost as any other unflushed write is. No other write comes
+    /// between `merge` and its own.
     pub async fn write_back(
         &self,
         cached_since: SessionId,
         offset: u64,
-        bytes: &[u8],
+        len: usize,
+        merge: Merge<'_>,
     ) -> Result<(), Errno> {
         let written = async {
             self.binding().await?;
             self.standing.0.lock().write_backs += 1;
             let _writing_back = WritingBack(self);
-            if self.session() > cached_since.max(self.opened_in) {
+            if self.session() > cached_since {
                 self.note_eviction();
             }
-            self.write(offset, bytes).await
+            self.edit(Edit::Merge { offset, len, merge }).await.map(drop)
         };
         written.await.inspect_err(|errno| self.lose(*errno))
     }

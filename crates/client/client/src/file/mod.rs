@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::meta::{Node, SetAttr};
-use shoal_proto::{Attr, Caller, Errno, FileId, Rights, SessionId};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
 
 use crate::session_state::SessionState;
 use crate::{Budget, Client};
@@ -49,16 +49,19 @@ pub struct File {
     flags: OpenFlags,
     attr: Attr,
     is_new: bool,
-    had_other_writers: bool,
-    opened_in: SessionId,
     lock_budget: Option<Budget>,
     standing: Standing,
     pattern: Mutex<Pattern>,
 }
 
+/// Is given what a range of the file holds, and the version since which only this client has changed
+/// the file. Returns what to write at the start of that range.
+pub type Merge<'a> = &'a (dyn Fn(&[u8], u64) -> Result<Vec<u8>, Errno> + Sync);
+
 enum Edit<'a> {
     Write { offset: u64, bytes: &'a [u8] },
     Append(&'a [u8]),
+    Merge { offset: u64, len: usize, merge: Merge<'a> },
     Punch { offset: u64, len: u64 },
     Allocate { size: u64 },
 }
@@ -72,9 +75,7 @@ impl Client {
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
-        let opened_in = session_state.session.id();
         let opened = opened.ok_or(Errno::Io)?;
-        let had_other_writers = opened.has_writers;
         if let Some(open) = session_state.files.get(attr.file) {
             open.write_off(&session_state).await;
         }
@@ -86,8 +87,6 @@ impl Client {
             flags,
             attr,
             is_new,
-            had_other_writers,
-            opened_in,
             lock_budget: None,
             standing: Standing::new(binding),
             pattern: Mutex::default(),
@@ -120,14 +119,14 @@ impl File {
         self.latest_inode().data.clean_version()
     }
 
-    /// Whether another client seemed to have the file open to write when this was opened.
-    pub fn had_other_writers(&self) -> bool {
-        self.had_other_writers
+    /// The version that this handle's reads see at least, under any unflushed writes.
+    pub fn committed_version(&self) -> u64 {
+        *self.latest_inode().data.versions().end()
     }
 
-    /// Whether any of the session's handles has the file open to write.
-    pub fn has_writers(&self) -> bool {
-        self.latest_inode().writer().is_some() || self.is_writable()
+    /// Whether the client holds a lock on the file, through any handle.
+    pub fn has_locks(&self) -> bool {
+        !self.latest_inode().locks.is_empty()
     }
 
     pub async fn stat(&self) -> Result<Attr, Errno> {
@@ -272,9 +271,11 @@ impl File {
                 Edit::Write { bytes, .. } | Edit::Append(bytes) => {
                     binding.inode.take_room(bytes.len() as u64)
                 }
+                Edit::Merge { len, .. } => binding.inode.take_room(len as u64),
                 Edit::Punch { .. } | Edit::Allocate { .. } => true,
             };
-            let _gate = match binding.inode.lock(link, span.clone(), !has_room).await {
+            let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
+            let _gate = match binding.inode.lock(link, span.clone(), is_alone).await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
@@ -287,6 +288,12 @@ impl File {
                 Edit::Append(bytes) => {
                     let end = data.size();
                     binding.inode.write(link, end, bytes, has_room).await.and(Ok(end))
+                }
+                Edit::Merge { offset, len, merge } => {
+                    let old = Box::pin(data.read(link, offset, len)).await?;
+                    let new = merge(&old, data.own_since().await)?;
+                    self.check()?;
+                    binding.inode.write(link, offset, &new, has_room).await.and(Ok(offset))
                 }
                 Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
                 Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
@@ -305,6 +312,7 @@ impl File {
         let (start, len) = match *edit {
             Edit::Append(bytes) => return Ok((!bytes.is_empty()).then_some(Span::Tail)),
             Edit::Write { offset, bytes } => (offset, bytes.len() as u64),
+            Edit::Merge { offset, len, .. } => (offset, len as u64),
             Edit::Punch { offset, len } => (offset, len),
             Edit::Allocate { size } => (size.saturating_sub(1), size.min(1)),
         };

@@ -26,8 +26,8 @@ pub struct Args {
     /// directory of the file system. With noatime a purge takes files that are read only here. With bg it mounts at once, and
     /// calls wait for as long as the managers are away. single_user makes paths quicker on a node
     /// that runs one user's job, and stops guarding its users from each other. listing_memory is
-    /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups
-    /// and stats by itself, which is much faster, but may hide other clients' changes for that long.
+    /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups,
+    /// stats and reads by itself, which is much faster, but may hide other clients' changes for that long. It implies ro.
     /// In /etc/fstab and to mount(8), say allow_suid and allow_dev: it drops suid and dev.
     #[arg(short, long = "options", value_delimiter = ',', value_name = "OPTION,...")]
     options: Vec<Setting>,

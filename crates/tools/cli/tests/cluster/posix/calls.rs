@@ -138,6 +138,9 @@ fn a_program_runs_from_another_mount_if_its_mode_allows() {
 
 #[test]
 fn what_is_stored_through_a_mapping_is_read_and_mapped_on_another_mount() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "grid");
     let file = File::options().read(true).write(true).create_new(true).open(here).unwrap();

@@ -325,6 +325,9 @@ fn a_stat_counts_the_appends_of_both_mounts_while_its_own_are_being_committed() 
 
 #[test]
 fn a_store_through_a_mapping_undoes_no_write_to_other_bytes_of_its_page() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).open(cluster.mount(0).join("page"));

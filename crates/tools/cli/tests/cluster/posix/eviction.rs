@@ -17,6 +17,8 @@ use nix::fcntl::fcntl;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::locks::{open, range};
+use super::mappings::map;
+use super::readers::Reader;
 use super::{errno, on_both, with_own_descriptors};
 
 /// A program that reads commands, and that has run the first ones.
@@ -119,12 +121,13 @@ fn a_readers_pages_go_with_its_lock_and_with_its_mounts_unflushed_writes() {
         let [holder, reader] = [&locked, &written].map(|path| File::open(path).unwrap());
         fcntl(&holder, F_SETLK(&range(F_RDLCK, 0, 1))).unwrap();
         assert_eq!(first_byte(&holder).unwrap(), b'o');
-        let writer = open(written.clone());
+        let (writer, mapper) = (open(written.clone()), Reader::open(&written));
         writer.write_all_at(b"new", 0).unwrap();
-        assert_eq!(first_byte(&reader).unwrap(), b'n');
+        assert_eq!((first_byte(&reader).unwrap(), mapper.mapped_number() as u8), (b'n', b'n'));
         await_eviction();
 
         eventually("it forgets", Duration::from_secs(60), || first_byte(&reader).unwrap() == b'o');
+        eventually("pages go", Duration::from_secs(60), || mapper.mapped_number() as u8 == b'o');
         assert_eq!(fs::read(&written).unwrap(), b"old");
         eventually("it fails", Duration::from_secs(60), || first_byte(&holder).is_err());
         assert_eq!(fs::read(&locked).unwrap(), b"old");
@@ -178,6 +181,9 @@ fn sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock() {
 
 #[test]
 fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 2);
     let [[here, there], [idle_here, idle_there]] = ["file", "idle"].map(|it| on_both(&cluster, it));
     [&there, &idle_there].map(|path| fs::write(path, "older")).into_iter().for_each(Result::unwrap);
@@ -199,5 +205,29 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
         assert_eq!(fs::read(&there).unwrap(), b"newer");
         store(&idle).flush().expect("a file that had no pages has lost nothing");
         assert_eq!(fs::read(&idle_there).unwrap(), b"XXder");
+    });
+}
+
+/// The kernel writes pages back through the descriptor that was mapped last.
+#[test]
+fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let holder = open(here.clone());
+        holder.lock().unwrap();
+        let mut old = map(&holder);
+        assert_eq!(old[0], b'o');
+        await_eviction();
+
+        let new = map(&open(here));
+        assert_eq!(new[0], b'n');
+        old[0] = b'X';
+        assert_eq!(errno(old.flush()), EIO);
+        assert_eq!(fs::read(&there).unwrap(), b"newer");
     });
 }

@@ -55,6 +55,9 @@ fn seeks_find_the_holes_of_a_huge_file_whoever_has_written_and_flushed_it() {
 
 #[test]
 fn a_store_through_a_mapping_is_no_hole() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let file = open(&cluster.mount(0).join("file"));
     file.set_len(1 << 20).unwrap();

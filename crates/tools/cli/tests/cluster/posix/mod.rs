@@ -6,6 +6,7 @@ mod coherence;
 mod eviction;
 mod holes;
 mod locks;
+mod mappings;
 pub mod page_cache;
 pub mod programs;
 mod queue;
@@ -23,7 +24,10 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use procfs::KernelVersion;
 use shoal_testkit::{TestCluster, eventually, run};
+
+const PAGE: usize = 4096;
 
 /// Starts programs, each with a library preloaded or without.
 #[derive(Default)]
@@ -48,6 +52,11 @@ fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix").join(name)
 }
 
+/// Whether the kernel lets a file be mapped shared, on a mount that can be written.
+fn can_map_shared() -> bool {
+    KernelVersion::current().unwrap() >= KernelVersion::new(6, 6, 0)
+}
+
 /// One name, as two clients see it.
 fn on_both(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
     [0, 1].map(|number| cluster.mount(number).join(name))
@@ -56,9 +65,15 @@ fn on_both(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
 /// A daemon that stops when this is dropped.
 struct Daemon(Child);
 
+impl Daemon {
+    fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
+    }
+}
+
 impl Drop for Daemon {
     fn drop(&mut self) {
-        kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM).unwrap();
+        self.signal(Signal::SIGTERM);
         self.0.wait().unwrap();
     }
 }

@@ -9,13 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use memmap2::{Mmap, MmapMut};
+use memmap2::MmapMut;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shoal_testkit::{TestCluster, cluster, eventually};
 
-use super::on_both;
+use super::readers::Reader;
+use super::{PAGE, can_map_shared, errno, on_both};
 
 pub fn open(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
@@ -111,19 +112,52 @@ fn a_mapping_and_a_reader_show_their_own_mounts_writes_through_any_descriptor() 
     let cluster = cluster!(mounts: 1);
     let path = cluster.mount(0).join("file");
     fs::write(&path, [0; 8]).unwrap();
-    let reader = File::open(&path).unwrap();
+    let reader = Reader::open(&path);
     let writers = [open(&path), File::options().write(true).open(&path).unwrap()];
-    // SAFETY: the file keeps its size, and this thread alone changes it.
-    let page = unsafe { Mmap::map(&reader) }.unwrap();
     for (count, writer) in (1..100_u64).zip(writers.iter().cycle()) {
         writer.write_all_at(&count.to_le_bytes(), 0).unwrap();
-        assert_eq!(std::hint::black_box(&page[..]), count.to_le_bytes());
-        assert_eq!(number_at(&reader, 0), count);
+        assert_eq!(reader.number(), count);
     }
 }
 
 #[test]
+fn a_shared_mapping_is_refused_just_where_it_would_take_writes_through_the_page_cache() {
+    let cluster = cluster!(mounts: 1);
+    let file = open(&cluster.mount(0).join("page"));
+    file.set_len(1).unwrap();
+    // SAFETY: it is not touched.
+    match unsafe { MmapMut::map_mut(&file) } {
+        Ok(_) => assert!(can_map_shared()),
+        refused => assert!(errno(refused) == libc::ENODEV && !can_map_shared()),
+    }
+}
+
+/// The kernel takes no size from us during a truncation, which in turn waits for pages that are being read.
+#[test]
+fn a_fetch_of_a_page_that_another_mount_has_cut_holds_up_no_truncation_or_write() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [1; 3000]).unwrap();
+    let (reader, writer, cutter) = (Reader::open(&here), open(&here), open(&there));
+    let cut = || cutter.set_len(100).unwrap();
+    beside(cut, || {
+        beside(
+            || _ = (reader.mapped_number(), number_at(&reader.file, 0)),
+            || {
+                for round in 0..300 {
+                    writer.set_len(2000 + round % 2 * 1000).unwrap();
+                    writer.write_all_at(b"!", PAGE as u64 - 1).unwrap();
+                }
+            },
+        );
+    });
+}
+
+#[test]
 fn a_store_through_a_mapping_undoes_no_hole_in_other_bytes_of_its_page() {
+    if !can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let file = open(&cluster.mount(0).join("page"));
     file.set_len(4096).unwrap();
@@ -168,6 +202,9 @@ fn daemon(cluster: &TestCluster) -> Pid {
 }
 
 fn kill_while_dropping_pages(strike: impl Fn(&TestCluster)) {
+    if !can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 1);
     let program = cluster.scratch("punch_and_store");
     let source = super::fixture("punch_and_store.c");

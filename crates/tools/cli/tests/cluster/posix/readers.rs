@@ -1,26 +1,57 @@
-//! A descriptor that only reads is served from the kernel's pages, and never finds old ones.
+//! A descriptor that only reads finds no old bytes, half writes or zeros, and nor does its mapping.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use memmap2::Mmap;
+use memmap2::{Mmap, MmapOptions};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
+use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
-use procfs::KernelVersion;
 use shoal_testkit::{cluster, run};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at};
-use super::{Launcher, on_both, with_own_descriptors};
+use super::{Launcher, PAGE, errno, on_both, remount, with_own_descriptors};
 
-const PAGE: usize = 4096;
+/// A descriptor that only reads, and a mapping that shows the kernel's pages of its file.
+pub struct Reader {
+    pub file: File,
+    pages: Mmap,
+}
+
+impl Reader {
+    pub fn open(path: &Path) -> Self {
+        let file = File::open(path).unwrap();
+        Self { pages: map(&file), file }
+    }
+
+    /// What the file begins with, which a read and the mapping must agree on.
+    #[track_caller]
+    pub fn number(&self) -> u64 {
+        let (mapped, read) = (self.mapped_number(), number_at(&self.file, 0));
+        assert_eq!(mapped, read, "the mapping and a read differ");
+        read
+    }
+
+    pub fn mapped_number(&self) -> u64 {
+        // SAFETY: a mapping is aligned, and the file has these bytes.
+        u64::from_le(unsafe { self.pages.as_ptr().cast::<u64>().read_volatile() })
+    }
+}
+
+/// A private mapping, which every kernel allows. Until it is stored into, it has the file's own pages.
+fn map(file: &File) -> Mmap {
+    // SAFETY: no test touches a page beyond the file's end, or keeps a reference across a change.
+    unsafe { MmapOptions::new().map_copy_read_only(file) }.unwrap()
+}
 
 /// Leaves the size and the time of modification, so the kernel can see no change.
 pub fn overwrite(path: &Path, number: u64) {
@@ -41,46 +72,65 @@ fn resident_pages(mapping: &Mmap) -> usize {
     pages.iter().filter(|page| *page & 1 == 1).count()
 }
 
+/// The kernel would put a read together from pages of different ages, and zero them under a read or a write.
+#[test]
+fn reads_and_writes_never_go_through_the_page_cache() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [7; 100 * PAGE - 1]).unwrap();
+    let reader = Reader::open(&here);
+    fs::read(&here).unwrap();
+    assert_eq!(resident_pages(&reader.pages), 0);
+    let writer = File::options().read(true).write(true).open(&here).unwrap();
+    writer.write_all_at(&[8; PAGE], 0).unwrap();
+    number_at(&writer, PAGE as u64);
+    assert_eq!(resident_pages(&reader.pages), 0);
+}
+
 #[test]
 fn an_unchanged_files_pages_outlast_closes_opens_stats_and_locks() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, [7; 100 * PAGE - 1]).unwrap();
-    fs::read(&here).unwrap();
-    let file = File::open(&here).unwrap();
-    // SAFETY: nobody changes the file.
-    let mapping = unsafe { Mmap::map(&file) }.unwrap();
-    assert_eq!(resident_pages(&mapping), 100);
+    let Reader { file, pages } = Reader::open(&here);
+    assert!(pages.iter().all(|byte| *byte == 7));
+    assert_eq!(resident_pages(&pages), 100);
     File::options().write(true).open(&here).unwrap().metadata().unwrap();
     file.lock_shared().and_then(|()| file.sync_all()).unwrap();
-    assert_eq!(resident_pages(&mapping), 100);
+    assert_eq!(resident_pages(&pages), 100);
 }
 
 #[test]
-fn a_reader_of_cached_pages_needs_no_daemon() {
-    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
-        return;
-    }
+fn a_kernel_that_may_cache_changes_nothing_even_after_a_remount() {
     let cluster = cluster!(mounts: 2);
+    let _daemon = remount(&cluster, "rw,kernel_cache=600");
     let [here, there] = on_both(&cluster, "file");
-    // The kernel knows the file by an earlier size.
-    for bytes in [PAGE, 100 * PAGE] {
-        fs::write(&there, vec![7; bytes]).unwrap();
-        fs::read(&here).unwrap();
-    }
+    fs::write(&there, "kept").unwrap();
+    let change = || [errno(File::options().write(true).open(&here)), errno(fs::remove_file(&here))];
+    assert_eq!(change(), [libc::EROFS; 2]);
+    run(Command::new("mount").args(["-i", "-o", "remount,rw"]).arg(cluster.mount(0)));
+    assert_eq!(change(), [libc::EPERM; 2]);
+}
+
+#[test]
+fn a_kernel_that_may_cache_reads_its_pages_with_no_daemon() {
+    let cluster = cluster!(mounts: 2);
+    let daemon = remount(&cluster, "kernel_cache=600");
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [7; 100 * PAGE]).unwrap();
+    fs::read(&here).unwrap();
     let (file, (tell, told)) = (File::open(&here).unwrap(), mpsc::channel());
-    cluster.pause("mount0");
+    // The first read has the kernel ask for the access time.
+    number_at(&file, 0);
+    daemon.signal(Signal::SIGSTOP);
     thread::spawn(move || tell.send(number_at(&file, 50 * PAGE as u64)));
     let found = told.recv_timeout(Duration::from_secs(10));
-    cluster.resume("mount0");
+    daemon.signal(Signal::SIGCONT);
     assert_eq!(found, Ok(u64::from_le_bytes([7; 8])));
 }
 
 #[test]
 fn a_reader_that_opens_beside_another_mounts_writer_never_reads_half_of_a_write() {
-    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
-        return;
-    }
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     with_own_descriptors(|| {
@@ -101,9 +151,6 @@ fn a_reader_that_opens_beside_another_mounts_writer_never_reads_half_of_a_write(
 
 #[test]
 fn a_reader_that_opens_an_empty_file_never_reads_half_of_a_write() {
-    if KernelVersion::current().unwrap() < KernelVersion::new(6, 6, 0) {
-        return;
-    }
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     with_own_descriptors(|| {
@@ -121,11 +168,28 @@ fn a_reader_that_opens_an_empty_file_never_reads_half_of_a_write() {
     });
 }
 
+#[test]
+fn a_reader_that_opens_before_any_writer_never_reads_half_of_a_write() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&there, [1; 200 * PAGE]).unwrap();
+        let (reader, mut found) = (File::open(&here).unwrap(), [0; 2]);
+        number_at(&reader, 100 * PAGE as u64);
+        let writer = File::options().write(true).open(&there).unwrap();
+        writer.write_all_at(&[2; 2], 101 * PAGE as u64 - 1).unwrap();
+        writer.sync_all().unwrap();
+        look_up(&here);
+        reader.read_exact_at(&mut found, 101 * PAGE as u64 - 1).unwrap();
+        assert_eq!(found[0], found[1]);
+    });
+}
+
 pub fn stat_drops_old_pages(launcher: &Launcher) {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, [0; 2 * PAGE]).unwrap();
-    let reader = File::open(&here).unwrap();
+    let reader = Reader::open(&here);
     for round in 0..10 {
         overwrite(&there, round);
         // A listing may bring the new attributes first.
@@ -133,7 +197,7 @@ pub fn stat_drops_old_pages(launcher: &Launcher) {
             fs::read_dir(cluster.mount(0)).unwrap().for_each(drop);
         }
         run(launcher.command("sh").args(["-c", r#"test -s "$0""#]).arg(&here));
-        assert_eq!(number_at(&reader, 0), round);
+        assert_eq!(reader.number(), round);
     }
 }
 
@@ -151,21 +215,21 @@ fn an_open_stat_sync_or_lock_drops_a_readers_old_pages() {
         overwrite(&there, round);
         assert_eq!(number_at(&File::open(&here).unwrap(), 0), round);
     }
-    let reader = File::open(&here).unwrap();
+    let reader = Reader::open(&here);
     let calls: [&(dyn Fn() + Sync); 5] = [
         &|| drop(File::open(&here).unwrap()),
-        &|| _ = reader.metadata().unwrap(),
-        &|| reader.sync_all().unwrap(),
-        &|| reader.lock_shared().unwrap(),
-        &|| _ = fcntl(&reader, F_SETLK(&range(libc::F_RDLCK, 0, 1))).unwrap(),
+        &|| _ = reader.file.metadata().unwrap(),
+        &|| reader.file.sync_all().unwrap(),
+        &|| reader.file.lock_shared().unwrap(),
+        &|| _ = fcntl(&reader.file, F_SETLK(&range(libc::F_RDLCK, 0, 1))).unwrap(),
     ];
     // The neighbour keeps reading pages in, and has the kernel discard replies.
-    let neighbour = || _ = (look_up(&here), number_at(&reader, 0));
+    let neighbour = || _ = (look_up(&here), reader.mapped_number(), number_at(&reader.file, 0));
     beside(neighbour, || {
         for (round, call) in (10..200).zip(calls.iter().cycle()) {
             overwrite(&there, round);
             call();
-            assert_eq!(number_at(&reader, 0), round);
+            assert_eq!(reader.number(), round);
         }
     });
 }
@@ -177,15 +241,15 @@ fn a_reader_sees_its_mounts_changes_by_a_name_that_the_kernel_takes_for_another_
     let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
     fs::write(&first, [0; 2 * PAGE]).and_then(|()| fs::hard_link(&first, &second)).unwrap();
     dir.sync_all().unwrap();
-    let reader = File::open(&first).unwrap();
+    let reader = Reader::open(&first);
     for round in 1..10_u64 {
-        assert_eq!(number_at(&reader, 0), round - 1);
+        assert_eq!(reader.number(), round - 1);
         // A thread that finds one file under two names in a row is shown two inodes.
         let open = |name, flags| openat(&dir, name, flags, Mode::empty());
         open("first", OFlag::O_PATH).unwrap();
         let writer = File::from(open("second", OFlag::O_WRONLY).unwrap());
         writer.write_all_at(&round.to_le_bytes(), 0).unwrap();
-        assert_eq!(number_at(&reader, 0), round);
+        assert_eq!(reader.number(), round);
     }
 }
 
@@ -194,19 +258,18 @@ fn a_sync_or_lock_through_a_writers_descriptor_drops_a_readers_old_pages() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, [0; 2 * PAGE]).unwrap();
-    // In this order, or the reader would pass the pages by.
-    let reader = File::open(&here).unwrap();
+    let reader = Reader::open(&here);
     let writer = File::options().write(true).open(&here).unwrap();
     let calls: [&dyn Fn(); 3] = [
         &|| _ = fcntl(&writer, F_SETLK(&range(libc::F_WRLCK, 0, 1))).unwrap(),
         &|| writer.lock().unwrap(),
         &|| writer.sync_all().unwrap(),
     ];
-    assert_eq!(number_at(&reader, 0), 0);
+    assert_eq!(reader.number(), 0);
     for (round, call) in (1..).zip(calls) {
         overwrite(&there, round);
         call();
-        assert_eq!(number_at(&reader, 0), round);
+        assert_eq!(reader.number(), round);
     }
 }
 
@@ -216,7 +279,7 @@ fn calls_by_a_name_that_the_kernel_takes_for_another_file_drop_a_readers_old_pag
     let [here, there] = on_both(&cluster, "first");
     fs::write(&there, [0; 2 * PAGE]).unwrap();
     fs::hard_link(&there, there.with_file_name("second")).unwrap();
-    let (dir, reader) = (File::open(cluster.mount(0)).unwrap(), File::open(&here).unwrap());
+    let (dir, reader) = (File::open(cluster.mount(0)).unwrap(), Reader::open(&here));
     let twin = |flags| {
         openat(&dir, "first", OFlag::O_PATH, Mode::empty()).unwrap();
         File::from(openat(&dir, "second", flags, Mode::empty()).unwrap())
@@ -226,11 +289,11 @@ fn calls_by_a_name_that_the_kernel_takes_for_another_file_drop_a_readers_old_pag
         [&|| drop(twin(OFlag::O_RDONLY)), &|| _ = old.metadata().unwrap(), &|| {
             old.lock_shared().unwrap()
         }];
-    assert_eq!(number_at(&reader, 0), 0);
+    assert_eq!(reader.number(), 0);
     for (round, call) in (1..).zip(calls) {
         overwrite(&there, round);
         call();
-        assert_eq!(number_at(&reader, 0), round);
+        assert_eq!(reader.number(), round);
     }
 }
 
@@ -248,8 +311,8 @@ fn sendfile_and_mappings_reach_the_end_that_another_mount_has_made() {
             let (source, sink) = (File::open(&here).unwrap(), File::create(&copy).unwrap());
             assert_eq!(rustix::fs::sendfile(&sink, &source, None, 1 << 20), Ok(end));
         } else {
-            // SAFETY: the file does not change while it is mapped. This makes an `fstat`.
-            assert_eq!(unsafe { Mmap::map(&follower) }.unwrap().last(), Some(&(round as u8)));
+            // This makes an `fstat`.
+            assert_eq!(map(&follower).last(), Some(&(round as u8)));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_testkit::{TestCluster, cluster, run};
 
-use super::{Launcher, fixture, remount};
+use super::{Launcher, can_map_shared, fixture};
 
 /// fsx has hung if it begins no operation for this long.
 const HANG_LIMIT: Duration = Duration::from_secs(60);
@@ -40,14 +40,6 @@ fn fsx_finds_no_wrong_byte_in_a_short_run() {
     exercise(&Launcher::default(), &cluster!(mounts: 1), 2000, HANG_LIMIT);
 }
 
-/// Kernels before 6.6 take this way too.
-#[test]
-fn fsx_finds_no_wrong_byte_through_the_page_cache() {
-    let cluster = cluster!(mounts: 1);
-    let _daemon = remount(&cluster, "kernel_cache=0.001");
-    exercise(&Launcher::default(), &cluster, 10_000, MEAN_OPERATION_LIMIT);
-}
-
 pub fn pjdfstest(launcher: &Launcher) {
     conform(launcher, &cluster!(meta: 4, mounts: 1));
 }
@@ -69,7 +61,8 @@ pub fn fsx(launcher: &Launcher) {
 
 fn exercise(launcher: &Launcher, cluster: &TestCluster, operations: u32, mean_limit: Duration) {
     let mut suite = launcher.command(tool("fsx"));
-    suite.args(["-N", &operations.to_string(), "-S", "1", "-f"]).arg(fixture("fsx.toml"));
+    let weights = fixture(if can_map_shared() { "fsx.toml" } else { "fsx-unmapped.toml" });
+    suite.args(["-N", &operations.to_string(), "-S", "1", "-f"]).arg(weights);
     suite.arg("-P").arg(cluster.scratch("")).arg(cluster.mount(0).join("fsx"));
     // With this, it logs each operation.
     let mut fsx = suite.arg("-vv").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

@@ -1,0 +1,180 @@
+//! Tells a mapping's stores from the rest of their page.
+//!
+//! The kernel writes back whole pages, whose other bytes may have been changed since the fetch: by another
+//! client, or by a write of this mount's. So we keep each page's *original*, which is what it held when it
+//! was last fetched or written back. A byte that differs from its original is a store, and only stores are
+//! laid over the file.
+//!
+//! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
+
+use std::sync::{Arc, LazyLock, Weak};
+
+use bytes::Bytes;
+use hashlink::LruCache;
+use parking_lot::Mutex;
+use shoal_proto::{Errno, HashMap};
+
+/// The kernel's pages are this long, or a multiple.
+pub const PAGE_BYTES: usize = 4096;
+/// 128 MiB for all of a mount's files.
+const MOST_COPIES: usize = 1 << 15;
+static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+static DIGEST_OF_ZEROS: LazyLock<Digest> = LazyLock::new(|| digest(&ZEROS));
+
+type Digest = [u8; 20];
+type CopyCache = Mutex<LruCache<Digest, Bytes>>;
+
+/// A mount's copies. They are freed with the last [`Originals`].
+#[derive(Default)]
+pub struct Copies(Mutex<Weak<CopyCache>>);
+
+/// Those of one inode.
+pub struct Originals {
+    /// By the page's offset. A page of zeros has none, so a sparse file costs nothing.
+    digests: Mutex<HashMap<u64, Digest>>,
+    copies: Arc<CopyCache>,
+}
+
+/// Pages that are being written back, and their originals.
+pub struct Stores<'a> {
+    pages: &'a [u8],
+    originals: Vec<(Digest, Option<Bytes>)>,
+}
+
+impl Copies {
+    pub fn new_originals(&self) -> Originals {
+        let mut shared = self.0.lock();
+        let copies =
+            shared.upgrade().unwrap_or_else(|| Arc::new(LruCache::new(MOST_COPIES).into()));
+        *shared = Arc::downgrade(&copies);
+        Originals { digests: Mutex::default(), copies }
+    }
+}
+
+impl Originals {
+    /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
+    pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
+        for start in (0..len).step_by(PAGE_BYTES) {
+            self.keep(offset + start as u64, lay(page_at(bytes, start), &ZEROS));
+        }
+    }
+
+    /// These pages are the originals from now on, even if their write-back fails. Or the next one would
+    /// bring stores along that have been refused.
+    pub fn write_back<'a>(&self, offset: u64, pages: &'a [u8]) -> Stores<'a> {
+        let replace = |(offset, page)| {
+            let original = match self.digests.lock().get(&offset) {
+                Some(digest) => (*digest, self.copies.lock().get(digest).cloned()),
+                None => (*DIGEST_OF_ZEROS, Some(Bytes::from_static(&ZEROS))),
+            };
+            self.keep(offset, lay(page, original.1.as_deref().unwrap_or(&ZEROS)));
+            original
+        };
+        let all = (offset..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
+        Stores { pages, originals: all.map(replace).collect() }
+    }
+
+    fn keep(&self, offset: u64, page: Vec<u8>) {
+        if page == ZEROS {
+            self.digests.lock().remove(&offset);
+        } else {
+            let digest = digest(&page);
+            self.digests.lock().insert(offset, digest);
+            self.copies.lock().insert(digest, page.into());
+        }
+    }
+}
+
+impl Stores<'_> {
+    /// Lays them over `file`, which is all that the file now has in their pages. `is_shared` if another
+    /// client may have changed it since their fetch. Gives `EIO` where the result would be a guess.
+    pub fn merge(&self, file: &[u8], is_shared: bool) -> Result<Vec<u8>, Errno> {
+        let mut merged = Vec::with_capacity(file.len());
+        for (start, (wanted, copy)) in (0..).step_by(PAGE_BYTES).zip(&self.originals) {
+            let (ours, theirs) = (page_at(self.pages, start), page_at(file, start));
+            let padded = lay(theirs, &ZEROS);
+            let original = match copy {
+                Some(copy) => &copy[..],
+                None if digest(&padded) == *wanted => &padded,
+                None => return Err(Errno::Io),
+            };
+            let bytes = || ours.iter().zip(&padded).zip(original).map(|((a, b), c)| (*a, *b, *c));
+            // A store beyond the end would undo a cut.
+            let is_cut_off = bytes().skip(theirs.len()).any(|(ours, _, old)| ours != old);
+            // A store may leave a byte as it was. So where both have been at the same bytes, we cannot
+            // tell how far ours reach.
+            let is_unclear = is_shared
+                && bytes()
+                    .any(|(ours, theirs, old)| ours != old && theirs != old && ours != theirs)
+                && bytes().any(|(ours, theirs, old)| ours == old && theirs != old);
+            if is_cut_off || is_unclear {
+                return Err(Errno::Io);
+            }
+            let newer = |(ours, theirs, old)| if ours == old { theirs } else { ours };
+            merged.extend(bytes().take(theirs.len()).map(newer));
+        }
+        Ok(merged)
+    }
+}
+
+fn page_at(bytes: &[u8], start: usize) -> &[u8] {
+    &bytes[start.min(bytes.len())..(start + PAGE_BYTES).min(bytes.len())]
+}
+
+fn lay(head: &[u8], page: &[u8]) -> Vec<u8> {
+    [head, &page[head.len()..]].concat()
+}
+
+/// Copies are shared between files, so no user must be able to make two pages with one digest.
+fn digest(page: &[u8]) -> Digest {
+    *blake3::hash(page).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fetched(bytes: &[u8]) -> Originals {
+        let originals = Copies::default().new_originals();
+        originals.fetch(0, PAGE_BYTES, bytes);
+        originals
+    }
+
+    #[test]
+    fn only_stores_are_laid_over_the_file_and_each_only_once() {
+        let originals = fetched(b"......");
+        assert_eq!(originals.write_back(0, b"aa....").merge(b"....bb", true).unwrap(), b"aa..bb");
+        assert_eq!(originals.write_back(0, b"aaa...").merge(b"cc..bb", true).unwrap(), b"cca.bb");
+    }
+
+    #[test]
+    fn a_refused_store_does_not_come_along_with_the_next() {
+        let originals = fetched(b"....");
+        let _refused = originals.write_back(0, b"a...");
+        assert_eq!(originals.write_back(0, b"a..b").merge(b"....", true).unwrap(), b"...b");
+    }
+
+    #[test]
+    fn a_store_undoes_no_cut() {
+        assert_eq!(fetched(b"....").write_back(0, b"a...").merge(b"..", true).unwrap(), b"a.");
+        assert_eq!(fetched(b"....").write_back(0, b"...a").merge(b"..", true), Err(Errno::Io));
+    }
+
+    #[test]
+    fn stores_into_bytes_that_another_client_has_changed_fail_unless_they_cover_them_all() {
+        let merge =
+            |ours, is_shared| fetched(b"....").write_back(0, ours).merge(b"bb..", is_shared);
+        assert_eq!(merge(b"aaa.", true).unwrap(), b"aaa.");
+        assert_eq!(merge(b"a.a.", true), Err(Errno::Io));
+        assert_eq!(merge(b"a.a.", false).unwrap(), b"aba.");
+    }
+
+    #[test]
+    fn without_its_copy_a_page_is_written_back_only_over_its_original() {
+        for (file, merged) in [(b"....", Ok(b"a...".to_vec())), (b"...b", Err(Errno::Io))] {
+            let originals = fetched(b"....");
+            originals.copies.lock().clear();
+            assert_eq!(originals.write_back(0, b"a...").merge(file, true), merged);
+        }
+    }
+}
