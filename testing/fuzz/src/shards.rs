@@ -58,6 +58,7 @@ impl<'a> World<'a> {
                 id,
                 name_key,
                 shards: SHARDS,
+                level: shoal_proto::level::Levels::OURS.newest,
                 capability_key: KEY,
                 squash_root: false,
                 thresholds: shoal_shard::Thresholds::SHIPPED,

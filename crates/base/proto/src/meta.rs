@@ -203,6 +203,9 @@ pub enum Query {
     Usage { first: Account, count: u16 },
     /// Answer: `Report`.
     Report,
+    /// From level 3 on. As `Renew`, and those of `open` that have no name count against quotas until
+    /// they are `closed`. Answer: their `Attrs`.
+    Hold { open: Vec<FileId>, closed: Vec<FileId> },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -589,7 +592,7 @@ impl Body {
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",
-                Query::Renew { .. } => "renew",
+                Query::Renew { .. } | Query::Hold { .. } => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",
             },

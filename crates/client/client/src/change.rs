@@ -52,7 +52,9 @@ impl Client {
     }
 
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
-        self.change_name(caller, &Change::Unlink { dir, name: name.clone() }).await.map(drop)
+        let change = Change::Unlink { dir, name: name.clone() };
+        let unlink = async { self.change_name(caller, &change).await.map(drop) };
+        self.displacing(caller, (dir, name), unlink).await
     }
 
     /// `ESTALE` if `name` stands for another directory than `only`.
@@ -96,7 +98,8 @@ impl Client {
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode }
         };
         let send = |shard| async move { self.try_change(shard, caller, &rename()).await };
-        self.at_stripe(dir, name, send).await.map(drop)
+        let rename = async { self.at_stripe(dir, name, send).await.map(drop) };
+        self.displacing(caller, (to_dir, to_name), rename).await
     }
 
     /// Returns the attributes afterwards.

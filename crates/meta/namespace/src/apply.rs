@@ -159,6 +159,15 @@ impl Writer<'_> {
             Record::Register(writer) => self.register(writer),
             Record::Deregister(writers) => writers.into_iter().for_each(|it| self.deregister(it)),
             Record::Quotas(round) => self.shard.ledger.heed(self.store, round),
+            Record::Joined(limits) => self.shard.ledger.join(self.store, limits),
+            Record::CountShards(shards) => self.shard.ledger.count_shards(self.store, shards),
+            Record::Held(file, is_held) => {
+                if let Some(mut inode) = self.view().inode(file) {
+                    let before = self.charge_of(&inode);
+                    inode.is_held = is_held;
+                    self.restate(before, &inode);
+                }
+            }
             Record::Handover(_) => {}
             Record::Accessed(atimes) => {
                 for atime in atimes {
@@ -435,7 +444,7 @@ impl Writer<'_> {
     ) -> Committed {
         let mut inode = self.existing(file);
         let before = self.charge_of(&inode);
-        inode.is_written_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
+        inode.is_held |= inode.attr.links == 0 && adds_bytes(&commit);
         let attr = &mut inode.attr;
         let old_size = attr.size;
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);

@@ -16,7 +16,7 @@ use shoal_proto::{Access, Attr, HashMap, ShardId};
 use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
 
-use crate::tables::{ALLOWANCES, QUOTA_ROUND, USAGE};
+use crate::tables::{ALLOWANCES, QUOTA_ROUND, QUOTA_STANDING, USAGE};
 use crate::{Inode, Outcome, Step, View};
 
 /// One message of the quota master's, and the record that a shard makes of it.
@@ -45,12 +45,22 @@ pub struct Allowance {
     left: Amount,
 }
 
+/// How a shard stands with the quota master. Both parts stay at their defaults below level 3.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// It has had every limit, and the master counts it in every round.
+    pub has_joined: bool,
+    /// On the master: no shard from this one on has joined. A map could be older than that.
+    pub shards: u16,
+}
+
 /// What an inode counts for, and against whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Charge([Account; 3], Amount);
 
-/// The accounts whose allowances do not cover a change, and what it needs of each.
-pub type Shortfall = SmallVec<[(Account, Amount); 1]>;
+/// What a change needs of each of its limited accounts, if any of their allowances falls short. It
+/// must ask for all at once, or it could lose one while it waits for the next.
+pub type Shortfall = SmallVec<[(Account, Amount); 3]>;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -59,6 +69,7 @@ pub struct Ledger {
     /// Only of accounts that have a limit.
     allowances: BTreeMap<Account, Allowance>,
     round: Stamp,
+    standing: Standing,
     /// The rows that the entry being applied has altered. Each is written once, at its end.
     unsaved_use: BTreeSet<[Account; 3]>,
     unsaved_allowances: BTreeSet<Account>,
@@ -69,11 +80,11 @@ impl Charge {
         Self(Account::all_of(&attr.access), Amount::new(0, 1))
     }
 
-    /// Nothing for a stripe, or for a file that has lost its last name and not been written since. That
+    /// Nothing for a stripe, or for a file that has lost its last name and is not known to be open. That
     /// file is kept for possible readers, and a user who has made room should not have to wait for them.
     pub fn of(inode: &Inode, shard: ShardId) -> Self {
-        let Inode { attr, is_written_unlinked, .. } = inode;
-        let counts = attr.file.shard() == shard && (attr.links > 0 || *is_written_unlinked);
+        let Inode { attr, is_held, .. } = inode;
+        let counts = attr.file.shard() == shard && (attr.links > 0 || *is_held);
         let amount = if counts { Amount::new(attr.stored, 1) } else { Amount::ZERO };
         Self(Account::all_of(&attr.access), amount)
     }
@@ -96,6 +107,7 @@ impl Ledger {
             used: USAGE.all(store, &()).into_iter().collect(),
             allowances: ALLOWANCES.all(store, &()).into_iter().collect(),
             round: QUOTA_ROUND.get(store, &()).unwrap_or_default(),
+            standing: QUOTA_STANDING.get(store, &()).unwrap_or_default(),
             ..Self::default()
         }
     }
@@ -103,6 +115,10 @@ impl Ledger {
     /// The latest that it has applied.
     pub fn round(&self) -> Stamp {
         self.round
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
     }
 
     pub fn left(&self, account: Account) -> Amount {
@@ -144,10 +160,39 @@ impl Ledger {
             Outcome::Created { attr, .. } => {
                 Some((Charge::of_new(attr).ended(), Charge::of_new(attr)))
             }
-            _ => steps.iter().find_map(|step| foresee(view, shard, step)),
+            _ => steps.iter().find_map(|step| self.foresee(view, shard, step)),
         };
         let needs = charges.into_iter().flat_map(|(before, after)| after.rise_from(before));
-        needs.filter(|(account, need)| !self.left(*account).covers(*need)).collect()
+        let is_limited = |account| self.allowances.contains_key(&account);
+        let needs = needs.filter(|&(account, need)| need != Amount::ZERO && is_limited(account));
+        let needs = Shortfall::from_iter(needs);
+        let is_covered = needs.iter().all(|&(account, need)| self.left(account).covers(need));
+        if is_covered { Shortfall::new() } else { needs }
+    }
+
+    /// The charge of the inode that `step` alters, and the most that it can be afterwards.
+    fn foresee(&self, view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charge)> {
+        let (Step::Commit { file, .. } | Step::Update(file, _)) = step else { return None };
+        let mut inode = view.inode(*file)?;
+        let before = Charge::of(&inode, shard);
+        match step {
+            Step::Commit { commit, .. } if adds_bytes(commit) => {
+                let Attr { size, stored, links, .. } = inode.attr;
+                let laid =
+                    commit.extents.iter().map(Extent::bytes).fold(stored, u64::saturating_add);
+                // A file stores no more than its size, so one without holes can be overwritten even at
+                // the limit. But dropped segments may lie past its end. Replicas of level 2 overlook
+                // that, and all must judge an entry alike.
+                let ends = commit.extents.iter().map(|it| it.offset.saturating_add(it.bytes()));
+                let is_within = !inode.is_reclaiming() || !self.standing.has_joined;
+                let most = if is_within { ends.fold(size, u64::max) } else { u64::MAX };
+                (inode.attr.stored, inode.is_held) = (laid.min(most), links == 0);
+            }
+            Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
+            Step::Update(_, update) => inode.attr.access = update.access.clone(),
+            _ => {}
+        }
+        Some((before, Charge::of(&inode, shard)))
     }
 
     /// What is freed does not return to an allowance. The quota master finds it when it next counts.
@@ -191,6 +236,22 @@ impl Ledger {
         }
     }
 
+    /// A round may have told of a later limit, which stays. One that has been lifted since leaves
+    /// nothing to spend, so the first change asks, and hears of that.
+    pub(crate) fn join(&mut self, store: &mut dyn Store, limits: Vec<(Account, Amount)>) {
+        for (account, limit) in limits {
+            self.allowances.entry(account).or_insert(Allowance { limit, left: Amount::ZERO });
+            self.unsaved_allowances.insert(account);
+        }
+        self.standing.has_joined = true;
+        QUOTA_STANDING.put(store, &(), &self.standing);
+    }
+
+    pub(crate) fn count_shards(&mut self, store: &mut dyn Store, shards: u16) {
+        self.standing.shards = self.standing.shards.max(shards);
+        QUOTA_STANDING.put(store, &(), &self.standing);
+    }
+
     pub(crate) fn save(&mut self, store: &mut dyn Store) {
         while let Some(accounts) = self.unsaved_use.pop_first() {
             match self.used[&accounts] {
@@ -208,27 +269,6 @@ impl Ledger {
             }
         }
     }
-}
-
-/// The charge of the inode that `step` alters, and the most that it can be afterwards.
-fn foresee(view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charge)> {
-    let (Step::Commit { file, .. } | Step::Update(file, _)) = step else { return None };
-    let mut inode = view.inode(*file)?;
-    let before = Charge::of(&inode, shard);
-    match step {
-        Step::Commit { commit, .. } if adds_bytes(commit) => {
-            let Attr { size, stored, links, .. } = inode.attr;
-            let laid = commit.extents.iter().map(Extent::bytes).fold(stored, u64::saturating_add);
-            // So a file without holes can be overwritten even at the limit.
-            let ends = commit.extents.iter().map(|it| it.offset.saturating_add(it.bytes()));
-            let size = ends.fold(size, u64::max);
-            (inode.attr.stored, inode.is_written_unlinked) = (laid.min(size), links == 0);
-        }
-        Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
-        Step::Update(_, update) => inode.attr.access = update.access.clone(),
-        _ => {}
-    }
-    Some((before, Charge::of(&inode, shard)))
 }
 
 /// How many bytes a compaction lays where there were none, as it does in a segment with very many holes.

@@ -8,6 +8,7 @@ use shoal_proto::data::Object;
 use shoal_proto::lock::{LockKey, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
+use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
 use crate::{Registration, Round, Step, WriterChange};
@@ -55,6 +56,12 @@ pub enum Record {
     Quotas(Round),
     /// Changes nothing, and is read only by the next leader.
     Handover(Handover),
+    /// From level 3 on, as are the next two. The quota master counts this shard, and these are its limits.
+    Joined(Vec<(Account, Amount)>),
+    /// On the quota master: every round from now on must count so many shards.
+    CountShards(u16),
+    /// Whether somebody has this unlinked file open.
+    Held(FileId, bool),
 }
 
 /// The last record of a leader that gives way on purpose.

@@ -29,8 +29,8 @@ pub struct Inode {
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are first written, and deleted, without searching for any.
     pub(crate) has_extras: bool,
-    /// It has taken bytes since it lost its last name, and so counts against quotas until it is reaped.
-    pub(crate) is_written_unlinked: bool,
+    /// It has no name and is known to be open, by a report or a write, and so counts against quotas.
+    pub is_held: bool,
     /// What the first session to abandon objects would have in `ABANDONED`. Most files have no other.
     pub(crate) abandoned: Option<(SessionId, u64)>,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
@@ -139,10 +139,15 @@ impl Inode {
             writers: Writers::default(),
             reserved_links: 0,
             has_extras: false,
-            is_written_unlinked: false,
+            is_held: false,
             abandoned: None,
             dropped: RangeMap::new(),
         }
+    }
+
+    /// Whether `attr.stored` may count bytes that are no longer part of the file.
+    pub fn is_reclaiming(&self) -> bool {
+        !self.dropped.is_empty()
     }
 
     /// Whether this stored segment is no longer part of the file.

@@ -16,7 +16,7 @@ use shoal_state_machine::{BULK, Read, Store};
 use smallvec::SmallVec;
 
 use crate::file_locks::Owner;
-use crate::ledger::Allowance;
+use crate::ledger::{Allowance, Standing};
 use crate::segment::Root;
 use crate::{Decision, Inode, Outcome, Prepared, RequestId, TxnId};
 
@@ -55,6 +55,7 @@ pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
 pub const USAGE: Table<[Account; 3], ([Account; 3], Amount)> = Table::new(b'U');
 pub const ALLOWANCES: Table<Account, (Account, Allowance)> = Table::new(b'A');
 pub const QUOTA_ROUND: Table<(), Stamp> = Table::new(b'Q');
+pub const QUOTA_STANDING: Table<(), Standing> = Table::new(b'J');
 /// On the quota master. A limit that is lifted keeps its row, so that every shard comes to hear of that.
 pub const LIMITS: Table<Account, (Account, Amount)> = Table::new(b'M');
 
@@ -258,6 +259,7 @@ fn it_is_encoded_as_listed() {
     check(USAGE);
     check(ALLOWANCES);
     check(QUOTA_ROUND);
+    check(QUOTA_STANDING);
     check(LIMITS);
     check(REPLIES);
     check(PREPARED);

@@ -131,9 +131,9 @@ impl View<'_> {
         LIMITS.get(self.0, &account).map_or(Amount::UNLIMITED, |(_, limit)| limit)
     }
 
-    /// Those that have ever had a limit.
-    pub fn limited_accounts(self) -> impl Iterator<Item = Account> + use<> {
-        LIMITS.all(self.0, &()).into_iter().map(|(account, _)| account)
+    /// Of every account that has ever had one.
+    pub fn limits(self) -> Vec<(Account, Amount)> {
+        LIMITS.all(self.0, &())
     }
 
     pub fn prepared(self) -> Vec<Prepared> {

@@ -111,8 +111,9 @@ impl Host {
             template: Config {
                 id: ShardId::default(),
                 name_key: config.cluster.name_key(),
-                // The manager agent tells each replica the true count, long before it can lead.
-                shards: 1,
+                // The manager agent tells each replica of both, perhaps only after it has begun to lead.
+                shards: 0,
+                level: Default::default(),
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,
                 thresholds,

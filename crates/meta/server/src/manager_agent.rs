@@ -28,7 +28,7 @@ pub struct ManagerAgent<'a, H> {
     gossip: Gossip,
     kept: Option<Edition>,
     fences: Arc<Fences>,
-    /// How many shards names may be spread over.
+    /// How many shards names may be spread over. Zero until a map has told.
     shards: u16,
     vouched: Vec<NodeId>,
     /// By the last map.
@@ -57,7 +57,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             gossip,
             kept,
             fences: Arc::default(),
-            shards: 1,
+            shards: 0,
             vouched: Vec::new(),
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
@@ -202,9 +202,10 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
 
     /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
     fn brief_replicas(&self) {
+        let level = self.kept.as_ref().map(|kept| kept.map.level.active).unwrap_or_default();
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
-            brief(Input::Shards(self.shards));
+            brief(Input::Map { shards: self.shards, level });
             if self.host.told(shard_of(status.group)).fences < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));
             }

@@ -10,12 +10,14 @@ use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, READER_GRACE};
-use shoal_proto::{FileId, HashMap, Time};
+use shoal_proto::{FileId, HashMap, SessionId, Time};
 
 #[derive(Default)]
 pub struct Collector {
     /// When each unlinked inode may go.
     unlinked: HashMap<FileId, Time>,
+    /// Who has told this leader that it has one of those open.
+    holders: HashMap<FileId, BTreeSet<SessionId>>,
     /// In order of time. An entry is out of date if the inode has since been kept.
     reaping: VecDeque<(Time, FileId)>,
     ripening: VecDeque<(Time, Object)>,
@@ -56,6 +58,21 @@ impl Collector {
         }
     }
 
+    pub fn is_unlinked(&self, file: FileId) -> bool {
+        self.unlinked.contains_key(&file)
+    }
+
+    /// Notes whether a session has an unlinked file open, and returns whether any has.
+    pub fn set_holder(&mut self, file: FileId, session: SessionId, is_open: bool) -> bool {
+        let holders = self.holders.entry(file).or_default();
+        if is_open {
+            holders.insert(session)
+        } else {
+            holders.remove(&session)
+        };
+        !holders.is_empty()
+    }
+
     /// A reader may be out of reach and not evicted. Should it return, it has as long to report its
     /// files as one that returns just before its eviction.
     pub fn hold(&mut self, now: Time) {
@@ -70,6 +87,7 @@ impl Collector {
         {
             if self.unlinked.get(&file) == Some(&due) {
                 self.unlinked.remove(&file);
+                self.holders.remove(&file);
                 files.push(file);
             }
         }

@@ -268,6 +268,8 @@ impl Turn<'_, '_> {
             Message::Outcome(txn, committed) => self.on_outcome(txn, committed),
             Message::Resolved(txn) => self.leader.deliveries.acknowledge(txn, from),
             Message::Inquire(txn) => self.on_inquiry(from, txn),
+            Message::Join => self.leader.quotas.master.on_join(from),
+            Message::Limits(limits) => self.on_limits(limits),
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),
             Message::Holdings(round, holdings) => {

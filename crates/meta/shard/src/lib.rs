@@ -41,6 +41,7 @@ use std::sync::Arc;
 
 pub use peer::PeerMessage;
 use shoal_namespace::{Batch, Handover, Namespace, Record, View};
+use shoal_proto::level::Level;
 use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
@@ -58,8 +59,10 @@ use crate::leader::{Leader, Turn};
 pub struct Config {
     pub id: ShardId,
     pub name_key: NameKey,
-    /// How many shards there are, as far as is known.
+    /// How many shards there are, as far as is known. Zero until an [`Input::Map`] has come.
     pub shards: u16,
+    /// The active one, as far as is known.
+    pub level: Level,
     pub capability_key: CapabilityKey,
     /// Whether a client's root counts as nobody.
     pub squash_root: bool,
@@ -68,7 +71,7 @@ pub struct Config {
     pub seed: u64,
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Shards` and `Fences`.
+/// What happens to a shard. A replica that does not lead heeds only `Map` and `Fences`.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -81,8 +84,11 @@ pub enum Input {
     Fences(Arc<Fences>),
     /// Some session may have been out of reach for the eviction timeout, and not been evicted.
     UnheardSessions,
-    /// There are now at least this many shards.
-    Shards(u16),
+    /// There are now at least this many shards, and at least this level is active.
+    Map {
+        shards: u16,
+        level: Level,
+    },
 }
 
 /// What a shard wants sent, or known.
@@ -174,7 +180,10 @@ impl Machine for Shard {
 
     fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
         match (input, self.turn(cx)) {
-            (Input::Shards(shards), _) => self.config.shards = self.config.shards.max(shards),
+            (Input::Map { shards, level }, _) => {
+                self.config.shards = self.config.shards.max(shards);
+                self.config.level = self.config.level.max(level);
+            }
             (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
             (Input::Shared(session, request, riders), Some(mut turn)) => {
                 turn.on_request(session, request, riders);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shoal_namespace::{Fact, Probe, Step, Ticket, TxnId};
 use shoal_proto::SessionId;
 use shoal_proto::lock::Stamp;
-use shoal_proto::quota::Account;
+use shoal_proto::quota::{Account, Amount};
 
 use crate::claims::Age;
 use crate::quota::{Allotment, Holding, Want};
@@ -33,6 +33,10 @@ pub enum Message {
     Allotment(Allotment),
     /// Answers the `Allotment` of this round.
     Holdings(Stamp, Vec<Holding>),
+    /// To the quota master, from level 3 on.
+    Join,
+    /// Answers `Join`.
+    Limits(Vec<(Account, Amount)>),
 }
 
 #[test]

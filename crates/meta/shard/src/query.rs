@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_locks::Purpose;
-use shoal_namespace::{Inode, Summary, Ticket};
+use shoal_namespace::{Inode, Record, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{
@@ -215,6 +215,9 @@ impl Turn<'_, '_> {
                 open.iter().for_each(|file| self.note_open(*file));
                 Answer::Done
             }
+            Query::Hold { ref open, ref closed } => {
+                Answer::Attrs(self.hold(id, reader, open, closed)?)
+            }
             Query::Judge(ref objects) => self.judge(objects)?,
             Query::Garbage => Answer::Objects(self.leader.collector.offer(self.cx.now)),
             Query::Scan { .. } if !reader.caller.is_root() => {
@@ -391,6 +394,38 @@ impl Turn<'_, '_> {
             .inspect(|inode| self.note_listed(reader, inode))
             .map(|inode| inode.attr)
             .collect())
+    }
+
+    /// The answer need not wait for the log: any count that could miss these records came before them.
+    fn hold(
+        &mut self,
+        id: OpId,
+        reader: &Reader,
+        open: &[FileId],
+        closed: &[FileId],
+    ) -> Answering<Vec<Attr>> {
+        if open.len() + closed.len() > PAGE_ITEMS {
+            return Err(Errno::Invalid.into());
+        }
+        open.iter().for_each(|file| self.note_open(*file));
+        open.iter()
+            .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
+        let mut held = Vec::new();
+        for (files, is_open) in [(open, true), (closed, false)] {
+            for &file in files {
+                let is_unlinked = self.leader.collector.is_unlinked(file);
+                let Some(inode) = is_unlinked.then(|| self.view().inode(file)).flatten() else {
+                    continue;
+                };
+                let is_held = self.leader.collector.set_holder(file, reader.asker.session, is_open);
+                // A `false` may have to follow a `true` that is still in the log.
+                if !(is_held && inode.is_held) && self.namespace.ledger().standing().has_joined {
+                    self.leader.log.note(Record::Held(file, is_held));
+                }
+                held.extend(is_open.then_some(inode.attr));
+            }
+        }
+        Ok(held)
     }
 
     fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {

@@ -8,7 +8,6 @@ use std::collections::{BinaryHeap, VecDeque};
 use serde::{Deserialize, Serialize};
 use shoal_locks::{Obstacle, Scope};
 use shoal_proto::lock::LockKey;
-use shoal_proto::quota::Account;
 use shoal_proto::{FileId, HashMap, Time};
 
 use crate::claims::Subject;
@@ -37,8 +36,10 @@ pub enum Event {
     Split(FileId),
     /// A file's `flock` or `fcntl` locks have changed.
     Relocked(FileId),
-    /// The quota master has answered a want.
-    Allotted(Account),
+    /// The shard knows all that it must of quotas.
+    Joined,
+    /// The quota master has answered its wants.
+    Allotted,
 }
 
 #[derive(Default)]

@@ -76,12 +76,13 @@ impl Client {
         is_new: bool,
     ) -> Result<File, Errno> {
         let opened = opened.ok_or(Errno::Io)?;
+        let is_limited = opened.room.is_some();
         if let Some(open) = session_state.files.get(attr.file) {
             open.write_off(&session_state).await;
         }
         let binding = Binding::new(session_state, caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
-        self.begin_reporting(attr.file);
+        self.begin_reporting(attr.file, is_limited);
         Ok(File {
             client: self.clone(),
             flags,

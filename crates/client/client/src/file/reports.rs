@@ -1,4 +1,5 @@
-//! Tells shards which files are open, which keeps them readable if they are unlinked.
+//! Tells shards which files are open, which keeps them readable if they are unlinked, and has those count
+//! against quotas.
 //!
 //! This is the client's duty and not a session's: an idle descriptor outlives an eviction.
 
@@ -7,9 +8,10 @@ use std::sync::{Arc, Weak};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use shoal_proto::meta::{PAGE_ITEMS, Query};
+use shoal_proto::level::Level;
+use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
-use shoal_proto::{Caller, FileId, ShardId};
+use shoal_proto::{Attr, Caller, Errno, FileId, Name, ShardId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Client, Shared};
@@ -19,45 +21,104 @@ pub struct Reports(Mutex<Schedule>);
 
 #[derive(Default)]
 struct Schedule {
-    /// How many handles each file has.
-    open: BTreeMap<(ShardId, FileId), usize>,
+    open: BTreeMap<(ShardId, FileId), Open>,
+    /// How many of those are [`Open::is_limited`].
+    limited: usize,
     /// When to report next. `None` just while no task is there to do it.
     due: Option<Instant>,
 }
 
+#[derive(Default)]
+struct Open {
+    handles: usize,
+    /// It was under a quota of bytes when it was first opened.
+    is_limited: bool,
+    /// Its shard knows that we have it open without a name, and is to hear of its close.
+    is_held: bool,
+}
+
 impl Client {
-    pub(super) fn begin_reporting(&self, file: FileId) {
-        let mut schedule = self.0.reports.0.lock();
+    pub(super) fn begin_reporting(&self, file: FileId, is_limited: bool) {
+        let schedule = &mut *self.0.reports.0.lock();
         // So a client that only opens files briefly, as in a checkpoint, never reports.
         if schedule.open.is_empty()
             && schedule.due.replace(Instant::now() + OPEN_REPORT_PERIOD).is_none()
         {
             self.0.runtime.spawn(report_while_open(Arc::downgrade(&self.0)));
         }
-        *schedule.open.entry((file.shard(), file)).or_default() += 1;
+        let open = schedule.open.entry((file.shard(), file)).or_insert_with(|| {
+            schedule.limited += usize::from(is_limited);
+            Open { is_limited, ..Open::default() }
+        });
+        open.handles += 1;
     }
 
     pub(super) fn end_reporting(&self, file: FileId) {
         let (mut schedule, key) = (self.0.reports.0.lock(), (file.shard(), file));
-        let handles = schedule.open.get_mut(&key).expect("a handle is counted from its open");
-        *handles -= 1;
-        if *handles == 0 {
+        let open = schedule.open.get_mut(&key).expect("a handle is counted from its open");
+        open.handles -= 1;
+        if let Open { handles: 0, is_limited, is_held } = *open {
             schedule.open.remove(&key);
+            schedule.limited -= usize::from(is_limited);
+            if is_held {
+                self.let_go(file);
+            }
         }
+    }
+
+    /// Makes a change that may take the last name of a file. If we have that open, its shard hears so
+    /// before the caller can use the room that it would leave in a quota.
+    pub(crate) async fn displacing(
+        &self,
+        caller: &Caller,
+        (dir, name): (FileId, &Name),
+        change: impl Future<Output = Result<(), Errno>>,
+    ) -> Result<(), Errno> {
+        if self.0.reports.0.lock().limited == 0 {
+            return change.await;
+        }
+        let entry = Box::pin(self.lookup(caller, dir, name)).await;
+        change.await?;
+        let is_open =
+            |file: &FileId| self.0.reports.0.lock().open.contains_key(&(file.shard(), *file));
+        if let Some(file) = entry.ok().map(|entry| entry.file).filter(is_open) {
+            Box::pin(self.report(vec![file])).await;
+        }
+        Ok(())
     }
 
     /// A shard without a leader holds up neither the others nor the next report.
     async fn report(&self, files: Vec<FileId>) {
-        let Ok(session_state) = self.session_state().await else { return };
         let by_shard = files.chunk_by(|one, next| one.shard() == next.shard());
-        let reports = by_shard.flat_map(|files| files.chunks(PAGE_ITEMS)).map(|open| {
-            session_state.query(
-                open[0].shard(),
-                &Caller::root(),
-                Query::Renew { open: open.to_vec() },
-            )
-        });
-        let _due_again = timeout(OPEN_REPORT_PERIOD, join_all(reports)).await;
+        let pages = by_shard.flat_map(|files| files.chunks(PAGE_ITEMS));
+        let reports = join_all(pages.map(|open| self.report_page(open.to_vec())));
+        let _due_again = timeout(OPEN_REPORT_PERIOD, reports).await;
+    }
+
+    async fn report_page(&self, open: Vec<FileId>) {
+        let shard = open[0].shard();
+        let query = match self.map().level.active >= Level::SAFEGUARDS {
+            true => Query::Hold { open, closed: Vec::new() },
+            false => Query::Renew { open },
+        };
+        let Ok(Answer::Attrs(held)) = self.query(shard, &Caller::root(), query).await else {
+            return;
+        };
+        let mut schedule = self.0.reports.0.lock();
+        for Attr { file, .. } in held {
+            match schedule.open.get_mut(&(shard, file)) {
+                Some(open) => open.is_held = true,
+                None => self.let_go(file),
+            }
+        }
+    }
+
+    /// Should this be lost, the file counts until it is reaped.
+    fn let_go(&self, file: FileId) {
+        let (client, query) = (self.clone(), Query::Hold { open: Vec::new(), closed: vec![file] });
+        self.0
+            .runtime
+            .spawn(async move { client.query(file.shard(), &Caller::root(), query).await });
     }
 }
 

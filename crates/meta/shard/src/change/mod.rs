@@ -61,6 +61,8 @@ pub struct ChangeOp {
     serial: u64,
     since: Timestamp,
     began: Time,
+    /// No count that began before this operation did may refuse it for a quota.
+    came: OpId,
     /// When its latest record was pushed.
     logged: Time,
     attempts: u32,
@@ -144,6 +146,7 @@ impl Turn<'_, '_> {
             holdings: Holdings::default(),
             serial: self.leader.last_serial,
             began: self.cx.now,
+            came: self.leader.last_op,
             logged: self.cx.now,
             attempts: 0,
             line: None,
@@ -165,6 +168,7 @@ impl Turn<'_, '_> {
             Stage::Planning { .. } if !self.namespace.is_formatted() => {
                 Err(self.block_on(id, Event::Applied))
             }
+            Stage::Planning { .. } if !self.knows_limits() => Err(self.block_on(id, Event::Joined)),
             Stage::Planning { .. } => self.attempt(id, op, false),
             Stage::Voting(_) => self.advance_ballot(id, op),
             Stage::Queued | Stage::Logging(_) => Err(Blocked),
@@ -230,7 +234,12 @@ impl Turn<'_, '_> {
         let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);
         if !shortfall.is_empty() {
             self.retire(op);
-            self.await_allowance(id, &shortfall)?;
+            if here.iter().any(|step| self.is_reclaiming(step)) {
+                // What was truncated makes room as it is reclaimed, so only a later count may refuse.
+                op.came = self.new_op();
+                return Err(self.block_on(id, Event::Applied));
+            }
+            self.await_allowance(id, op.came, &shortfall)?;
             let refused = Outcome::Refused(Errno::OverQuota);
             return Err(self.log_change(id, op, Vec::new(), refused, None));
         }
@@ -273,11 +282,16 @@ impl Turn<'_, '_> {
         self.advance_ballot(id, op)
     }
 
+    fn is_reclaiming(&self, step: &Step) -> bool {
+        let Step::Commit { file, .. } = step else { return false };
+        self.view().inode(*file).is_some_and(|inode| inode.is_reclaiming())
+    }
+
     fn plan(&self, op: &ChangeOp) -> Result<Plan, Halt> {
         let nothing = Heard::default();
         let setting = Setting {
             shard: self.config.id,
-            shards: self.config.shards,
+            shards: self.config.shards.max(1),
             name_key: self.config.name_key,
             capability_key: &self.config.capability_key,
             view: self.view(),

@@ -1,13 +1,16 @@
 //! The quota master, which shares each limit out among the shards, in rounds.
 //!
-//! A round has every shard count some accounts, and brings the grants that follow from the last
-//! round's counts. The next begins when all have logged it. A shard takes a grant only right after the
-//! count that it rests on, so of two masters only one's grants can follow any count. Nothing here is
-//! logged: a new master counts afresh.
+//! A round has every shard count some accounts, or brings the grants that follow from the last round's
+//! counts. The next begins when all have logged it. A shard takes a grant only right after the count
+//! that it rests on, so of two masters only one's grants can follow any count. Only the number of shards
+//! is logged: a new master counts afresh.
+//!
+//! All the accounts that a shard wants are counted together and granted together, and the shards take
+//! turns to come first in all of them. Else two changes could each get a part of what both need, for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_namespace::{Count, Round, View};
+use shoal_namespace::{Count, Record, Round, View};
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, QUOTA_MASTER};
@@ -20,11 +23,13 @@ use crate::peer::Message;
 
 #[derive(Default)]
 pub struct Master {
-    /// The accounts to be counted.
-    due: BTreeMap<Account, Demand>,
-    /// Where the next round begins among those, so that all get their turn.
-    next_due: Option<Account>,
-    /// The accounts that the latest round counts.
+    /// The accounts of whose limits the shards are yet to be told.
+    announced: BTreeSet<Account>,
+    /// The latest of each shard.
+    wants: BTreeMap<ShardId, Vec<(Account, Want)>>,
+    /// Whose needs are met first. Those of the next shards follow.
+    first: ShardId,
+    /// The accounts that the latest round counts, and who wants them.
     counting: Vec<(Count, Demand)>,
     /// The latest round, for each shard that has yet to answer it.
     awaited: BTreeMap<ShardId, Allotment>,
@@ -34,24 +39,26 @@ pub struct Master {
     resend_at: Time,
     /// How many shards have been told of all limits.
     shards: u16,
+    /// Those that wait for their [`Message::Limits`].
+    joiners: BTreeSet<ShardId>,
+    /// The log position after the last [`Record::CountShards`].
+    counted_at: u64,
 }
 
-#[derive(Default)]
-struct Demand {
-    wants: BTreeMap<ShardId, Want>,
-    is_recall: bool,
-}
+type Demand = BTreeMap<ShardId, Want>;
 
 impl Master {
     /// Has all shards told of this account's limit.
     pub fn announce(&mut self, account: Account) {
-        self.due.entry(account).or_default();
+        self.announced.insert(account);
+    }
+
+    pub fn on_join(&mut self, from: ShardId) {
+        self.joiners.insert(from);
     }
 
     pub fn on_wants(&mut self, from: ShardId, wants: Vec<(Account, Want)>) {
-        for (account, want) in wants {
-            self.due.entry(account).or_default().wants.insert(from, want);
-        }
+        self.wants.insert(from, wants);
     }
 
     pub fn on_holdings(&mut self, from: ShardId, stamp: Stamp, holdings: Vec<Holding>) {
@@ -62,7 +69,9 @@ impl Master {
     }
 
     fn is_ready(&self) -> bool {
-        self.awaited.is_empty() && !(self.counting.is_empty() && self.due.is_empty())
+        let is_idle =
+            self.counting.is_empty() && self.announced.is_empty() && self.wants.is_empty();
+        self.awaited.is_empty() && !is_idle
     }
 
     fn begin_round(&mut self, stamp: Stamp, view: View<'_>) {
@@ -70,57 +79,70 @@ impl Master {
         let round = Round { stamp, follows, ..Round::default() };
         let empty = Allotment { round, verdicts: Vec::new() };
         self.awaited = (0..self.shards).map(|shard| (ShardId(shard), empty.clone())).collect();
-
-        // An account is not counted in the round that brings its grants, or a recall would take them
-        // back before they could be used.
-        let mut resting = Vec::new();
-        for (index, (count, demand)) in std::mem::take(&mut self.counting).into_iter().enumerate() {
-            let holdings = self.holdings.iter().map(|(shard, all)| (*shard, all[index]));
-            if self.settle(count, demand, holdings.collect()) {
-                resting.extend(self.due.remove_entry(&count.account));
-            }
+        if self.counting.is_empty() {
+            self.take_due();
+        } else {
+            self.settle();
         }
         self.holdings.clear();
-
-        let mut accounts = Vec::from_iter(self.due.keys().copied());
-        let first = accounts.partition_point(|account| Some(*account) < self.next_due);
-        accounts.rotate_left(first);
-        self.next_due = accounts.get(PAGE_ITEMS).copied();
-        for account in accounts.into_iter().take(PAGE_ITEMS) {
-            let demand = self.due.remove(&account).expect("it is due");
-            let count = Count { account, limit: view.limit(account), is_recall: demand.is_recall };
-            self.awaited.values_mut().for_each(|allotment| allotment.round.counts.push(count));
-            self.counting.push((count, demand));
+        for (count, _) in &mut self.counting {
+            count.limit = view.limit(count.account);
+            self.awaited.values_mut().for_each(|allotment| allotment.round.counts.push(*count));
         }
-        self.due.extend(resting);
     }
 
-    /// Puts an account's grants and verdicts in the next round, and returns true, unless it needs a recall.
-    fn settle(&mut self, count: Count, demand: Demand, holdings: Vec<(ShardId, Holding)>) -> bool {
-        let Count { account, limit, is_recall } = count;
-        let used = holdings.iter().fold(Amount::ZERO, |sum, (_, holding)| sum + holding.used);
-        let free = (limit - used).positive();
-        let need = |shard| demand.wants.get(&shard).map(|want| want.need.min(free));
-        let mut claims = Vec::from_iter(holdings.iter().map(|(at, it)| (*at, it.left, need(*at))));
-        // Whoever comes first gets all that it needs.
-        let first = self.stamp.serial as usize % claims.len().max(1);
-        claims.rotate_left(first);
+    /// Begins to count a page of announcements, and about a page of wants.
+    fn take_due(&mut self) {
+        let announced = std::iter::from_fn(|| self.announced.pop_first()).take(PAGE_ITEMS);
+        let mut due = BTreeMap::from_iter(announced.map(|account| (account, Demand::new())));
+        let mut askers = Vec::from_iter(self.wants.keys().copied());
+        askers.sort_by_key(|shard| *shard <= self.first);
+        self.first = askers.first().copied().unwrap_or(self.first);
+        for shard in askers {
+            for (account, want) in self.wants.remove(&shard).into_iter().flatten() {
+                due.entry(account).or_default().insert(shard, want);
+            }
+            if due.len() >= PAGE_ITEMS {
+                break;
+            }
+        }
+        let count = |account| Count { account, limit: Amount::ZERO, is_recall: false };
+        self.counting = due.into_iter().map(|(account, demand)| (count(account), demand)).collect();
+    }
 
-        let (grants, is_enough) = share_out(free, &claims);
-        if !is_enough && !is_recall && claims.iter().any(|(_, left, _)| *left != Amount::ZERO) {
-            let due = self.due.entry(account).or_default();
-            // Those that have come since are newer.
-            let wants = demand.wants.into_iter().chain(std::mem::take(&mut due.wants));
-            *due = Demand { wants: wants.collect(), is_recall: true };
-            return false;
+    /// Puts the grants and verdicts of all that was counted in the next round, unless an account needs
+    /// a recall. Then all are counted again.
+    fn settle(&mut self) {
+        let (mut shares, mut is_settled) = (Vec::new(), true);
+        for (index, (count, demand)) in self.counting.iter_mut().enumerate() {
+            let holdings = self.holdings.iter().map(|(shard, all)| (*shard, all[index]));
+            let used = holdings.clone().fold(Amount::ZERO, |sum, (_, it)| sum + it.used);
+            let free = (count.limit - used).positive();
+            let need = |shard| demand.get(&shard).map(|want| want.need.min(free));
+            let mut claims = Vec::from_iter(holdings.map(|(at, it)| (at, it.left, need(at))));
+            claims.sort_by_key(|(shard, ..)| *shard < self.first);
+
+            let (grants, is_enough) = share_out(free, &claims);
+            let is_any_left = claims.iter().any(|(_, left, _)| *left != Amount::ZERO);
+            if !is_enough && !count.is_recall && is_any_left {
+                (count.is_recall, is_settled) = (true, false);
+            }
+            shares.push((free, claims.into_iter().map(|(shard, ..)| shard).zip(grants)));
         }
-        for ((shard, ..), grant) in claims.iter().zip(grants) {
-            let Some(Allotment { round, verdicts }) = self.awaited.get_mut(shard) else { continue };
-            round.grants.extend((grant != Amount::ZERO).then_some((account, grant)));
-            let verdict = |want: &Want| (account, Verdict { free, asked: want.asked });
-            verdicts.extend(demand.wants.get(shard).map(verdict));
+        if !is_settled {
+            return;
         }
-        true
+        for ((Count { account, .. }, demand), (free, grants)) in self.counting.drain(..).zip(shares)
+        {
+            for (shard, grant) in grants {
+                let Some(Allotment { round, verdicts }) = self.awaited.get_mut(&shard) else {
+                    continue;
+                };
+                round.grants.extend((grant != Amount::ZERO).then_some((account, grant)));
+                let verdict = |want: &Want| (account, Verdict { free, asked: want.asked });
+                verdicts.extend(demand.get(&shard).map(verdict));
+            }
+        }
     }
 }
 
@@ -150,14 +172,17 @@ fn share_out(free: Amount, claims: &[(ShardId, Amount, Option<Amount>)]) -> (Vec
 
 impl Turn<'_, '_> {
     pub(super) fn advance_master(&mut self) {
-        if self.config.id != QUOTA_MASTER {
+        // A round that left a shard out would grant again what that one uses.
+        if self.config.id != QUOTA_MASTER || self.config.shards == 0 {
             return;
         }
+        let shards = self.config.shards.max(self.namespace.ledger().standing().shards);
+        self.admit_joiners(shards);
         let (now, view) = (self.cx.now, View(self.cx.store));
         let master = &mut self.leader.quotas.master;
         // A new master cannot know whom the last one has told, and a new shard knows of no limit.
-        if std::mem::replace(&mut master.shards, self.config.shards) < self.config.shards {
-            view.limited_accounts().for_each(|account| master.announce(account));
+        if std::mem::replace(&mut master.shards, shards) < shards {
+            view.limits().into_iter().for_each(|(account, _)| master.announce(account));
         }
         if master.is_ready() {
             let stamp = self.new_txn().stamp;
@@ -168,6 +193,25 @@ impl Turn<'_, '_> {
         self.leader.quotas.master.resend_at = now + RESEND_PERIOD;
         for (shard, allotment) in self.leader.quotas.master.awaited.clone() {
             self.send(shard, Message::Allotment(allotment));
+        }
+    }
+
+    /// A shard gets its limits only once the log says that it is to be counted.
+    fn admit_joiners(&mut self, shards: u16) {
+        let Some(last) = self.leader.quotas.master.joiners.last().copied() else { return };
+        if !self.is_serving() || !self.leader.log.has_applied(self.leader.quotas.master.counted_at)
+        {
+            return;
+        }
+        if self.namespace.ledger().standing().shards <= last.0 {
+            self.leader.log.note(Record::CountShards(shards.max(last.0.saturating_add(1))));
+            self.leader.quotas.master.counted_at = self.leader.log.end();
+            return;
+        }
+        let mut limits = self.view().limits();
+        limits.retain(|(_, limit)| *limit != Amount::UNLIMITED);
+        for shard in std::mem::take(&mut self.leader.quotas.master.joiners) {
+            self.send(shard, Message::Limits(limits.clone()));
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 pub use master::Master;
 use serde::{Deserialize, Serialize};
 use shoal_namespace::{Record, Round, Shortfall};
+use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, Usage};
@@ -49,8 +50,10 @@ pub struct Allotment {
 
 #[derive(Default)]
 pub struct Quotas {
-    /// What waits for each account, and when to tell the master.
-    wants: BTreeMap<Account, (Amount, Time)>,
+    /// What waits for each account.
+    wants: BTreeMap<Account, Amount>,
+    /// When to tell the master of those, or to ask to join.
+    ask_at: Time,
     verdicts: HashMap<Account, Verdict>,
     /// The round in the log, and the position after it.
     logging: Option<(Allotment, u64)>,
@@ -59,10 +62,28 @@ pub struct Quotas {
 }
 
 impl Turn<'_, '_> {
+    /// Invariant: from level 3 on, a shard changes nothing before it has joined. Else a new one would
+    /// know of no limit, and the master could grant again what it uses.
+    pub fn knows_limits(&self) -> bool {
+        let is_excused = self.config.shards > 0 && self.config.level < Level::SAFEGUARDS;
+        self.namespace.ledger().standing().has_joined || is_excused
+    }
+
+    pub fn on_limits(&mut self, limits: Vec<(Account, Amount)>) {
+        if !self.namespace.ledger().standing().has_joined {
+            self.leader.log.note(Record::Joined(limits));
+        }
+    }
+
     /// Waits for what a change lacks, unless it has to be refused. It is refused only by a count that
-    /// began after it came, and so has every deletion before it.
-    pub fn await_allowance(&mut self, id: OpId, shortfall: &Shortfall) -> Result<(), Blocked> {
-        let came = Stamp { term: self.leader.term(), serial: id.0 };
+    /// began after it `came`, and so has every deletion before it.
+    pub fn await_allowance(
+        &mut self,
+        id: OpId,
+        came: OpId,
+        shortfall: &Shortfall,
+    ) -> Result<(), Blocked> {
+        let came = Stamp { term: self.leader.term(), serial: came.0 };
         let quotas = &mut self.leader.quotas;
         let is_refused = |(account, need): &(Account, Amount)| {
             quotas
@@ -73,11 +94,14 @@ impl Turn<'_, '_> {
         if shortfall.iter().any(is_refused) {
             return Ok(());
         }
-        for (account, need) in shortfall {
-            let (total, due) = quotas.wants.entry(*account).or_default();
-            (*total, *due) = (*total + *need, self.cx.now);
+        // Those that find no place are woken with the rest, and ask then.
+        if quotas.wants.len() < PAGE_ITEMS {
+            for (account, need) in shortfall {
+                *quotas.wants.entry(*account).or_default() += *need;
+            }
+            quotas.ask_at = self.cx.now;
         }
-        Err(self.block_on(id, Event::Allotted(shortfall[0].0)))
+        Err(self.block_on(id, Event::Allotted))
     }
 
     pub fn on_allotment(&mut self, allotment: Allotment) {
@@ -97,17 +121,20 @@ impl Turn<'_, '_> {
         {
             self.answer_round(allotment);
         }
-        self.send_wants();
+        if self.knows_limits() {
+            self.leader.waits.signal(Event::Joined);
+        }
+        self.ask_master();
         self.advance_master();
     }
 
     fn answer_round(&mut self, Allotment { round, verdicts }: Allotment) {
         let (ledger, quotas) = (self.namespace.ledger(), &mut self.leader.quotas);
-        for (account, verdict) in verdicts {
-            quotas.verdicts.insert(account, verdict);
+        if !verdicts.is_empty() {
+            quotas.verdicts.extend(verdicts);
             // Whoever still has to wait asks again.
-            quotas.wants.remove(&account);
-            self.leader.waits.signal(Event::Allotted(account));
+            quotas.wants.clear();
+            self.leader.waits.signal(Event::Allotted);
         }
         let counted = HashSet::from_iter(round.counts.iter().map(|count| count.account));
         let usage = ledger.usage(|account| counted.contains(&account));
@@ -118,17 +145,17 @@ impl Turn<'_, '_> {
         self.send(QUOTA_MASTER, Message::Holdings(round.stamp, holdings.collect()));
     }
 
-    fn send_wants(&mut self) {
-        let (now, asked) =
-            (self.cx.now, Stamp { term: self.leader.term(), serial: self.leader.last_op.0 });
-        let due = self.leader.quotas.wants.iter_mut().filter(|(_, (_, due))| *due <= now);
-        let wants = Vec::from_iter(due.map(|(account, (need, due))| {
-            *due = now + RESEND_PERIOD;
-            (*account, Want { need: *need, asked })
-        }));
-        if !wants.is_empty() {
-            self.send(QUOTA_MASTER, Message::Wants(wants));
+    fn ask_master(&mut self) {
+        let Quotas { ref wants, ask_at, .. } = self.leader.quotas;
+        let must_join = self.config.level >= Level::SAFEGUARDS && !self.knows_limits();
+        if self.cx.now < ask_at || wants.is_empty() && !must_join {
+            return;
         }
+        let asked = Stamp { term: self.leader.term(), serial: self.leader.last_op.0 };
+        let wants = wants.iter().map(|(&account, &need)| (account, Want { need, asked }));
+        let message = if must_join { Message::Join } else { Message::Wants(wants.collect()) };
+        self.leader.quotas.ask_at = self.cx.now + RESEND_PERIOD;
+        self.send(QUOTA_MASTER, message);
     }
 
     pub fn usage(&self, caller: &Caller, first: Account, count: u16) -> Vec<Usage> {

@@ -230,7 +230,7 @@ fn a_limit_reaches_a_shard_that_is_added_later_and_can_be_lowered_and_lifted() {
     world.fail_over_knowing(QUOTA_MASTER, 2);
     limit(&mut world, ALICE, 0, 1000);
     limit(&mut world, ALICE, 0, 5);
-    world.input(QUOTA_MASTER, shoal_shard::Input::Shards(4));
+    world.tell_of_shards(QUOTA_MASTER, 4);
     world.pass(Duration::from_millis(100));
     for rank in 10..30 {
         assert_eq!(world.change(create(dir, &format!("{rank}"), Kind::File)), OVER);
@@ -243,4 +243,171 @@ fn a_limit_reaches_a_shard_that_is_added_later_and_can_be_lowered_and_lifted() {
     for rank in 10..30 {
         world.make(dir, &format!("{rank}"), Kind::File);
     }
+}
+
+/// Each of some programs makes a file in a directory on all shards, and removes it a little later.
+/// Returns the most ticks that a create has waited, and how many have succeeded.
+fn churn_near_limits(seed: u64, is_stormy: bool) -> (u32, usize) {
+    enum Doing {
+        Resting(Option<String>),
+        Making(Call, String, u32),
+        Removing(Call),
+    }
+    let (mut world, dir) = world_with_dir(4, seed);
+    as_root(&mut world, |world| {
+        world.change(set(dir, SetAttr { project: Some(17), ..SetAttr::default() })).unwrap()
+    });
+    let accounts = [ALICE, Account::User(1001), Account::Group(70), Account::Project(17)];
+    // The directory is of the project too.
+    let limits = accounts.map(|it| (it, world.random.u64(1..=3) + u64::from(it.id() == 17)));
+    limits.iter().for_each(|(account, inodes)| limit(&mut world, *account, 0, *inodes));
+
+    let mut programs = Vec::from_iter((0..6).map(|_| Doing::Resting(None)));
+    let (mut longest, mut made) = (0, 0);
+    world.unreliability = if is_stormy { 0.05 } else { 0.0 };
+    for tick in 0..3000 {
+        for (rank, doing) in programs.iter_mut().enumerate() {
+            world.caller = Caller::new(1000 + rank as u32 % 2, 70);
+            match doing {
+                Doing::Resting(_) if world.random.u8(..4) > 0 => {}
+                Doing::Resting(Some(text)) => {
+                    *doing = Doing::Removing(world.begin(unlink(dir, text)))
+                }
+                Doing::Resting(None) => {
+                    let text = format!("{rank}.{tick}");
+                    *doing = Doing::Making(world.begin(create(dir, &text, Kind::Fifo)), text, tick);
+                }
+                Doing::Making(call, text, since) => {
+                    longest = longest.max(tick - *since);
+                    if let Some(Reply { result, .. }) = world.poll(call) {
+                        assert!(result.is_ok() || result == OVER, "seed {seed}: {result:?}");
+                        made += usize::from(result.is_ok());
+                        *doing = Doing::Resting(result.is_ok().then(|| text.clone()));
+                    }
+                }
+                Doing::Removing(call) if world.poll(call).is_some() => {
+                    *doing = Doing::Resting(None)
+                }
+                Doing::Removing(_) => {}
+            }
+        }
+        if is_stormy && world.random.u16(..400) == 0 {
+            let (shard, known) = (ShardId(world.random.u16(..4)), world.random.u16(1..=4));
+            world.fail_over_knowing(shard, known);
+        }
+        world.answer_recalls();
+        world.tick();
+        let used = stored(&world);
+        for (account, inodes) in limits {
+            let used = used.get(&account).map_or(0, |used| used.inodes);
+            assert!(used <= inodes as i64, "seed {seed}: {account} has {used} of {inodes}");
+        }
+    }
+    (longest, made)
+}
+
+#[test]
+fn creates_near_several_limits_at_once_wait_for_a_few_rounds_only() {
+    for seed in 0..20 {
+        let (longest, made) = churn_near_limits(seed, false);
+        // Each of four shards comes first in turn, for at most six rounds of four ticks: a count, a
+        // recall for each account, and the grants. A create may also come just too late for one turn.
+        assert!(longest <= 5 * 6 * 4 && made > 100, "seed {seed}: {longest} ticks, {made} files");
+    }
+}
+
+#[test]
+fn several_limits_hold_through_restarts_of_leaders_that_know_of_too_few_shards() {
+    for seed in 0..20 {
+        assert!(churn_near_limits(seed, true).1 > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_master_that_has_heard_of_too_few_shards_grants_nothing_twice() {
+    let (mut world, dir) = world_with_dir(4, 1);
+    limit(&mut world, ALICE, 0, 40);
+    (0..40).for_each(|rank| drop(world.make(dir, &format!("{rank}"), Kind::Fifo)));
+    world.fail_over_knowing(QUOTA_MASTER, 1);
+    world.pass(Duration::from_secs(2));
+    world.tell_of_shards(QUOTA_MASTER, 4);
+    for rank in 40..60 {
+        assert_eq!(world.change(create(dir, &format!("{rank}"), Kind::Fifo)), OVER);
+    }
+}
+
+#[test]
+fn a_new_shard_keeps_to_a_limit_from_its_first_moment() {
+    let (mut world, dir) = world_with_dir(2, 1);
+    limit(&mut world, ALICE, 0, 1);
+    world.make(dir, "only", Kind::Fifo);
+    let added = world.add_shard();
+    world.tell_of_shards(ShardId(1), 3);
+    let there = as_root(&mut world, |world| {
+        let mut dirs = (0..).map(|rank| world.mkdir(dir, &format!("{rank}")));
+        let there = dirs.find(|dir| dir.shard() == added).unwrap();
+        world.change(set(there, SetAttr { mode: Some(0o777), ..SetAttr::default() })).unwrap();
+        there
+    });
+    assert_eq!(world.change(create(there, "more", Kind::Fifo)), OVER);
+}
+
+#[test]
+fn an_unlinked_file_counts_until_the_last_of_those_who_reported_it_has_closed_it() {
+    let (mut world, dir) = world_with_dir(2, 1);
+    limit(&mut world, ALICE, 1000, 0);
+    let [file, next] = ["temporary", "next"].map(|text| world.make(dir, text, Kind::File));
+    world.change(write(&file, 0, 600)).unwrap();
+    world.change(unlink(dir, "temporary")).unwrap();
+    let id = file.attr.file;
+    for (session, is_open, is_counted) in
+        [(2, true, true), (3, true, true), (2, false, true), (3, false, false)]
+    {
+        world.session = SessionId(session);
+        let [open, closed] = [is_open, !is_open].map(|it| Vec::from_iter(it.then_some(id)));
+        world.query(id.shard(), Query::Hold { open, closed }).unwrap();
+        world.session = SessionId(1);
+        assert_eq!(world.change(write(&next, 0, 600)) == OVER, is_counted);
+    }
+}
+
+/// Alice has room for 1,000 bytes, and has just truncated all her files. Returns one that is still being
+/// reclaimed, and one that never had bytes.
+fn just_after_large_truncations() -> (World, Node, Node) {
+    let (mut world, dir) = world_with_dir(1, 1);
+    let [ballast, file, empty] =
+        ["ballast", "file", "empty"].map(|text| world.make(dir, text, Kind::File));
+    for (node, segments) in [(&ballast, 40_000), (&file, 6000)] {
+        let extent = |index| Extent {
+            offset: index * data::SEGMENT_BYTES,
+            source: Source::Inline(vec![1].into()),
+        };
+        for first in (0..segments).step_by(2000) {
+            let commit = Commit {
+                extents: (first..first + 2000).map(extent).collect(),
+                ..Commit::default()
+            };
+            world.change(creators(node.opened.as_ref().unwrap().capability, commit)).unwrap();
+        }
+    }
+    limit(&mut world, ALICE, 1000, 0);
+    for node in [&ballast, &file] {
+        world.change(set(node.attr.file, SetAttr { size: Some(0), ..SetAttr::default() })).unwrap();
+    }
+    (world, file, empty)
+}
+
+#[test]
+fn what_is_written_while_a_truncation_is_being_reclaimed_counts() {
+    let (mut world, file, _) = just_after_large_truncations();
+    assert_eq!(world.change(write(&file, 0, 1001)), OVER);
+    world.change(write(&file, 0, 1000)).expect("what was truncated can be used again");
+}
+
+#[test]
+fn what_a_large_truncation_frees_can_be_used_at_once_for_another_file() {
+    let (mut world, _, empty) = just_after_large_truncations();
+    shoal_testkit::known_bug::always("truncated-bytes-count-a-while", || {
+        world.change(write(&empty, 0, 1000)).map(drop).map_err(|refusal| format!("{refusal:?}"))
+    });
 }

@@ -128,6 +128,7 @@ fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Sha
         id,
         name_key: NAME_KEY,
         shards,
+        level: level::Levels::OURS.newest,
         capability_key: CAPABILITY_KEY,
         squash_root: false,
         thresholds,
@@ -135,14 +136,16 @@ fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Sha
     })
 }
 
+impl Server {
+    fn new(id: ShardId, shards: u16, seed: u64) -> Self {
+        let shard = new_shard(id, shards, seed, Thresholds::SHIPPED);
+        Self { shard, store: MemoryStore::default(), term: Term(0), log: Vec::new() }
+    }
+}
+
 impl World {
     pub fn new(shards: u16, seed: u64) -> Self {
-        let server = |id| Server {
-            shard: new_shard(ShardId(id), shards, seed, Thresholds::SHIPPED),
-            store: MemoryStore::default(),
-            term: Term(0),
-            log: Vec::new(),
-        };
+        let server = |id| Server::new(ShardId(id), shards, seed);
         let mut world = Self {
             now: Time::default(),
             unreliability: 0.0,
@@ -162,6 +165,18 @@ impl World {
         (0..shards).for_each(|id| world.fail_over(ShardId(id)));
         world.tick();
         world
+    }
+
+    pub fn tell_of_shards(&mut self, id: ShardId, shards: u16) {
+        self.input(id, Input::Map { shards, level: level::Levels::OURS.newest });
+    }
+
+    /// The others do not hear of it.
+    pub fn add_shard(&mut self) -> ShardId {
+        let id = ShardId(self.servers.len() as u16);
+        self.servers.push(Server::new(id, id.0 + 1, 0));
+        self.fail_over(id);
+        id
     }
 
     /// The shard gets a new leader. Some of what the old one proposed commits, and the rest not.

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 
 use super::users::as_user;
 use super::{errno, on_both};
@@ -159,4 +159,54 @@ fn a_project_is_limited_whoever_writes_and_only_root_sees_or_sets_all() {
     for forbidden in ["quota -u 1001", "setquota -p 17 -I 0", "project -p 0"] {
         assert_eq!(user(forbidden), None, "{forbidden}");
     }
+}
+
+/// Stores 6 MiB under a limit of 8, opens them on mount 0, has `remove` take their name, and tries
+/// to store as much again.
+fn store_beside_an_unlinked_file(
+    cluster: &TestCluster,
+    remove: impl FnOnce(&[PathBuf; 2]) -> io::Result<()> + Send,
+) -> (File, io::Result<()>) {
+    let dirs = open_directory(cluster, "run");
+    run(&mut shoal(cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    as_user(USER, || {
+        store(&dirs[0].join("held"), &vec![1; 6 * MIB]).unwrap();
+        let held = File::open(dirs[0].join("held")).unwrap();
+        remove(&dirs).unwrap();
+        (held, store(&dirs[1].join("more"), &vec![2; 6 * MIB]))
+    })
+}
+
+fn await_used_bytes(cluster: &TestCluster, is_due: impl Fn(usize) -> bool) {
+    let used = || quotas(cluster, "-u 1000")[0]["bytes"].as_u64().unwrap() as usize;
+    // Well before the file is reaped.
+    eventually("the use is as due", Duration::from_secs(30), || is_due(used()));
+}
+
+#[test]
+fn an_open_file_counts_until_its_last_close_though_its_name_is_gone() {
+    let unlink = |dirs: &[PathBuf; 2]| fs::remove_file(dirs[0].join("held"));
+    let replace = |dirs: &[PathBuf; 2]| {
+        store(&dirs[0].join("new"), b"")?;
+        fs::rename(dirs[0].join("new"), dirs[0].join("held"))
+    };
+    for remove in [unlink, replace] {
+        let cluster = cluster!(meta: 3, mounts: 2);
+        let (held, stored) = store_beside_an_unlinked_file(&cluster, remove);
+        assert_eq!(errno(stored), libc::EDQUOT);
+        drop(held);
+        await_used_bytes(&cluster, |used| used <= 2 * MIB);
+    }
+}
+
+#[test]
+fn an_open_file_counts_though_another_mount_has_unlinked_it() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let (_held, stored) =
+        store_beside_an_unlinked_file(&cluster, |dirs| fs::remove_file(dirs[1].join("held")));
+    known_bug::sometimes("quota-dodged-by-unlinking", || match stored {
+        Ok(()) => Err("12 MiB are held under a limit of 8".into()),
+        Err(_) => Ok(()),
+    });
+    await_used_bytes(&cluster, |used| used > 6 * MIB);
 }
