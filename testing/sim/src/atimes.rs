@@ -37,3 +37,28 @@ fn a_file_that_is_opened_from_the_cache_every_day_never_seems_old() {
     };
     assert_eq!(panics::catch(story), Ok(()));
 }
+
+#[test]
+fn a_file_that_stays_open_for_days_does_not_seem_old_when_it_is_closed() {
+    let story = || {
+        let mut cluster = Cluster::boot(1);
+        cluster.world.run_for(15_000);
+        let host = cluster.clients[0];
+        let reader = User::start(&mut cluster, host);
+        let opened = reader.run(&mut cluster, async |client: &Client| {
+            let accessed = read(client).await;
+            let root = Caller::root();
+            std::mem::forget(client.paths(&root).open("/input", OpenFlags::READ).await.unwrap());
+            accessed
+        });
+        for host in cluster.world.hosts() {
+            cluster.world.step_wall_clock(host, 3 * DAY_SECONDS);
+        }
+        cluster.world.run_for(15_000);
+        let accessed = reader.run(&mut cluster, async |client: &Client| {
+            client.paths(&Caller::root()).stat("/input").await.unwrap().accessed
+        });
+        assert!(accessed.seconds > opened.seconds + DAY_SECONDS);
+    };
+    assert_eq!(panics::catch(story), Ok(()));
+}

@@ -104,7 +104,11 @@ impl Attr {
 
     /// As with Linux's `relatime`, a read renews an access time that is a day old.
     pub fn has_old_atime(&self, now: Timestamp) -> bool {
-        now.seconds.saturating_sub(self.accessed.seconds) >= Self::ATIME_LAG.as_secs() as i64
+        Self::is_old_atime(self.accessed, now)
+    }
+
+    pub fn is_old_atime(accessed: Timestamp, now: Timestamp) -> bool {
+        now.seconds.saturating_sub(accessed.seconds) >= Self::ATIME_LAG.as_secs() as i64
     }
 
     /// Adds another stripe's share to the attributes from a directory's home.
@@ -204,6 +208,12 @@ impl Caller {
 
     pub fn root() -> Self {
         Self::new(0, 0)
+    }
+
+    /// Who this is to servers that take root for nobody.
+    pub fn squashed(self) -> Self {
+        let [uid, gid] = [Self::NOBODY; 2];
+        if self.is_root() { Self { uid, gid, groups: SmallVec::new(), ..self } } else { self }
     }
 
     pub fn is_root(&self) -> bool {

@@ -55,7 +55,7 @@ errnos! {
     Interrupted = EINTR, "interrupted";
     TimedOut = ETIMEDOUT, "the servers did not answer in time";
     Io = EIO, "input/output error";
-    NoMemory = ENOMEM, "the user's listings take too much memory";
+    NoMemory = ENOMEM, "the user's listings or writes take too much memory";
     TooManyOpen = ENFILE, "the user has too many files open";
     OverQuota = EDQUOT, "the quota is used up";
     OtherProject = EXDEV, "the directory is of another project";

@@ -24,6 +24,8 @@ pub enum ToRelay {
     Heartbeat { epoch: u64, sent: Duration },
     /// Answered with `Credit`, if any is wanted.
     Demand(Demand),
+    /// From level 3. Answered with `SquashesRoot`.
+    AskSquash,
 }
 
 /// All that a relay knows of a request.
@@ -63,4 +65,6 @@ pub enum FromRelay {
     StoodDown,
     /// The session is over.
     Ended,
+    /// Whether this server's shards take root for nobody. It changes only with a restart.
+    SquashesRoot(bool),
 }

@@ -117,8 +117,13 @@ impl Status {
         Some(CapabilitySet::from_bits_retain(bits))
     }
 
+    /// Of several on a line, the last is the one for files.
+    fn id(&self, label: &str) -> Option<u32> {
+        self.numbers::<Vec<_>>(label)?.pop()
+    }
+
     pub fn process(&self) -> Option<u32> {
-        self.numbers::<Vec<_>>("Tgid:")?.pop()
+        self.id("Tgid:")
     }
 
     /// Anybody has every capability in a user namespace of their own, so those do not count.
@@ -131,11 +136,9 @@ impl Status {
     /// Whether the kernel would allow this thread all that we and the servers allow `caller`, who goes
     /// by ids alone.
     pub fn has_rights_of(&self, caller: &Caller) -> bool {
-        // The last of each line is the one for files.
-        let id = |label| self.numbers::<Vec<_>>(label)?.pop();
         let over_modes =
             CapabilitySet::DAC_OVERRIDE | CapabilitySet::FOWNER | CapabilitySet::FSETID;
-        (id("Uid:"), id("Gid:")) == (Some(caller.uid), Some(caller.gid))
+        (self.id("Uid:"), self.id("Gid:")) == (Some(caller.uid), Some(caller.gid))
             && match caller.is_root() {
                 true => self.is_capable(over_modes),
                 false => self.numbers("Groups:").as_ref() == Some(&caller.groups),
@@ -146,6 +149,16 @@ impl Status {
 /// Whether `caller` is root to the servers, and the kernel would not trust its thread with `wanted`.
 pub fn is_confined_root(caller: &Caller, thread: u32, wanted: CapabilitySet) -> bool {
     caller.is_root() && !Status::of(thread).is_ok_and(|status| status.is_capable(wanted))
+}
+
+/// Who `caller` is in matters of quotas, in which root is never squashed.
+pub fn for_quotas(caller: &Caller, thread: u32) -> Result<Caller, Errno> {
+    let is_admin = |it: Status| it.id("Uid:") == Some(0) && it.is_capable(CapabilitySet::SYS_ADMIN);
+    match Status::of(thread).is_ok_and(is_admin) {
+        true => Ok(Caller::root()),
+        false if caller.is_root() => Err(Errno::NotPermitted),
+        false => Ok(caller.clone()),
+    }
 }
 
 impl Known {

@@ -95,6 +95,7 @@ impl Dispatcher {
         self.serve(reply, |volume| async move {
             let caller = volume.callers.identify(&volume.users, thread).await?;
             let caller = Caller { leaves_atimes: volume.leaves_atimes, ..caller };
+            let caller = volume.as_servers_see(caller);
             work(volume, Walker { caller, thread: thread.id, trail }).await
         });
     }

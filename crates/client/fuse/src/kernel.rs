@@ -19,6 +19,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind, Rights};
 
+use crate::backlog::Payload;
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
@@ -88,6 +89,13 @@ impl Kernel {
             let set = volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?);
             volume.unless_removed(inode, set.await).map(drop)
         });
+    }
+
+    /// A descriptor that root has opened may be anybody's by now.
+    fn note_author(&self, request: &Request, handle: FileHandle, is_unprivileged: bool) {
+        if is_unprivileged || request.uid().is_some_and(|uid| uid != 0) {
+            self.names.volume.files.get(handle).iter().for_each(|open| open.file.demote());
+        }
     }
 
     fn lock(
@@ -199,11 +207,14 @@ impl Filesystem for Kernel {
         _: Option<SystemTime>,
         _: Option<SystemTime>,
         _: Option<BsdFileFlags>,
-        _kill_setuid: bool,
+        kill_setuid: bool,
         reply: ReplyAttr,
     ) {
         let [accessed, modified] = [accessed, modified].map(|time| time.map(convert::set_time));
         let mode = mode.map(permissions);
+        if let Some(handle) = handle.filter(|_| size.is_some()) {
+            self.note_author(request, handle, kill_setuid);
+        }
         let set = SetAttr { mode, uid, gid, size, accessed, modified, ..SetAttr::default() };
         self.names.serve_change(request, reply, move |volume, walker| async move {
             if size.is_some() {
@@ -389,8 +400,18 @@ impl Filesystem for Kernel {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (bytes, thread) = (Bytes::copy_from_slice(bytes), request.pid());
+        self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
+        let (volume, thread) = (&self.bytes.volume, request.pid());
+        let payload = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            // Other writes may be waiting for these pages, and the kernel sends only so many at once.
+            true => Ok(Payload::InMemory(Bytes::copy_from_slice(bytes), Vec::new())),
+            false => {
+                let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
+                Payload::take(user, volume.overflow.get(), bytes)
+            }
+        };
         self.bytes.serve(reply, |volume| async move {
+            let (bytes, _room) = payload?.load().await?;
             let open = volume.files.get(handle)?;
             match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true => open.write_back(offset, &bytes).await,
@@ -409,6 +430,7 @@ impl Filesystem for Kernel {
         mode: i32,
         reply: ReplyEmpty,
     ) {
+        self.note_author(request, handle, false);
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;

@@ -11,10 +11,11 @@
 //! `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
-//! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold.
+//! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
 mod acl;
+mod backlog;
 mod bypass;
 mod cached;
 mod caller;
@@ -132,6 +133,12 @@ impl Mount {
         config.n_threads = Some(options.threads);
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
         let volume = Arc::new(Volume::new(&options, Arc::new(threads::Procfs)));
+        match backlog::Overflow::new() {
+            Ok(overflow) => _ = volume.overflow.set(overflow.into()),
+            Err(error) => {
+                tracing::warn!(%error, "no file for writes to wait in: too many at once will fail")
+            }
+        }
         let is_kernel_guard = volume.is_kernel_guard;
         if is_kernel_guard {
             threads::warn_if_blind();

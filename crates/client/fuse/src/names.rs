@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, FileType, INodeNo};
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
-use shoal_proto::{Attr, Caller, Errno, FileId, Kind, Name, Rights};
+use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name, Rights};
 
 use crate::convert;
 use crate::dispatch::Inode;
@@ -114,9 +114,17 @@ impl Volume {
         caller: &Caller,
         inode: INodeNo,
         handle: Option<FileHandle>,
-        set: SetAttr,
+        mut set: SetAttr,
     ) -> Result<Inode, Errno> {
         let file = self.file(inode);
+        // This is all that we hear of `chown(-1, -1)`, which clears the setuid and setgid bits.
+        if set == SetAttr::default()
+            && let Ok(Attr { access, .. }) = self.client().committed(caller, file).await
+            && access.mode & (Access::SETUID | Access::SETGID) != 0
+            && caller.owns(&access)
+        {
+            set.uid = Some(access.uid);
+        }
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
             Some(handle) if set.size.is_some() => self.files.get(handle)?.file.set_attr(set).await,

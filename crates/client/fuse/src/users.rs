@@ -20,6 +20,9 @@ pub const CONNECTIONS: usize = 2048;
 const REMOVALS: usize = 2048;
 /// Threads that read `/proc` where a process can make them wait.
 const BLOCKING_THREADS: usize = 16;
+/// The bytes of writes that are under way, in memory and beyond that on the local disk.
+const WRITING_BYTES: usize = 256 << 20;
+const OVERFLOW_BYTES: usize = 16 * WRITING_BYTES;
 /// All unprivileged users together may hold this many times what one may.
 const SHARES: usize = 4;
 
@@ -29,6 +32,8 @@ pub struct Users {
     all_listings: Budget,
     all_handles: Budget,
     all_locks: Budget,
+    all_writing: Arc<Semaphore>,
+    all_overflow: Budget,
     known: Mutex<HashMap<u32, Arc<User>>>,
 }
 
@@ -39,6 +44,9 @@ pub struct User {
     pub connections: Budget,
     pub locks: Budget,
     pub removals: Semaphore,
+    /// Its own room and then, unless it is trusted, that of all users.
+    pub writing: Vec<Arc<Semaphore>>,
+    pub overflow: Budget,
     handles: Budget,
     blocking_threads: Arc<Semaphore>,
 }
@@ -51,6 +59,8 @@ impl Users {
             all_listings: Budget::new(listing_bytes.saturating_mul(SHARES)),
             all_handles: Budget::new(HANDLES * SHARES),
             all_locks: Budget::new(LOCKS * SHARES),
+            all_writing: Arc::new(Semaphore::new(WRITING_BYTES * SHARES)),
+            all_overflow: Budget::new(OVERFLOW_BYTES * SHARES),
             known: Mutex::default(),
         }
     }
@@ -62,8 +72,12 @@ impl Users {
     fn admit(&self, uid: u32) -> User {
         let is_trusted = uid == 0 || self.is_single_user;
         let unless_trusted = |budget| if is_trusted { Budget::unlimited() } else { budget };
+        let mut writing = vec![Arc::new(Semaphore::new(WRITING_BYTES))];
+        writing.extend((!is_trusted).then(|| self.all_writing.clone()));
         User {
             is_trusted,
+            writing,
+            overflow: unless_trusted(self.all_overflow.share(OVERFLOW_BYTES)),
             listings: ListingMemory::new(unless_trusted(
                 self.all_listings.share(self.listing_bytes),
             )),

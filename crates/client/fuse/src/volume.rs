@@ -7,9 +7,10 @@ use std::time::Duration;
 use fuser::{FileHandle, INodeNo, MountOption};
 use parking_lot::Mutex;
 use shoal_client::Client;
-use shoal_proto::{Errno, FileId, HashMap};
+use shoal_proto::{Caller, Errno, FileId, HashMap};
 
 use crate::Options;
+use crate::backlog::Overflow;
 use crate::bypass::{Door, Handoffs, Listed};
 use crate::caller::Callers;
 use crate::fence::Fence;
@@ -35,6 +36,8 @@ pub struct Volume {
     pub page_cache: OnceLock<Arc<PageCache>>,
     pub threads: Arc<dyn Threads>,
     pub users: Users,
+    /// Set before it is mounted, if there is a disk for it.
+    pub overflow: OnceLock<Arc<Overflow>>,
     pub callers: Callers,
     pub inodes: Mutex<Inodes>,
     pub walks: Walks,
@@ -59,6 +62,7 @@ impl Volume {
             page_cache: OnceLock::new(),
             threads,
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
+            overflow: OnceLock::new(),
             callers: Callers::default(),
             inodes: Mutex::default(),
             walks: Walks::default(),
@@ -76,6 +80,14 @@ impl Volume {
 
     pub fn client(&self) -> &Client {
         self.client.get().expect("nothing is served without a client")
+    }
+
+    /// The cache must allow `caller` no more than the servers would.
+    pub fn as_servers_see(&self, caller: Caller) -> Caller {
+        match caller.is_root() && self.client().session().is_root_squashed() {
+            true => caller.squashed(),
+            false => caller,
+        }
     }
 
     pub fn page_cache(&self) -> &Arc<PageCache> {

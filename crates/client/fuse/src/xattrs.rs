@@ -12,7 +12,7 @@ use shoal_proto::quota::Account;
 use shoal_proto::{Caller, Errno, FileId, Rights, codec};
 
 use crate::acl;
-use crate::caller::is_confined_root;
+use crate::caller::{for_quotas, is_confined_root};
 use crate::dispatch::Fitted;
 use crate::volume::Volume;
 
@@ -86,7 +86,7 @@ impl Volume {
                 self.client().committed(caller, file).await?.access.project.to_string().into()
             }
             Ok(name) if let Some(page) = name.strip_prefix(USAGE_XATTR) => {
-                refuse_confined_root(caller, thread)?;
+                let caller = &for_quotas(caller, thread)?;
                 let page = hex::decode(page).ok().and_then(|page| codec::decode(&page).ok());
                 let (first, count) = page.ok_or(Errno::Invalid)?;
                 codec::encode(&self.client().usage(caller, first, count).await?).into()
@@ -121,7 +121,9 @@ impl Volume {
         }
         // The kernel does not know what these take.
         match str::from_utf8(&name) {
-            Ok(PROJECT_XATTR | LIMIT_XATTR) => refuse_confined_root(caller, thread)?,
+            Ok(PROJECT_XATTR) if is_confined_root(caller, thread, CapabilitySet::SYS_ADMIN) => {
+                return Err(Errno::NotPermitted);
+            }
             Ok(LAYOUT_XATTR | STRIPES_XATTR)
                 if is_confined_root(caller, thread, CapabilitySet::FOWNER)
                     && self.client().committed(caller, file).await?.access.uid != caller.uid =>
@@ -151,6 +153,7 @@ impl Volume {
                 self.client().set_attr(caller, file, set).await.map(drop)
             }
             Ok(LIMIT_XATTR) => {
+                let caller = &for_quotas(caller, thread)?;
                 let set = value.and_then(|bytes| codec::decode(&bytes).ok());
                 self.client().set_limit(caller, set.ok_or(Errno::Invalid)?).await
             }
@@ -166,18 +169,12 @@ impl Volume {
         file: FileId,
     ) -> Result<Bytes, Errno> {
         let (access, all) = self.client().access_and_xattrs(caller, file).await?;
-        let is_admin = || caller.is_root() && refuse_confined_root(caller, thread).is_ok();
+        let is_admin =
+            || caller.is_root() && !is_confined_root(caller, thread, CapabilitySet::SYS_ADMIN);
         let visible = all.keys().filter(|name| !name.starts_with(TRUSTED) || is_admin());
         let lists = acl::XATTRS.into_iter().filter(|(kind, _)| access.acl(*kind).is_some());
         let names = visible.map(|name| &name[..]).chain(lists.map(|(_, name)| name.as_bytes()));
         Ok(names.flat_map(|name| name.iter().copied().chain([0])).collect())
-    }
-}
-
-fn refuse_confined_root(caller: &Caller, thread: u32) -> Result<(), Errno> {
-    match is_confined_root(caller, thread, CapabilitySet::SYS_ADMIN) {
-        true => Err(Errno::NotPermitted),
-        false => Ok(()),
     }
 }
 

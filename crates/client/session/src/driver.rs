@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
+use shoal_proto::level::Level;
 use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
@@ -43,6 +44,8 @@ pub struct Shared {
     pub rescheduled: Notify,
     /// Set when a relay answers that a heartbeat keeps the session from eviction.
     pub is_vouched_for: AtomicBool,
+    /// Whether a server that we are connected to, or last were, takes root for nobody.
+    pub is_root_squashed: AtomicBool,
     pub lease: Mutex<SessionLease>,
     pub sent: AtomicU64,
     /// Told of a new connection, map or lease. It wakes its waiters in order, where a `watch` would
@@ -62,6 +65,8 @@ pub struct Connections {
 struct Line {
     server: NodeId,
     outbox: Outbox,
+    /// `None` until it has said.
+    squashes_root: Option<bool>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -83,6 +88,7 @@ impl Shared {
             ended: CancellationToken::new(),
             rescheduled: Notify::new(),
             is_vouched_for: false.into(),
+            is_root_squashed: false.into(),
             lease: Mutex::new(SessionLease::new(now)),
             sent: 0.into(),
             changed: Notify::new(),
@@ -143,7 +149,14 @@ impl Shared {
     pub fn update_map(&self, update: &MapUpdate) {
         let known = self.map.lock().clone();
         let Some(map) = update.apply(Some(&known)).map(Arc::new) else { return };
-        self.with(|retrier, _| retrier.learn_map(&map).then(|| *self.map.lock() = map));
+        self.with(|retrier, _| {
+            if retrier.learn_map(&map) {
+                if map.level != known.level {
+                    retrier.wires.lines.iter().for_each(|line| ask_squash(&map, &line.outbox));
+                }
+                *self.map.lock() = map;
+            }
+        });
         self.changed.notify_waiters();
     }
 
@@ -219,13 +232,34 @@ impl Shared {
             FromRelay::Stranded => {
                 self.with(|retrier, now| retrier.leave(now, server));
             }
+            FromRelay::SquashesRoot(squashes) => {
+                self.with(|Retrier { wires, .. }, _| {
+                    let line = wires.lines.iter_mut().find(|line| line.server == server);
+                    line.into_iter().for_each(|line| line.squashes_root = Some(squashes));
+                    wires.note_squash();
+                });
+            }
             FromRelay::Ended => self.end(),
         }
         Ok(())
     }
 }
 
+/// It goes ahead of all requests, so the answer is known before anything is cached.
+fn ask_squash(map: &ClusterMap, outbox: &Outbox) {
+    if map.level.active >= Level::SAFEGUARDS {
+        let _asked_again_on_the_next_connection = outbox.send(&ToRelay::AskSquash, &Bytes::new());
+    }
+}
+
 impl Connections {
+    fn note_squash(&self) {
+        let said = self.lines.iter().filter_map(|line| line.squashes_root).max();
+        if let Some((shared, squashes)) = self.shared.upgrade().zip(said) {
+            shared.is_root_squashed.store(squashes, Relaxed);
+        }
+    }
+
     fn outbox(&self, server: NodeId) -> Option<&Outbox> {
         self.lines.iter().find(|line| line.server == server).map(|line| &line.outbox)
     }
@@ -235,6 +269,7 @@ impl Wires for Connections {
     fn dial(&mut self, server: NodeId, target: Target, after: Duration, patience: Duration) {
         let Some(shared) = self.shared.upgrade() else { return };
         let outbox = Outbox::new(OUTBOX_BYTES);
+        ask_squash(&shared.map.lock(), &outbox);
         let queued = outbox.clone();
         let task = tokio::spawn(async move {
             if !after.is_zero() {
@@ -260,11 +295,17 @@ impl Wires for Connections {
             };
             shared.report(&queued, |retrier, now| retrier.lost(now, server, fell_silent));
         });
-        self.lines.push(Line { server, outbox, _task: AbortOnDropHandle::new(task) });
+        self.lines.push(Line {
+            server,
+            outbox,
+            squashes_root: None,
+            _task: AbortOnDropHandle::new(task),
+        });
     }
 
     fn hang_up(&mut self, server: NodeId) {
         self.lines.retain(|line| line.server != server);
+        self.note_squash();
     }
 
     fn send(&mut self, server: NodeId, head: ToRelay, payload: &Bytes) -> bool {

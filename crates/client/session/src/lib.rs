@@ -303,6 +303,11 @@ impl Session {
         self.0.shared.ended.is_cancelled()
     }
 
+    /// Whether the servers take root for nobody. Whoever answers for them from a cache must too.
+    pub fn is_root_squashed(&self) -> bool {
+        self.0.shared.is_root_squashed.load(Relaxed)
+    }
+
     pub async fn ended(&self) {
         self.0.shared.ended.cancelled().await;
     }

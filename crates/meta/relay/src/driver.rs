@@ -49,12 +49,14 @@ impl Driver {
         lone_askers: usize,
     ) -> Arc<Self> {
         let Identity::Server(me) = endpoint.identity() else { panic!("only a server can relay") };
+        let mut router = Router::new(me, Wiring::default(), credit_window, lone_askers);
+        router.squashes_root = shards.squashes_root();
         Arc::new(Self {
             me,
             endpoint: endpoint.clone(),
             runtime: Handle::current(),
             shards,
-            router: Mutex::new(Router::new(me, Wiring::default(), credit_window, lone_askers)),
+            router: Mutex::new(router),
             linger_begun: Default::default(),
             reminder_wanted: Notify::new(),
         })

@@ -45,6 +45,11 @@ pub trait Shards: Send + Sync + 'static {
 
     /// This server is stood down, though its own map may not say so yet. Must not wait.
     fn stand_down(&self) {}
+
+    /// Whether they take root for nobody.
+    fn squashes_root(&self) -> bool {
+        false
+    }
 }
 
 /// What a relay has for a shard on this server.

@@ -124,6 +124,7 @@ impl From<Outbound> for Emitted {
 
 pub struct Router<W> {
     pub wires: W,
+    pub squashes_root: bool,
     me: NodeId,
     front: Front,
     credit: Credit,
@@ -149,6 +150,7 @@ impl<W: Wires> Router<W> {
     pub fn new(me: NodeId, wires: W, credit_window: u64, lone_askers: usize) -> Self {
         Self {
             wires,
+            squashes_root: false,
             me,
             front: Front::new(),
             credit: Credit::new(credit_window),
@@ -223,6 +225,9 @@ impl<W: Wires> Router<W> {
                 ToRelay::Demand(demand) => {
                     self.credit.demand(now, session, demand);
                     self.grant_credit(now);
+                }
+                ToRelay::AskSquash => {
+                    self.tell(session, FromRelay::SquashesRoot(self.squashes_root))
                 }
                 ToRelay::Heartbeat { epoch, sent } => {
                     if let Some(update) = self.map.as_mut().and_then(|map| map.since(epoch)) {

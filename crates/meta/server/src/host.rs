@@ -27,12 +27,19 @@ pub fn shard_of(group: GroupId) -> ShardId {
 }
 
 /// Takes from the relay. The replicas own the relay, so it must not own them.
-#[derive(Default)]
-pub struct Intake(OnceLock<Weak<Replicas<Shard>>>);
+pub struct Intake {
+    replicas: OnceLock<Weak<Replicas<Shard>>>,
+    room: shoal_shard::Room,
+    squashes_root: bool,
+}
 
 impl Intake {
+    pub fn new(squashes_root: bool) -> Self {
+        Self { replicas: OnceLock::new(), room: Default::default(), squashes_root }
+    }
+
     pub fn connect(&self, replicas: &Arc<Replicas<Shard>>) {
-        self.0.get_or_init(|| Arc::downgrade(replicas));
+        self.replicas.get_or_init(|| Arc::downgrade(replicas));
     }
 }
 
@@ -60,15 +67,24 @@ impl Shards for Intake {
                 (Queue::Control, Input::Peer(from, message))
             }
         };
-        let replicas = self.0.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
+        let input = self.room.admit(input)?;
+        let replicas = self.replicas.get().and_then(Weak::upgrade).ok_or(Refusal::NotLeader)?;
         replicas.submit(group_of(shard), queue, input).map_err(|rejected| match rejected {
             Rejected::Absent(_) => Refusal::NotLeader,
             Rejected::Full(_) => Refusal::Overloaded,
         })
     }
 
+    fn squashes_root(&self) -> bool {
+        self.squashes_root
+    }
+
     fn stand_down(&self) {
-        self.0.get().and_then(Weak::upgrade).iter().for_each(|replicas| replicas.stand_down());
+        self.replicas
+            .get()
+            .and_then(Weak::upgrade)
+            .iter()
+            .for_each(|replicas| replicas.stand_down());
     }
 }
 

@@ -45,7 +45,7 @@ pub async fn serve(
     server_disk: impl ServerDisk,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
-    let intake = Arc::new(Intake::default());
+    let intake = Arc::new(Intake::new(config.squash_root));
     let relay = Relay::start(
         &endpoint,
         &listener,

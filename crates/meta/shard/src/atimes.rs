@@ -1,13 +1,18 @@
 //! Access times, gathered so that reading a file does not cost a sync.
 //!
-//! Nobody waits for them, no lock is recalled for them, and a failover loses the last second's.
+//! No lock is recalled for them. Unless the old one is a day old, nobody waits for them, and a failover
+//! loses the last second's.
 //! Clients that have the file cached hear of it with their next lease.
 
 use std::time::Duration;
 
-use shoal_namespace::Atime;
+use shoal_namespace::{Atime, Record};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::{Attr, FileId, HashMap, Time, Timestamp};
+
+use crate::leader::{Blocked, Turn};
+use crate::query::Reader;
+use crate::waits::{Event, OpId};
 
 const LOG_PERIOD: Duration = Duration::from_secs(1);
 
@@ -45,5 +50,26 @@ impl PendingAtimes {
             self.log_at = now + LOG_PERIOD;
             self.unlogged.drain().map(|(_, atime)| atime).collect()
         })
+    }
+}
+
+impl Turn<'_, '_> {
+    /// A purge trusts an access time to be at most a day behind, so this one must outlast a failover.
+    /// Reading goes on without that while disks are full.
+    pub fn renew_old_atime(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        attr: &Attr,
+    ) -> Result<(), Blocked> {
+        let (log, at) = (&mut self.leader.log, self.cx.wall);
+        if reader.renewed_at.is_none() && attr.has_old_atime(at) && !self.cx.is_short_of_space {
+            log.note(Record::Accessed(vec![Atime { file: attr.file, changed: attr.changed, at }]));
+            reader.renewed_at = Some(log.end());
+        }
+        match reader.renewed_at.is_none_or(|end| log.has_applied(end)) {
+            true => Ok(()),
+            false => Err(self.block_on(id, Event::Applied)),
+        }
     }
 }

@@ -16,9 +16,7 @@ use shoal_proto::meta::{
     ToShard,
 };
 use shoal_proto::timeouts::LEASE_WITH_DRIFT;
-use shoal_proto::{
-    Caller, FileId, HashMap, HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark,
-};
+use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
 use shoal_state_machine::Context;
 
 use crate::atimes::PendingAtimes;
@@ -34,6 +32,7 @@ use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
 use crate::query::QueryOp;
 use crate::quota::Quotas;
+use crate::room::{Charge, is_for_commit};
 use crate::tally::Tally;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
@@ -66,7 +65,7 @@ pub struct Leader {
 
     pub ops: HashMap<OpId, Box<Op>>,
     /// The requests among `ops`. A repeat of one is dropped, as its answer is coming.
-    unanswered: HashSet<Asker>,
+    unanswered: HashMap<Asker, Option<Charge>>,
     /// The operation for each transaction that we coordinate or take part in.
     pub txns: HashMap<TxnId, OpId>,
     pub waits: Waits,
@@ -114,7 +113,7 @@ impl Leader {
             changes_from,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),
-            unanswered: HashSet::default(),
+            unanswered: HashMap::default(),
             txns: HashMap::default(),
             waits: Waits::default(),
             lock_waits: HashMap::default(),
@@ -144,7 +143,7 @@ impl Leader {
     }
 
     pub fn into_unanswered(self) -> impl Iterator<Item = (SessionId, RequestSeq)> {
-        self.unanswered.into_iter().map(|asker| (asker.session, asker.seq))
+        self.unanswered.into_keys().map(|asker| (asker.session, asker.seq))
     }
 }
 
@@ -173,9 +172,9 @@ impl Turn<'_, '_> {
         }
     }
 
-    pub fn on_client(&mut self, session: SessionId, message: ToShard) {
+    pub fn on_client(&mut self, session: SessionId, message: ToShard, charge: Option<Charge>) {
         match message {
-            ToShard::Request(request) => self.on_request(session, request, Vec::new()),
+            ToShard::Request(request) => self.on_request(session, request, Vec::new(), charge),
             ToShard::Release(releases) => {
                 self.leader.write_locks.hear(session);
                 self.on_releases(session, releases);
@@ -183,7 +182,13 @@ impl Turn<'_, '_> {
         }
     }
 
-    pub fn on_request(&mut self, session: SessionId, mut request: Request, mut riders: Vec<Rider>) {
+    pub fn on_request(
+        &mut self,
+        session: SessionId,
+        mut request: Request,
+        mut riders: Vec<Rider>,
+        charge: Option<Charge>,
+    ) {
         self.leader.write_locks.hear(session);
         riders.iter().for_each(|rider| self.leader.write_locks.hear(rider.session));
         riders.retain(|_| request.may_share());
@@ -191,18 +196,15 @@ impl Turn<'_, '_> {
         self.on_releases(session, Releases::CacheLocks(std::mem::take(&mut request.released)));
         let Request { seq, mut caller, barrier, body, .. } = request;
         let asker = Asker { session, seq };
-        if !self.leader.unanswered.insert(asker) {
+        if self.leader.unanswered.contains_key(&asker) {
             mark!("a request was repeated while under way");
             return;
         }
+        self.leader.unanswered.insert(asker, charge);
         // An operator must be able to ask what is wrong, and to check what is stored.
         let is_inspection = matches!(body, Body::Query(Query::Report | Query::Scan { .. }));
         // What a commit needs has as much room again, as all the others may be waiting for it.
-        let is_for_commit = matches!(
-            body,
-            Body::Change(_, Change::Commit { .. }) | Body::Query(Query::Segments { .. })
-        );
-        let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit));
+        let room = self.config.thresholds.most_ops * (1 + usize::from(is_for_commit(&body)));
         if self.leader.ops.len() >= room && !is_inspection {
             mark!("an overloaded leader turned a request away");
             return self.reply(asker, Err(Refusal::Overloaded), []);
@@ -216,8 +218,8 @@ impl Turn<'_, '_> {
                 body,
                 Body::Query(Query::Usage { .. }) | Body::Change(_, Change::SetLimit(_))
             );
-        if self.config.squash_root && caller.is_root() && !is_operators {
-            caller = Caller { job: caller.job, ..Caller::new(Caller::NOBODY, Caller::NOBODY) };
+        if self.config.squash_root && !is_operators {
+            caller = caller.squashed();
         }
         let id = self.new_op();
         let op = match body {
@@ -460,7 +462,7 @@ impl Turn<'_, '_> {
 
     /// Ends a request without an answer.
     pub fn forget(&mut self, asker: Asker) {
-        assert!(self.leader.unanswered.remove(&asker), "a request has ended twice");
+        assert!(self.leader.unanswered.remove(&asker).is_some(), "a request has ended twice");
     }
 
     /// Whether the store has every acknowledged change, and no other leader can make one.

@@ -32,6 +32,7 @@ mod participant;
 mod peer;
 mod query;
 mod quota;
+mod room;
 mod tally;
 mod thresholds;
 mod waits;
@@ -40,6 +41,7 @@ mod writers;
 use std::sync::Arc;
 
 pub use peer::PeerMessage;
+pub use room::{Charge, Room};
 use shoal_namespace::{Batch, Handover, Namespace, Record, View};
 use shoal_proto::level::Level;
 use shoal_proto::load::Delays;
@@ -77,6 +79,8 @@ pub enum Input {
     Client(SessionId, ToShard),
     /// Only the session is owed a reply. Riders that get no share of it will ask by themselves.
     Shared(SessionId, Request, Vec<Rider>),
+    /// One of the above, and the [`Room`] that it takes until it is answered.
+    Charged(Box<Input>, Charge),
     /// From the sessions of this relay.
     Renew(NodeId, Vec<Renewal>),
     /// From another shard.
@@ -179,14 +183,20 @@ impl Machine for Shard {
     }
 
     fn handle(&mut self, cx: &mut Context<'_, Output>, input: Input) {
+        let (input, charge) = match input {
+            Input::Charged(input, charge) => (*input, Some(charge)),
+            input => (input, None),
+        };
         match (input, self.turn(cx)) {
             (Input::Map { shards, level }, _) => {
                 self.config.shards = self.config.shards.max(shards);
                 self.config.level = self.config.level.max(level);
             }
-            (Input::Client(session, message), Some(mut turn)) => turn.on_client(session, message),
+            (Input::Client(session, message), Some(mut turn)) => {
+                turn.on_client(session, message, charge)
+            }
             (Input::Shared(session, request, riders), Some(mut turn)) => {
-                turn.on_request(session, request, riders);
+                turn.on_request(session, request, riders, charge);
             }
             (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
             (Input::UnheardSessions, Some(mut turn)) => {
@@ -207,7 +217,7 @@ impl Machine for Shard {
             ) => {
                 cx.outputs.push(not_leader(session, request.seq));
             }
-            (_, None) => {}
+            (Input::Charged(..), _) | (_, None) => {}
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Reader {
     pub holdings: Holdings,
     /// The end of the log after the record that registers its session as a writer.
     pub registered_at: Option<u64>,
+    /// The same for the record that renews its file's access time.
+    pub renewed_at: Option<u64>,
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
@@ -106,6 +108,7 @@ impl Turn<'_, '_> {
             horizon: self.namespace.last_ticket(),
             holdings: Holdings::default(),
             registered_at: None,
+            renewed_at: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
             listed_writers: Vec::new(),
@@ -325,6 +328,9 @@ impl Turn<'_, '_> {
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
             attr.check_open(&reader.caller, rights)?;
+            if attr.kind == Kind::File && rights != Rights::WRITE && !reader.caller.leaves_atimes {
+                self.renew_old_atime(id, reader, &attr)?;
+            }
         }
         if attr.kind == Kind::Directory {
             reader.locks.push(LockKey::Access(file));
@@ -345,6 +351,7 @@ impl Turn<'_, '_> {
             self.note_open(file);
             let head = (rights != Rights::WRITE).then(|| {
                 if !reader.caller.leaves_atimes && self.leader.atimes.note(&mut attr, self.cx.wall)
+                    || reader.renewed_at.is_some()
                 {
                     self.leader.cache_locks.outdate(LockKey::Inode(file), session);
                 }

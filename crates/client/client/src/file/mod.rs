@@ -15,8 +15,10 @@ mod reports;
 mod table;
 mod write_lock;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -49,6 +51,7 @@ pub struct File {
     flags: OpenFlags,
     attr: Attr,
     is_new: bool,
+    is_demoted: AtomicBool,
     lock_budget: Option<Budget>,
     standing: Standing,
     pattern: Mutex<Pattern>,
@@ -82,12 +85,13 @@ impl Client {
         }
         let binding = Binding::new(session_state, caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
-        self.begin_reporting(attr.file, is_limited);
+        self.begin_reporting(&attr, caller, flags.rights, is_limited);
         Ok(File {
             client: self.clone(),
             flags,
             attr,
             is_new,
+            is_demoted: false.into(),
             lock_budget: None,
             standing: Standing::new(binding),
             pattern: Mutex::default(),
@@ -130,6 +134,21 @@ impl File {
         !self.latest_inode().locks.is_empty()
     }
 
+    /// It is used by someone without root's privileges. If root opened it, its changes from now on
+    /// are nobody's, and so clear the setuid and setgid bits.
+    pub fn demote(&self) {
+        self.is_demoted.store(true, Relaxed);
+    }
+
+    fn author<'a>(&self, permit: &'a Permit) -> Cow<'a, Permit> {
+        match permit.caller.is_root() && self.is_demoted.load(Relaxed) {
+            true => {
+                Cow::Owned(Permit { caller: permit.caller.clone().squashed(), ..permit.clone() })
+            }
+            false => Cow::Borrowed(permit),
+        }
+    }
+
     pub async fn stat(&self) -> Result<Attr, Errno> {
         self.client.stat(&self.caller(), self.id()).await
     }
@@ -141,7 +160,7 @@ impl File {
             // Or it could follow writes that are then lost.
             binding.inode.commit_last(&binding.permit.session_state).await?;
             self.check()?;
-            let permit = &binding.permit;
+            let permit = self.author(&binding.permit);
             let capability = permit.may_write().then_some(permit.capability);
             match self
                 .client
@@ -267,7 +286,7 @@ impl File {
         let Some(span) = self.span(&edit)? else { return Ok(self.size()) };
         loop {
             let binding = self.binding().await?;
-            let (data, link) = (&binding.inode.data, &binding.permit);
+            let (data, link) = (&binding.inode.data, &*self.author(&binding.permit));
             let has_room = match edit {
                 Edit::Write { bytes, .. } | Edit::Append(bytes) => {
                     binding.inode.take_room(bytes.len() as u64)

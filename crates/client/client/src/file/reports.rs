@@ -1,17 +1,20 @@
 //! Tells shards which files are open, which keeps them readable if they are unlinked, and has those count
 //! against quotas.
 //!
+//! A file that stays open to read also has its access time renewed each day, or a purge would take
+//! it just after its close.
+//!
 //! This is the client's duty and not a session's: an idle descriptor outlives an eviction.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
-use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
+use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
-use shoal_proto::{Attr, Caller, Errno, FileId, Name, ShardId};
+use shoal_proto::{Attr, Caller, Errno, FileId, Name, Rights, ShardId, Timestamp};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Client, Shared};
@@ -35,11 +38,19 @@ struct Open {
     is_limited: bool,
     /// Its shard knows that we have it open without a name, and is to hear of its close.
     is_held: bool,
+    /// Who last opened it to read, and its access time.
+    read: Option<(Caller, Timestamp)>,
 }
 
 impl Client {
-    pub(super) fn begin_reporting(&self, file: FileId, is_limited: bool) {
-        let schedule = &mut *self.0.reports.0.lock();
+    pub(super) fn begin_reporting(
+        &self,
+        attr: &Attr,
+        caller: &Caller,
+        rights: Rights,
+        is_limited: bool,
+    ) {
+        let (file, schedule) = (attr.file, &mut *self.0.reports.0.lock());
         // So a client that only opens files briefly, as in a checkpoint, never reports.
         if schedule.open.is_empty()
             && schedule.due.replace(Instant::now() + OPEN_REPORT_PERIOD).is_none()
@@ -51,13 +62,16 @@ impl Client {
             Open { is_limited, ..Open::default() }
         });
         open.handles += 1;
+        if rights != Rights::WRITE && !caller.leaves_atimes {
+            open.read = Some((caller.clone(), attr.accessed));
+        }
     }
 
     pub(super) fn end_reporting(&self, file: FileId) {
         let (mut schedule, key) = (self.0.reports.0.lock(), (file.shard(), file));
         let open = schedule.open.get_mut(&key).expect("a handle is counted from its open");
         open.handles -= 1;
-        if let Open { handles: 0, is_limited, is_held } = *open {
+        if let Open { handles: 0, is_limited, is_held, .. } = *open {
             schedule.open.remove(&key);
             schedule.limited -= usize::from(is_limited);
             if is_held {
@@ -120,6 +134,27 @@ impl Client {
             .runtime
             .spawn(async move { client.query(file.shard(), &Caller::root(), query).await });
     }
+
+    async fn renew_atimes(&self) {
+        let (now, schedule) = (self.session().env().wall(), &self.0.reports.0);
+        let due = {
+            let schedule = schedule.lock();
+            let read =
+                schedule.open.iter().filter_map(|(key, open)| Some((key.1, open.read.as_ref()?)));
+            let due = read.filter(|(_, (_, at))| Attr::is_old_atime(*at, now));
+            Vec::from_iter(due.take(PAGE_ITEMS).map(|(file, (by, _))| (file, by.clone())))
+        };
+        let renew = async |(file, caller): (FileId, Caller)| {
+            let accessed = match self.node(&caller, file, Intent::Open(Rights::READ)).await {
+                Ok(node) => node.attr.accessed,
+                Err(Errno::Denied | Errno::Stale) => now,
+                Err(_) => return,
+            };
+            let (open, read) = (&mut schedule.lock().open, Some((caller, accessed)));
+            open.entry((file.shard(), file)).and_modify(|open| open.read = read);
+        };
+        join_all(due.into_iter().map(renew)).await;
+    }
 }
 
 impl Schedule {
@@ -139,7 +174,8 @@ async fn report_while_open(client: Weak<Shared>) {
     while let Some(client) = client.upgrade().map(Client) {
         let Some((files, next)) = client.0.reports.0.lock().poll(Instant::now()) else { return };
         if !files.is_empty() {
-            client.report(files).await;
+            let renewal = timeout(OPEN_REPORT_PERIOD, client.renew_atimes());
+            let _due_again = join(client.report(files), renewal).await;
         }
         drop(client);
         sleep_until(next).await;

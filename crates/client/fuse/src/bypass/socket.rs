@@ -248,7 +248,8 @@ impl Connection {
         guest.covered = confinement.covered();
         // No kernel checks behind us, so nothing remembered will do. Another process may have inherited
         // the connection, and have fewer rights.
-        let look = |id| Status::of(id).ok().filter(|status| status.has_rights_of(&guest.caller));
+        let caller = volume.as_servers_see(guest.caller.clone());
+        let look = |id| Status::of(id).ok().filter(|status| status.has_rights_of(&caller));
         look(guest.thread).is_some_and(|it| it.process() == Some(sender) || look(sender).is_some())
     }
 }

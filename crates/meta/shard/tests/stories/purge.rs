@@ -105,3 +105,14 @@ fn it_takes_the_right_to_unlink() {
         assert_eq!(world.change(expire(REMOVE)), Err(Errno::Denied.into()));
     });
 }
+
+#[test]
+fn the_first_read_after_a_day_leaves_a_trace_that_outlasts_a_failover() {
+    let mut world = World::new(1, 1);
+    let file = world.make(ROOT, "old", Kind::File).attr.file;
+    world.now = world.now + 2 * Attr::ATIME_LAG;
+    world.query(file.shard(), open(file)).unwrap();
+    world.fail_over(file.shard());
+    let accessed = world.view(file.shard()).attr(file).unwrap().accessed;
+    assert!(accessed.seconds > Attr::ATIME_LAG.as_secs() as i64);
+}

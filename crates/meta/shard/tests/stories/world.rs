@@ -85,7 +85,7 @@ pub struct Call {
 }
 
 pub struct World {
-    now: Time,
+    pub now: Time,
     /// The chance that a message between shards is lost, and that it is delivered twice.
     pub unreliability: f64,
     /// A shard that gets no messages from the others.

@@ -102,6 +102,8 @@ impl Cutoff {
             "access times move once a day, so an age under 2d cannot be judged; \
              --even-if-read takes them as they are"
         );
+        // A file that stays open has its access time renewed a little late.
+        let lag = if even_if_read { lag } else { lag + READER_GRACE };
         let before =
             |age| now.checked_sub(age).map(Timestamp::from).context("the age is too great");
         Ok(Self { since: before(age)?, accessed: before(age.saturating_add(lag))? })

@@ -1,8 +1,11 @@
 //! What `docs/use/security.md` promises, on real processes. Attacks on the handshake itself are in
 //! the tests of `shoal-rpc`.
 
-use std::io::Write;
+use std::ffi::CString;
+use std::fs::{self, Permissions};
+use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::{PermissionsExt, chown};
 use std::process::Command;
 use std::time::Duration;
 
@@ -12,13 +15,20 @@ use shoal_client::{Client, OpenFlags};
 use shoal_config::{ClientConfig, NodeConfig};
 use shoal_fuzz::{Inventor, noise};
 use shoal_proto::map::Role;
-use shoal_proto::meta::{Change, Intent, Query, Refusal, SetAttr};
+use shoal_proto::meta::{
+    Answer, Body, Change, Intent, Query, Refusal, RenameMode, Request, SetAttr,
+};
+use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, INSPECTION_TIMEOUT};
-use shoal_proto::{Caller, Errno, FileId, Name, Rights, manager, object};
-use shoal_rpc::{Closed, Endpoint, Lane, Outbox, Remote, Target};
-use shoal_testkit::{TestCluster, cluster, run};
+use shoal_proto::{
+    Caller, Errno, FileId, Name, RequestSeq, Rights, SessionId, ShardId, Slot, Stripes, codec,
+    manager, object,
+};
+use shoal_rpc::{Closed, Endpoint, Frame, Lane, Outbox, Remote, Target};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use crate::library::{read, root, write_new};
+use crate::posix::users::as_user;
 
 /// Too large to live with its inode.
 const LARGE: usize = 3 << 20;
@@ -28,7 +38,7 @@ fn pids(cluster: &TestCluster) -> Vec<Option<impl PartialEq + std::fmt::Debug + 
 }
 
 fn reconfigure(cluster: &TestCluster, change: impl Fn(&mut NodeConfig)) {
-    for node in cluster.local().nodes() {
+    for node in cluster.local().nodes().iter().filter(|it| it.role != shoal_testkit::Role::Mount) {
         let mut config = NodeConfig::load(&node.config).unwrap();
         change(&mut config);
         config.save(&node.config).unwrap();
@@ -78,7 +88,7 @@ async fn garbage_idle_connections_and_malformed_frames_do_not_stop_service() {
     expect_service(&client, "/old").await;
     expect_service(&cluster.client().await, "/new").await;
     assert_eq!(pids(&cluster), before);
-    let log = std::fs::read_to_string(&cluster.node("meta0").log).unwrap();
+    let log = fs::read_to_string(&cluster.node("meta0").log).unwrap();
     assert!(log.contains("the peer sent a malformed message"), "{log}");
 }
 
@@ -191,6 +201,80 @@ async fn a_squashed_root_is_nobody() {
     );
     assert_eq!(root(&client).mkdir("/mine", 0o755).await.err(), Some(Errno::Denied));
     assert_eq!(root(&client).mkdir("/public/mine", 0o755).await.unwrap().access.uid, 65_534);
+}
+
+#[test]
+fn a_squashed_root_gets_nothing_from_a_mounts_cache_and_still_sets_quotas() {
+    let cluster = cluster!(mounts: 1);
+    let (file, user) = (cluster.mount(0).join("secret"), 1000);
+    fs::write(&file, "text").and(xattr::set(&file, "user.sum", b"1234")).unwrap();
+    chown(&file, Some(user), None)
+        .and(fs::set_permissions(&file, Permissions::from_mode(0o600)))
+        .unwrap();
+    let library = CString::new(file.as_os_str().as_encoded_bytes()).unwrap();
+    let is_served = || shoal_bypass::stat(&library, true).is_some();
+    eventually("the library finds the mount", Duration::from_secs(60), is_served);
+
+    // The mount stays, and must hear of each change.
+    reconfigure(&cluster, |config| config.squash_root = true);
+    for _ in 0..20 {
+        as_user(user, || fs::read(&file)).unwrap();
+        assert_eq!(fs::read(&file).unwrap_err().kind(), ErrorKind::PermissionDenied);
+        assert_eq!(xattr::get(&file, "user.sum").unwrap_err().kind(), ErrorKind::PermissionDenied);
+        assert!(!is_served());
+    }
+    let mut limit = Command::new(cluster.local().program());
+    run(limit.args(["setquota", "-u", "1000", "-I", "9"]).arg(cluster.mount(0)));
+
+    reconfigure(&cluster, |config| config.squash_root = false);
+    eventually("root is root again", Duration::from_secs(60), || fs::read(&file).is_ok());
+}
+
+#[tokio::test]
+async fn a_shard_holds_only_so_many_bytes_for_a_session_that_its_relay_has_lost_count_of() {
+    const REQUESTS: u64 = 24;
+    let cluster = cluster!();
+    let honest = cluster.client().await;
+    let (map, id) = (honest.map(), SessionId(honest.session().id().0 + 1000));
+    let keys = NodeConfig::load(&cluster.node("meta0").config).unwrap().keys().unwrap();
+    let hostile = honest.session().endpoint().with_session(id, keys.session_secret(id));
+    let relay = map.nodes.values().find(|node| node.role == Role::Meta).unwrap();
+    let (target, outbox) = (Target::any(&relay.address), Outbox::new(1 << 30));
+    // Each takes 8 MiB for as long as it waits for a shard that does not exist.
+    let caller = Caller { groups: vec![0; 2 << 20].into(), ..Caller::root() };
+    let (name, to_dir) = (Name::new("a").unwrap(), FileId::minted(ShardId(1000), ShardId(0), 9));
+    let (dir, to_name, to_stripes) = (FileId::ROOT, name.clone(), Stripes::ONE);
+    let rename =
+        Change::Rename { dir, name, to_dir, to_name, to_stripes, mode: RenameMode::Replace };
+    // The relay takes each for a repeat of the one before.
+    let (shard, seq, flow) = (dir.shard(), RequestSeq(1 << 40), Default::default());
+    let head = ToRelay::Request(Envelope { shard, seq, flow, is_create: false, may_share: false });
+    for number in 0..REQUESTS {
+        let (seq, body) =
+            (RequestSeq(seq.0 + number), Body::Change(Slot(number as _), rename.clone()));
+        let request =
+            Request { seq, caller: caller.clone(), released: Vec::new(), barrier: 0, body };
+        outbox.send(&head, &codec::encode(&request).into()).unwrap();
+    }
+    outbox.send(&ToRelay::Heartbeat { epoch: 0, sent: Duration::ZERO }, &Bytes::new()).unwrap();
+    let dial = hostile.dial(&target, Lane::Session, &outbox, 10 * CONNECTION_TIMEOUT);
+    let mut connection = dial.await.unwrap();
+    let is_last = |frame: Frame| matches!(frame.open(), Ok((FromRelay::Heartbeat { .. }, _)));
+    while !connection.receive().await.unwrap().any(is_last) {}
+
+    // Until the shard has had some for a while.
+    let (mut most, mut looks) = (0, 0);
+    for _ in 0..2400 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let report = honest.query(shard, &Caller::root(), Query::Report).await;
+        let Ok(Answer::Report(report)) = report else { panic!("{report:?}") };
+        most = most.max(report.pending);
+        looks += u32::from(most > 0);
+        if looks == 50 {
+            break;
+        }
+    }
+    assert!((1..=REQUESTS / 2).contains(&most), "the shard held {most}");
 }
 
 #[tokio::test]

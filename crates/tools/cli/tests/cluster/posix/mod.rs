@@ -13,7 +13,7 @@ mod queue;
 mod quotas;
 pub mod readers;
 pub mod suites;
-mod users;
+pub mod users;
 
 use std::ffi::OsStr;
 use std::io;

@@ -1,0 +1,114 @@
+//! The bytes of writes that the kernel has handed us, and that are not done.
+//!
+//! They cannot be left with the kernel: to stop taking requests would stop everybody's, and those that
+//! the writes wait for. So what a user has no room for in our memory waits in a file.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
+use shoal_client::Charge;
+use shoal_proto::Errno;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+use crate::users::User;
+
+/// As long as a call that no server answers. The writes that have the room may be waiting for a page
+/// that this one's thread has locked.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(120);
+const BLOCK_BYTES: u64 = 4096;
+
+/// A file without a name, on the local disk.
+pub struct Overflow {
+    file: File,
+    /// How many writes are in it, and where the next goes.
+    state: Mutex<(usize, u64)>,
+}
+
+/// The bytes of one write.
+pub enum Payload {
+    InMemory(Bytes, Room),
+    OnDisk(Arc<User>, Spilled),
+}
+
+/// Of a user's room, and of that of all users.
+pub type Room = Vec<OwnedSemaphorePermit>;
+
+pub struct Spilled {
+    overflow: Arc<Overflow>,
+    offset: u64,
+    len: usize,
+    _charge: Charge,
+}
+
+impl Overflow {
+    /// Call it before mounting, so that it cannot be on our own mount.
+    pub fn new() -> std::io::Result<Self> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        let open = |dir| rustix::fs::open(dir, flags, Mode::RUSR | Mode::WUSR);
+        let file = open("/var/tmp".into()).or_else(|_| open(std::env::temp_dir()))?;
+        Ok(Self { file: file.into(), state: Mutex::default() })
+    }
+
+    fn put(self: &Arc<Self>, bytes: &[u8], _charge: Charge) -> Option<Spilled> {
+        let mut state = self.state.lock();
+        let (count, offset) = *state;
+        *state = (count + 1, offset + span(bytes.len()));
+        drop(state);
+        let spilled = Spilled { overflow: self.clone(), offset, len: bytes.len(), _charge };
+        self.file.write_all_at(bytes, offset).ok().and(Some(spilled))
+    }
+}
+
+impl Drop for Spilled {
+    fn drop(&mut self) {
+        let Overflow { file, state } = &*self.overflow;
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _used_again_in_the_end = fallocate(file, hole, self.offset, span(self.len));
+        let mut state = state.lock();
+        *state = if state.0 == 1 { (0, 0) } else { (state.0 - 1, state.1) };
+    }
+}
+
+fn span(len: usize) -> u64 {
+    (len as u64).next_multiple_of(BLOCK_BYTES)
+}
+
+impl Payload {
+    /// Copies `bytes` to where there is room, and never waits for that.
+    pub fn take(
+        user: Arc<User>,
+        overflow: Option<&Arc<Overflow>>,
+        bytes: &[u8],
+    ) -> Result<Self, Errno> {
+        let rooms = user.writing.iter().cloned();
+        let room = rooms.map(|room| room.try_acquire_many_owned(bytes.len() as u32).ok()).collect();
+        if let Some(room) = room {
+            return Ok(Self::InMemory(Bytes::copy_from_slice(bytes), room));
+        }
+        let charge = user.overflow.charge(bytes.len());
+        let spilled = overflow.zip(charge).and_then(|(file, charge)| file.put(bytes, charge));
+        Ok(Self::OnDisk(user, spilled.ok_or(Errno::NoMemory)?))
+    }
+
+    /// Keep the room until the write is done.
+    pub async fn load(self) -> Result<(Bytes, Room), Errno> {
+        let (user, spilled) = match self {
+            Self::InMemory(bytes, room) => return Ok((bytes, room)),
+            Self::OnDisk(user, spilled) => (user, spilled),
+        };
+        let mut room = Room::new();
+        for part in &user.writing {
+            let part = timeout(ROOM_TIMEOUT, part.clone().acquire_many_owned(spilled.len as u32));
+            room.push(part.await.map_err(|_| Errno::TimedOut)?.expect("it is never closed"));
+        }
+        let mut bytes = vec![0; spilled.len];
+        spilled.overflow.file.read_exact_at(&mut bytes, spilled.offset).map_err(|_| Errno::Io)?;
+        Ok((bytes.into(), room))
+    }
+}
