@@ -49,13 +49,13 @@ pub async fn open(client: &Client, path: &str) -> Rc<File> {
     Rc::new(client.paths(&Caller::root()).open(path, flags).await.unwrap())
 }
 
-async fn take_flock(client: &Client) -> Result<Rc<File>, Errno> {
+pub async fn take_flock(client: &Client) -> Result<Rc<File>, Errno> {
     let file = open(client, "/locked").await;
     file.lock(FLOCK, pending()).await.map(|()| file)
 }
 
 /// A majority of some shard, but not of the root's.
-fn majority_of_another_shard(cluster: &mut Cluster, user: &User) -> (ShardId, Vec<Host>) {
+pub fn majority_of_another_shard(cluster: &mut Cluster, user: &User) -> (ShardId, Vec<Host>) {
     let shards = user.run(cluster, async |client| client.map().shards.clone());
     let home = &shards[usize::from(FileId::ROOT.shard().0)];
     let mut majorities = (0..).map(ShardId).zip(shards.iter().map(|members| &members[..2]));
@@ -275,7 +275,7 @@ fn a_silence_outlasts_the_managers_elections_and_they_cost_a_live_client_nothing
 }
 
 /// The victim leaves a write unflushed and stops, and the other client appends to that file.
-fn append_behind(
+pub fn append_behind(
     cluster: &mut Cluster,
     victim: &User,
     other: &User,
@@ -325,7 +325,7 @@ fn a_shard_holds_no_silence_against_a_writer_that_has_spoken_since() {
 }
 
 /// Some directory in the root whose home is `shard`.
-async fn directory_on(client: &Client, shard: ShardId) -> String {
+pub async fn directory_on(client: &Client, shard: ShardId) -> String {
     for path in (0..).map(|number| format!("/{number}")) {
         if client.paths(&Caller::root()).mkdir(&path, 0o755).await.unwrap().file.shard() == shard {
             return path;

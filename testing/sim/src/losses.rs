@@ -6,13 +6,17 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
-use shoal_proto::meta::SetAttr;
+use shoal_proto::map::Role;
+use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::quota::{Account, SetLimit};
 use shoal_proto::{Caller, Errno, SessionId};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::eviction::{FLOCK, open, pause, session, tell};
+use crate::eviction::{
+    FLOCK, append_behind, directory_on, majority_of_another_shard, open, pause, session,
+    take_flock, tell,
+};
 use crate::patience::committed_size;
 use crate::user::User;
 
@@ -184,5 +188,61 @@ fn a_read_shows_no_write_without_one_that_had_returned_before_it() {
         write(cluster, here, &ours, 2);
         let read = here.run(cluster, async move |_| read.await.unwrap());
         assert!(b"xxx".starts_with(&read), "{read:?}");
+    });
+}
+
+#[test]
+fn a_handle_keeps_its_rights_across_an_eviction_whatever_the_mode_has_become() {
+    tell(|cluster, victim, _| {
+        let file = victim.run(cluster, async |it| open_own(it, WRITE.create_new(0o000)).await);
+        evict(cluster, victim);
+        victim.run(cluster, async move |_| {
+            file.write(0, b"x").await.and(file.sync().await).unwrap();
+            assert_eq!(file.read(0, 9).await.unwrap(), &b"x"[..]);
+        });
+    });
+}
+
+#[test]
+fn a_rename_that_has_timed_out_does_not_land_later() {
+    tell(|cluster, renamer, other| {
+        let (shard, down) = majority_of_another_shard(cluster, other);
+        other.run(cluster, async move |client| {
+            let far = format!("{}/new", directory_on(client, shard).await);
+            drop([open(client, &far).await, open(client, "/result").await]);
+            client.paths(&Caller::root()).rename(far, "/new", RenameMode::Replace).await.unwrap();
+        });
+        down.iter().for_each(|host| cluster.world.set_paused(*host, true));
+        let mut renamed = renamer.begin(async |client| {
+            client.paths(&Caller::root()).rename("/new", "/result", RenameMode::Replace).await
+        });
+        let mut result = None;
+        cluster.world.run_until(150_000, || result.insert(renamed.try_recv()).is_ok());
+        assert_eq!(result, Some(Ok(Err(Errno::TimedOut))));
+
+        down.iter().for_each(|host| cluster.world.set_paused(*host, false));
+        cluster.world.run_for(30_000);
+        other
+            .run(cluster, async |client| client.paths(&Caller::root()).stat("/new").await.unwrap());
+    });
+}
+
+#[test]
+fn a_client_that_one_shard_has_evicted_frees_its_locks_as_it_wakes() {
+    tell(|cluster, victim, other| {
+        let _held = victim.run(cluster, take_flock).unwrap();
+        let (unflushed, is_appended) = append_behind(cluster, victim, other);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        managers.iter().for_each(|host| cluster.kill(*host));
+        assert!(cluster.world.run_until(60_000, is_appended));
+        managers.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_for(4000);
+
+        cluster.world.set_paused(victim.host, false);
+        assert_eq!(victim.run(cluster, async move |_| unflushed.sync().await), Err(Errno::Io));
+        let mut successor = other.begin(take_flock);
+        assert!(
+            cluster.world.run_until(10_000, || successor.try_recv().is_ok_and(|it| it.is_ok()))
+        );
     });
 }

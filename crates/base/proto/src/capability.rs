@@ -6,7 +6,8 @@ use crate::data::ShareKey;
 use crate::{Errno, FileId, Rights, SessionId};
 
 /// What an open file descriptor is to the kernel: permission checked once, and good from then on,
-/// whatever becomes of the file's mode. It is worthless to any other session.
+/// whatever becomes of the file's mode. No other session can use it, but to open the file again after an
+/// eviction, so it must be kept as secret as the file's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capability {
     pub file: FileId,

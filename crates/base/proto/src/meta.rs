@@ -206,6 +206,9 @@ pub enum Query {
     /// From level 3 on. As `Renew`, and those of `open` that have no name count against quotas until
     /// they are `closed`. Answer: their `Attrs`.
     Hold { open: Vec<FileId>, closed: Vec<FileId> },
+    /// From [`Level::SAFEGUARDS`](crate::level::Level::SAFEGUARDS) on. Opens a file again that an evicted
+    /// session `of` the client's had open, whatever its mode has become. Answer: `Node`.
+    Reopen { capability: Capability, of: SessionId },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -583,7 +586,8 @@ impl Body {
         match self {
             Self::Query(query) => match query {
                 Query::Lookup { intent: Intent::Open(_), .. }
-                | Query::Inode { intent: Intent::Open(_), .. } => "open",
+                | Query::Inode { intent: Intent::Open(_), .. }
+                | Query::Reopen { .. } => "open",
                 Query::Lookup { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) => "getattr",
                 Query::Segments { .. } => "segments",

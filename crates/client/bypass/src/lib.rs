@@ -18,13 +18,14 @@ mod stat;
 
 use std::ffi::{CStr, c_int};
 
-use rustix::fs::FileType;
+use rustix::fd::BorrowedFd;
+use rustix::fs::{FileType, fgetxattr, getxattr};
 use rustix::io::Errno;
 
 use inside::Inside;
 pub use inside::load;
 use link::Link;
-use message::{OpenDirectory, Removal, Reply, Request, Stat};
+use message::{OpenDirectory, Removal, Reply, Request, SYNC_XATTR, Stat};
 pub use open::open;
 use places::Place;
 pub use stat::Status;
@@ -89,6 +90,21 @@ pub fn remove(dir: &[u8], names: &[&[u8]], how: Removal) -> Vec<Option<Outcome<(
             outcomes.into_iter().map(|outcome| Some(outcome?.map_err(convert))).collect()
         }
         failure => vec![failure.map(|reply| reply.and(Err(Errno::IO))); names.len()],
+    }
+}
+
+/// What the kernel may leave undone of a `syncfs(2)` of `descriptor`, or with none of a `sync(2)`.
+pub fn sync(descriptor: Option<BorrowedFd>) -> Outcome<()> {
+    let Some(descriptor) = descriptor else {
+        for mount in shoal_mounts::mounts().unwrap_or_default() {
+            let _nobody_to_tell = getxattr(mount.mountpoint, SYNC_XATTR, &mut [0; 0]);
+        }
+        return Ok(());
+    };
+    match fgetxattr(descriptor, SYNC_XATTR, &mut [0; 0]) {
+        Err(errno @ (Errno::IO | Errno::NOTCONN | Errno::CONNABORTED)) => Err(errno),
+        // Another file system knows no such name.
+        _ => Ok(()),
     }
 }
 

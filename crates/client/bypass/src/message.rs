@@ -16,6 +16,8 @@ use shoal_proto::{Errno, Name, Timestamp};
 /// Read, it is the socket's path. Written, it vouches for a connection. In the `system`
 /// namespace the kernel asks for no right to the directory, which is often a root that few may write.
 pub const XATTR: &str = "system.shoal.bypass";
+/// Read, it is empty, and the daemon has first committed every file. Up to Linux 7.3 no `syncfs` reaches it.
+pub const SYNC_XATTR: &str = "system.shoal.sync";
 /// A library and a daemon that differ in this leave everything to the kernel.
 pub const VERSION: u32 = 4;
 /// Linux's `PATH_MAX`, which counts the final NUL.

@@ -3,7 +3,7 @@
 //!
 //! [`Client`] has a method for each call that a kernel makes of a file system, by [`FileId`] and on
 //! behalf of a [`Caller`]; [`Paths`] puts path names on top. A call that its locks answer returns
-//! at its first poll. A change that fails with `EIO` or `ETIMEDOUT` may have been applied.
+//! at its first poll. A change that fails with `EIO` or `ETIMEDOUT` may have been applied by then.
 //!
 //! [`FileId`]: shoal_proto::FileId
 
@@ -22,9 +22,11 @@ mod request;
 mod session_state;
 mod silent;
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
 pub use shoal_file_data::Sought;
@@ -36,6 +38,7 @@ use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
 use shoal_session::Session;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 pub use budget::{Budget, Charge};
 use cache::Cache;
@@ -85,6 +88,7 @@ struct Shared {
     former: Mutex<Vec<Weak<SessionState>>>,
     /// Held while a session is being opened. True once none may be.
     is_closed: tokio::sync::Mutex<bool>,
+    refuses_writes: AtomicBool,
     reports: Reports,
     losses: Arc<Losses>,
     /// The managers' last word, for when they are down.
@@ -125,6 +129,7 @@ impl Client {
             renewed: tokio::sync::Notify::new(),
             former: Mutex::default(),
             is_closed: tokio::sync::Mutex::new(false),
+            refuses_writes: AtomicBool::new(false),
             reports: Reports::default(),
             losses,
             space: Mutex::default(),
@@ -135,6 +140,22 @@ impl Client {
             probes: SingleFlight::default(),
             silent: SilentWriters::default(),
         })))
+    }
+
+    /// Commits the writes to all files that have begun by now. Returns the files for which that has
+    /// failed, or has taken longer than `limit`.
+    pub async fn sync_all(&self, limit: Duration) -> Vec<FileId> {
+        let inodes = self.current().files.all();
+        let unsaved = inodes.iter().filter(|inode| inode.writer().is_some()).map(|inode| async {
+            (timeout(limit, inode.clone().save(&self.0.runtime)).await != Ok(true))
+                .then_some(inode.file)
+        });
+        join_all(unsaved).await.into_iter().flatten().collect()
+    }
+
+    /// Every later write fails with `EIO`, so that a [`Self::sync_all`] leaves nothing to lose.
+    pub fn refuse_writes(&self) {
+        self.0.refuses_writes.store(true, SeqCst);
     }
 
     /// Ends the session for good. Writes that were not flushed are dropped.

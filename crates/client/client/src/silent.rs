@@ -9,13 +9,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_proto::lock::WHOLE_FILE;
-use shoal_proto::meta::{Answer, Found, Intent, Node, Query, Refusal};
+use shoal_proto::meta::{Answer, Found, Intent, Node, Query};
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
-use shoal_proto::{Caller, Errno, FileId, Rights, SessionId, ShardId, Time};
+use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId, Time};
 
 use crate::Client;
 use crate::file::Permit;
-use crate::request::errno;
 use crate::session_state::SessionState;
 
 /// The most writers that a request names.
@@ -108,13 +107,11 @@ impl Client {
         let Some(mut writer) = writer else { return Ok(None) };
         // The handle has not been used since an eviction, which ended its capability.
         if !Arc::ptr_eq(&writer.session_state, session_state) {
-            let open =
-                Query::Inode { file, intent: Intent::Open(Rights::WRITE), silent: Vec::new() };
-            let opened = match session_state.query(file.shard(), &writer.caller, open).await {
-                Ok(Answer::Node(Node { opened: Some(opened), .. })) => opened,
+            let opened = match Box::pin(self.open_again(&writer)).await {
+                Ok(node) => node.opened.ok_or(Errno::Io)?,
                 // It may write no more.
-                Err(Refusal::Errno(Errno::Denied)) => return Ok(None),
-                other => return Err(other.map_or_else(errno, |_| Errno::Io)),
+                Err(Errno::Denied) => return Ok(None),
+                Err(errno) => return Err(errno),
             };
             writer = Permit::new(session_state.clone(), writer.caller, opened.capability);
         }

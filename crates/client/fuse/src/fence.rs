@@ -4,16 +4,20 @@
 //! under `flock`. So failing the one descriptor is not enough. SQLite would write a journal of stale
 //! pages before it met the error, and the next reader would play that back. A process is fenced for
 //! as long as it may believe that it has the lock, which is until it unlocks or closes the file.
+//!
+//! A store through a mapping comes in nobody's name, and perhaps long after. So while a descriptor is
+//! open through which a fenced process may have stored, no page of its file is written back.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::iter::successors;
 use std::pin::pin;
 
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_proto::{Errno, FileId, SessionId};
 
+use crate::files::OpenFile;
 use crate::volume::Volume;
 
 #[derive(Default)]
@@ -50,9 +54,48 @@ impl Volume {
         change.await
     }
 
+    pub async fn is_fenced(&self, thread: u32) -> bool {
+        self.check_fence(thread).await.is_err()
+    }
+
+    /// Whether a fenced process may have stored into the file's pages. It must also be asked as a page is
+    /// fetched, since by the time of its write-back that process may have let go of the lock.
+    pub async fn has_fenced_stores(&self, open: &OpenFile) -> bool {
+        let file = open.file.id();
+        let Some(mapping) = self.mappings.get(INodeNo(file.0)) else { return false };
+        let session = self.client().session();
+        let judged_in = SessionId(session.id().0 + u64::from(session.is_ended()));
+        let unjudged = Vec::from_iter(mapping.openers.lock().iter().filter_map(|(handle, it)| {
+            (it.stores_since.is_some() && it.judged_in < judged_in).then_some((*handle, it.thread))
+        }));
+        for (handle, thread) in unjudged {
+            let is_fenced = self.is_fenced(thread).await || self.is_open_to_a_holder(file).await;
+            if let Some(opener) = mapping.openers.lock().get_mut(&handle) {
+                (opener.is_fenced, opener.judged_in) = (opener.is_fenced || is_fenced, judged_in);
+            }
+        }
+        mapping.openers.lock().values().any(|opener| opener.is_fenced)
+    }
+
+    /// Whether one who has lost a lock has `file` open too, whoever has opened it.
+    async fn is_open_to_a_holder(&self, file: FileId) -> bool {
+        let holders = BTreeSet::from_iter(self.fence.0.lock().lost.iter().map(|it| it.0));
+        for holder in holders {
+            let is_alive = move || fs::exists(format!("/proc/{holder}")).unwrap_or(true);
+            let has_it = off_thread(move || is_alive() && has_open(holder, &[file].into()));
+            if has_it.await.unwrap_or(true) && self.is_fenced(holder).await {
+                return true;
+            }
+        }
+        false
+    }
+
     /// A child inherits a lock with its descriptor, and a shell leaves the locking to a child. So
     /// whoever has the file open, and descends from its opener or its locker, counts as a holder.
     async fn check_fence(&self, thread: u32) -> Result<(), Errno> {
+        if self.lock_records.has_lost_lock(thread).await {
+            return Err(Errno::Io);
+        }
         if !self.has_lost_locks() {
             return Ok(());
         }

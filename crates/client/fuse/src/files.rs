@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
@@ -28,6 +28,8 @@ pub struct OpenFile {
     pub opener: u32,
     /// The process that last locked through it, or zero.
     pub locker: AtomicU32,
+    /// A `close` of it has reported that writes are lost.
+    pub has_told: AtomicBool,
     mapping: Arc<Mapping>,
     page_cache: Arc<PageCache>,
     is_writable: bool,
@@ -92,14 +94,20 @@ impl Volume {
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
         let flushed = open.file.flush().await.and(open.drop_lost_pages().await);
-        flushed.and(open.end_locks_of(process).await)
+        open.has_told.fetch_or(flushed.is_err(), Relaxed);
+        let unlocked = open.end_locks_of(process).await;
+        self.lock_records.update(handle, Some(&open));
+        flushed.and(unlocked)
     }
 
     /// Comes after the last `close` and `munmap`, and nobody waits for it.
     pub async fn release(&self, handle: FileHandle) -> Result<(), Errno> {
         let open = self.files.remove(handle)?;
         open.mapping.openers.lock().remove(&handle);
-        open.file.flush().await.and(open.drop_lost_pages().await)
+        self.lock_records.update(handle, None);
+        let flushed = open.file.flush().await;
+        self.unsaved.check(&open);
+        flushed.and(open.drop_lost_pages().await)
     }
 
     async fn is_sticky(&self, caller: &Caller, dir: FileId) -> bool {
@@ -189,17 +197,20 @@ impl Volume {
             }
         }
         self.drop_older_pages(&mapping, file.attr()).await?;
-        let stores_since = may_store.then(|| file.session());
+        let (session, is_fenced) = (file.session(), may_store && self.is_fenced(opener).await);
+        let stores_since = may_store.then_some(session);
         let handle = self.files.insert(OpenFile {
             file,
             opener,
             locker: AtomicU32::new(0),
+            has_told: AtomicBool::new(false),
             mapping: mapping.clone(),
             page_cache,
             is_writable: rights.contains(Rights::WRITE),
             _charge,
         });
-        mapping.openers.lock().insert(handle, Opener { thread: opener, stores_since });
+        let opener = Opener { thread: opener, stores_since, is_fenced, judged_in: session };
+        mapping.openers.lock().insert(handle, opener);
         let is_direct = flags & libc::O_DIRECT != 0 || self.kernel_cache.is_zero();
         let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
         flags
@@ -269,6 +280,11 @@ impl OpenFile {
             Some(_) => self.page_cache.drop_stale(&self.mapping, Freshness::Current).await,
             None => Ok(()),
         }
+    }
+
+    pub fn may_have_stores(&self) -> bool {
+        self.mapping.originals.get().is_some()
+            && self.page_cache.is_stale(self.mapping.inode, Freshness::Current)
     }
 
     /// Reads into the page cache. The kernel holds those pages meanwhile, so this never waits for it.

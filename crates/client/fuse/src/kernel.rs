@@ -42,7 +42,9 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_DONT_MASK)
     // Shards clear the setuid and setgid bits, in the same record as the write or the chown.
     .union(InitFlags::FUSE_HANDLE_KILLPRIV)
-    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
+    // `FUSE_HAS_SYNCFS`, for which fuser has no name. Without it the kernel keeps `syncfs` to itself.
+    .union(InitFlags::from_bits_retain(1 << 44));
 
 /// How many requests that no thread waits for, such as releases, may be unanswered at once.
 const BACKGROUND_REQUESTS: u16 = 1024;
@@ -114,12 +116,16 @@ impl Kernel {
             if lock.mode != LockMode::Exclusive && open.file.has_locks() {
                 open.collect_stores().await?;
             }
-            match lock.mode {
+            let locked = match lock.mode {
                 LockMode::Unlocked => open.file.try_lock(lock).await,
-                _ => {
-                    volume.unless_fenced(thread, open.lock(thread, lock, wait)).await?;
+                _ => volume.unless_fenced(thread, open.lock(thread, lock, wait)).await,
+            };
+            volume.lock_records.update(handle, Some(&open));
+            match lock.mode {
+                LockMode::Shared | LockMode::Exclusive if locked.is_ok() => {
                     volume.refresh(thread, &open).await
                 }
+                _ => locked,
             }
         });
     }
@@ -383,7 +389,11 @@ impl Filesystem for Kernel {
             match reader {
                 Some(_) => open.file.read(offset, size as usize).await,
                 // The page cache reads in nobody's name.
-                None => open.fetch_pages(offset, size as usize).await,
+                None => {
+                    let pages = open.fetch_pages(offset, size as usize).await;
+                    volume.has_fenced_stores(&open).await;
+                    pages
+                }
             }
         });
     }
@@ -414,6 +424,10 @@ impl Filesystem for Kernel {
             let (bytes, _room) = payload?.load().await?;
             let open = volume.files.get(handle)?;
             match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                true if volume.has_fenced_stores(&open).await => {
+                    open.file.lose(Errno::Io);
+                    Err(Errno::Io)
+                }
                 true => open.write_back(offset, &bytes).await,
                 false => volume.unless_fenced(thread, open.write(offset, &bytes, flags.0)).await,
             }
@@ -458,6 +472,10 @@ impl Filesystem for Kernel {
     fn fsync(&self, request: &Request, _: INodeNo, it: FileHandle, _: bool, reply: ReplyEmpty) {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move { volume.sync(thread, it).await });
+    }
+
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.names.serve(reply, |volume| async move { volume.sync_all().await });
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, by: LockOwner, reply: ReplyEmpty) {

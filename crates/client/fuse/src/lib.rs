@@ -9,7 +9,8 @@
 //! `listing`, `locks`, `mappings`, `xattrs`, `acl` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `originals` tells what has been stored into a page.
-//! `fence` stops a process that has lost a lock. `prefetch` makes lookups before the kernel
+//! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
+//! `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
@@ -26,6 +27,7 @@ mod files;
 mod inodes;
 mod kernel;
 mod listing;
+mod lock_records;
 mod locks;
 mod mappings;
 mod model;
@@ -35,6 +37,7 @@ mod page_cache;
 mod permissions;
 mod prefetch;
 mod removed;
+mod stop;
 mod threads;
 mod users;
 mod volume;
@@ -149,8 +152,9 @@ impl Mount {
             config.mount_options.push(MountOption::RO);
         }
         config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
+        let source = options.config.canonicalize()?;
         config.mount_options.extend([
-            MountOption::FSName(options.config.canonicalize()?.to_string_lossy().into()),
+            MountOption::FSName(source.to_string_lossy().into()),
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),
         ]);
@@ -162,12 +166,21 @@ impl Mount {
         if let Err(error) = volume.page_cache().widen_readahead() {
             tracing::info!(%error, "the kernel will read ahead in small pieces");
         }
+        match volume.lock_records.begin(&source, device) {
+            Ok(sweep) => drop(names.spawn(sweep)),
+            Err(error) => tracing::warn!(%error, "a restart will not fence the holders of locks"),
+        }
         Ok(Self { mountpoint, volume, names, session })
     }
 
     /// Serves, with threads of its own, until somebody unmounts, or until `stop`, which unmounts
-    /// even if files are open.
-    pub async fn serve(self, client: Client, stop: impl Future<Output = ()>) -> io::Result<()> {
+    /// even if files are open: at the place that it gives, if the mount has been moved. Then it saves
+    /// all that has been written, and fails if it cannot.
+    pub async fn serve(
+        self,
+        client: Client,
+        stop: impl Future<Output = Option<PathBuf>>,
+    ) -> io::Result<()> {
         let Self { mountpoint, volume, names, session } = self;
         volume.client.get_or_init(|| client);
         // A kernel that keeps names would not hear of what is done behind its back.
@@ -181,10 +194,16 @@ impl Mount {
             });
             end.send(session.run())
         })?;
-        tokio::select! {
+        let served = tokio::select! {
             biased;
-            ended = ended => ended.map_err(io::Error::other)?,
-            () = stop => shoal_mounts::detach(&mountpoint),
-        }
+            ended = ended => ended.map_err(io::Error::other).flatten(),
+            moved = stop => {
+                // First, as the next daemon may start as soon as the place is free.
+                volume.lock_records.end();
+                shoal_mounts::detach(&moved.unwrap_or(mountpoint))
+            }
+        };
+        volume.lock_records.end();
+        volume.save_all().await.and(served)
     }
 }

@@ -37,6 +37,10 @@ pub struct Opener {
     pub thread: u32,
     /// The session of the open, if its descriptor can be mapped to store into.
     pub stores_since: Option<SessionId>,
+    /// A process that has lost a lock has had the descriptor, and may have stored through it.
+    pub is_fenced: bool,
+    /// That is known of the locks that were lost before this session.
+    pub judged_in: SessionId,
 }
 
 impl Mappings {

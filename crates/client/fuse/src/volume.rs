@@ -17,10 +17,12 @@ use crate::fence::Fence;
 use crate::files::OpenFile;
 use crate::inodes::{self, Inodes};
 use crate::listing::OpenDirectory;
+use crate::lock_records::LockRecords;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
 use crate::originals::Copies;
 use crate::page_cache::PageCache;
+use crate::stop::Unsaved;
 use crate::threads::Threads;
 use crate::users::Users;
 use crate::walks::Walks;
@@ -47,6 +49,8 @@ pub struct Volume {
     pub directories: Handles<tokio::sync::Mutex<OpenDirectory>>,
     pub waits: Waits,
     pub fence: Fence,
+    pub lock_records: Arc<LockRecords>,
+    pub unsaved: Unsaved,
     pub door: Door,
     pub handoffs: Handoffs,
     pub listed: Listed,
@@ -72,6 +76,8 @@ impl Volume {
             directories: Handles::default(),
             waits: Waits::default(),
             fence: Fence::default(),
+            lock_records: Arc::default(),
+            unsaved: Unsaved::default(),
             door: Door::default(),
             handoffs: Handoffs::default(),
             listed: Listed::default(),

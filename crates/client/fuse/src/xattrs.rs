@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
-use shoal_bypass::message::XATTR as BYPASS_XATTR;
+use shoal_bypass::message::{SYNC_XATTR, XATTR as BYPASS_XATTR};
 use shoal_proto::data::Layout;
 use shoal_proto::meta::{SetAttr, XattrMode};
 use shoal_proto::quota::Account;
@@ -56,6 +56,7 @@ pub fn name(name: &OsStr) -> Result<Bytes, Errno> {
             | PROBLEMS_XATTR
             | PROJECT_XATTR
             | LIMIT_XATTR
+            | SYNC_XATTR
             | BYPASS_XATTR
             | OLD_BYPASS_XATTR)
     ) || name.starts_with(USAGE_XATTR.as_bytes())
@@ -91,6 +92,7 @@ impl Volume {
                 let (first, count) = page.ok_or(Errno::Invalid)?;
                 codec::encode(&self.client().usage(caller, first, count).await?).into()
             }
+            Ok(SYNC_XATTR) => self.sync_all().await.and(Ok(Bytes::new()))?,
             Ok(DISKS_XATTR) => codec::encode(&self.client().disks().await?).into(),
             Ok(PROBLEMS_XATTR) => codec::encode(&self.client().problems().await?).into(),
             _ => self
@@ -157,7 +159,7 @@ impl Volume {
                 let set = value.and_then(|bytes| codec::decode(&bytes).ok());
                 self.client().set_limit(caller, set.ok_or(Errno::Invalid)?).await
             }
-            Ok(DISKS_XATTR | PROBLEMS_XATTR) => Err(Errno::Unsupported),
+            Ok(DISKS_XATTR | PROBLEMS_XATTR | SYNC_XATTR) => Err(Errno::Unsupported),
             _ => self.client().set_xattr(caller, file, name, value, mode).await,
         }
     }

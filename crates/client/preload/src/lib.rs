@@ -1,11 +1,12 @@
 //! `libshoal_preload.so`: the C library's functions that take a path, sent by way of the bypass.
 //!
-//! Those that take a descriptor are not here, but for `isatty` and `fcntl`. The descriptor is the kernel's, so they work as
+//! Those that take a descriptor are not here, but for `isatty`, `fcntl` and `syncfs`. The descriptor is the kernel's, so they work as
 //! they are, and the kernel runs them in parallel.
 
 #![cfg(all(target_env = "gnu", target_pointer_width = "64"))]
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::os::fd::BorrowedFd;
 use std::ptr;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
@@ -119,6 +120,15 @@ replace! {
             shoal_bypass::make_way(descriptor);
         }
         None
+    };
+
+    // The kernel's part comes first, as it writes mapped pages back.
+    [syncfs](descriptor: c_int) -> c_int = (libc::syscall(libc::SYS_syncfs, descriptor) == 0)
+        .then(|| finish(shoal_bypass::sync(Some(BorrowedFd::borrow_raw(descriptor))).and(Ok(0))))
+        .or(Some(-1));
+    [sync]() -> () = {
+        libc::syscall(libc::SYS_sync);
+        shoal_bypass::sync(None).ok()
     };
 
     [unlink](path: Text) -> c_int = try_unlink(AT_FDCWD, path);

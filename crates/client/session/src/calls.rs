@@ -49,14 +49,39 @@ pub struct Call {
     pub refusals: u32,
     pub waiter: Waiter,
     slot: Option<Slot>,
-    /// A change that is given up may still be applied, after a later one. For a file lock that could
-    /// end its owner's next, so it is sent for as long as the session lasts.
-    may_give_up: bool,
+    pub expiry: Expiry,
+}
+
+/// What becomes of a call that has had no answer for [`CALL_TIMEOUT`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Expiry {
+    /// It changes nothing that a program could see, so it may land later.
+    GiveUp,
+    /// It must not land after its caller has been told that it failed. So a change of nothing is sent in
+    /// its slot. Once that is logged the shard refuses the first, and until then both are repeated.
+    Revoke,
+    /// That is under way, by this call.
+    RevokedBy(RequestSeq),
+    /// It is that change of nothing, for this call.
+    Revokes(RequestSeq),
+    /// A file lock's owner must know whether it has the lock.
+    Persist,
+}
+
+impl Expiry {
+    fn of(ask: &Ask) -> Self {
+        match ask {
+            Ask::Query(_) | Ask::Change(Change::Swept(_)) => Self::GiveUp,
+            Ask::Change(Change::Commit { commit, .. }) if !commit.writes() => Self::GiveUp,
+            Ask::Change(Change::Lock { .. }) => Self::Persist,
+            Ask::Change(_) => Self::Revoke,
+        }
+    }
 }
 
 impl Call {
-    pub fn is_hopeless(&self, now: Time) -> bool {
-        self.may_give_up && now - self.first_sent >= CALL_TIMEOUT
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now - self.first_sent >= CALL_TIMEOUT
     }
 }
 
@@ -112,7 +137,7 @@ impl Calls {
         let class = self.class_of(&new_call.ask);
         let is_create = matches!(&new_call.ask,
             Ask::Change(Change::Create { node, .. }) if node.kind == Kind::File);
-        let may_give_up = !matches!(new_call.ask, Ask::Change(Change::Lock { .. }));
+        let expiry = Expiry::of(&new_call.ask);
         let (slot, body) = match new_call.ask {
             Ask::Query(query) => (None, Body::Query(query)),
             Ask::Change(change) => {
@@ -144,11 +169,34 @@ impl Calls {
             refusals: 0,
             waiter,
             slot,
-            may_give_up,
+            expiry,
         };
         self.classes[class as usize] += 1;
         self.open.insert(seq, call);
         Some(seq)
+    }
+
+    /// Begins the call that revokes an overdue change, and returns that.
+    pub fn revoke(&mut self, now: Time, overdue: RequestSeq) -> RequestSeq {
+        self.last_seq.0 += 1;
+        let (seq, barrier) = (self.last_seq, self.barrier);
+        let call = self.open.get_mut(&overdue).expect("only open calls are revoked");
+        call.expiry = Expiry::RevokedBy(seq);
+        let body = Body::Change(call.slot.expect("it is a change"), Change::Swept(Vec::new()));
+        let request = Request { seq, caller: Caller::root(), released: Vec::new(), barrier, body };
+        let revocation = Call {
+            request: codec::encode(&request).into(),
+            is_create: false,
+            first_sent: now,
+            via: None,
+            waiter: oneshot::channel().0,
+            slot: None,
+            expiry: Expiry::Revokes(overdue),
+            ..*call
+        };
+        self.classes[revocation.flow.class as usize] += 1;
+        self.open.insert(seq, revocation);
+        seq
     }
 
     /// Returns the call, if it was still open, and another to send if its slot was waited for.

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use shoal_config::RoutePolicy;
 use shoal_proto::codec::{self, Malformed};
 use shoal_proto::level::Level;
+use shoal_proto::manager::Request;
 use shoal_proto::map::{ClusterMap, MapUpdate};
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{FromRelay, ToRelay};
-use shoal_proto::timeouts::CONNECTION_TIMEOUT;
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, EVICTION_TIMEOUT};
 use shoal_proto::{NodeId, SessionId, Time};
 use shoal_rpc::{Closed, Connection, DialError, Endpoint, Frame, Lane, Outbox, Target};
 use smallvec::SmallVec;
@@ -126,6 +127,18 @@ impl Shared {
         self.retrier.lock().take();
     }
 
+    /// A shard may have evicted us by itself. The others would keep our file locks until the managers have.
+    fn end_everywhere(&self) {
+        if self.ended.is_cancelled() {
+            return;
+        }
+        self.end();
+        let proxies = Managers::by_proxies(&self.endpoint, self.map.lock().proxies());
+        let request = Request::EndSession(self.id);
+        // If this fails, they evict the session for its silence.
+        tokio::spawn(async move { drop(proxies.call_within(EVICTION_TIMEOUT, &request).await) });
+    }
+
     pub async fn connected(&self) {
         self.until(|| self.with(|retrier, _| retrier.is_connected()) != Some(false)).await;
     }
@@ -189,7 +202,7 @@ impl Shared {
         let (head, payload) = frame.open()?;
         match head {
             FromRelay::Reply { leader, needs_credit } => match codec::decode(&payload)? {
-                Reply { result: Err(Refusal::Evicted), .. } => self.end(),
+                Reply { result: Err(Refusal::Evicted), .. } => self.end_everywhere(),
                 reply => {
                     let may_dial = self.endpoint.env().has_spare_connections();
                     self.with(|retrier, now| {

@@ -100,7 +100,8 @@ impl OpenError {
 /// The end of a call.
 #[derive(Debug)]
 pub struct Outcome {
-    /// A refusal here is final. After `ETIMEDOUT` or an eviction, a change may have been applied.
+    /// A refusal here is final. After `ETIMEDOUT` or an eviction, a change may have been applied. After
+    /// `ETIMEDOUT` it is never applied later.
     pub result: Result<Answer, Refusal>,
     pub grant: Option<Grant>,
     /// When the request was *first* sent: the reply may be to that copy, so a lease runs from then.

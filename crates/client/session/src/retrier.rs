@@ -14,7 +14,7 @@ use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 
 use crate::Outcome;
-use crate::calls::{Call, Calls, NewCall, Waiter};
+use crate::calls::{Call, Calls, Expiry, NewCall, Waiter};
 use crate::credit::Account;
 use crate::links::Links;
 use crate::routes::{self, Routes};
@@ -282,10 +282,15 @@ impl<W: Wires> Retrier<W> {
 
     /// Every repeat comes this way, since a call that loses relay after relay never falls due.
     fn send_again(&mut self, now: Time, seq: RequestSeq) {
-        if self.calls.get_mut(seq).is_some_and(|call| call.is_hopeless(now)) {
-            self.fail(now, seq, Errno::TimedOut);
-        } else {
-            self.send(now, seq, self.links.relay);
+        let Some(call) = self.calls.get_mut(seq) else { return };
+        let (expiry, relay) = (call.is_overdue(now).then_some(call.expiry), self.links.relay);
+        if expiry == Some(Expiry::GiveUp) {
+            return self.fail(now, seq, Errno::TimedOut);
+        }
+        self.send(now, seq, relay);
+        if expiry == Some(Expiry::Revoke) {
+            let revocation = self.calls.revoke(now, seq);
+            self.send(now, revocation, relay);
         }
     }
 
@@ -333,6 +338,12 @@ impl<W: Wires> Retrier<W> {
         let _ = call.waiter.send(Outcome { result, grant, sent: call.first_sent });
         if let Some(next) = next {
             self.send_first(now, next);
+        }
+        // Whichever of the two is answered first ends the other.
+        if let Expiry::RevokedBy(other) | Expiry::Revokes(other) = call.expiry
+            && self.calls.get_mut(other).is_some()
+        {
+            self.fail(now, other, Errno::TimedOut);
         }
     }
 

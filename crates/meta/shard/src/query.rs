@@ -184,6 +184,12 @@ impl Turn<'_, '_> {
             Query::Inode { file, intent, ref silent } => {
                 Answer::Node(self.node(id, reader, file, intent, silent)?)
             }
+            Query::Reopen { ref capability, of } => {
+                self.config.capability_key.check(of, capability, Rights(0))?;
+                (reader.caller.uid, reader.caller.leaves_atimes) = (0, true);
+                let intent = Intent::Open(capability.rights);
+                Answer::Node(self.node(id, reader, capability.file, intent, &[])?)
+            }
             Query::Attrs(ref files) => Answer::Attrs(self.attrs(id, reader, files)?),
             Query::Segments { ref capability, first, count } => {
                 let inode = self.opened(id, reader, capability, Rights(0))?;

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_proto::meta::Intent;
 use shoal_proto::{Caller, Errno, SessionId};
 
 use super::inode::OpenInode;
@@ -61,8 +60,18 @@ impl File {
 
     /// Rises whenever unflushed writes of the file are dropped, for as long as any handle has it open.
     pub fn losses(&self) -> u64 {
-        let count = self.bound().inode.losses.count();
-        count.evictions + count.failures
+        self.bound().inode.losses.count().total()
+    }
+
+    /// Whether it is open for writing, and writes to the file have been lost since.
+    pub fn has_lost_writes(&self) -> bool {
+        let is_failing = self.latest_inode().failure().is_some();
+        self.is_writable() && (is_failing || self.losses() > self.standing.0.lock().earlier.total())
+    }
+
+    /// Whether its owner takes a lock for held that was taken through this handle, lost or not.
+    pub fn holds_lock(&self) -> bool {
+        self.bound().holds_locks()
     }
 
     /// Tells of bytes that a program takes for written, and that the caller could not write. Every
@@ -175,8 +184,7 @@ impl File {
 
     async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
         let (session_state, caller) = (self.client.session_state().await?, &old.permit.caller);
-        let intent = Intent::Open(old.permit.capability.rights);
-        let node = self.client.node(caller, self.id(), intent).await.map_err(|_| Errno::Io)?;
+        let node = self.client.open_again(&old.permit).await.map_err(|_| Errno::Io)?;
         // The session may have ended since the caller looked, or a write have come in late.
         self.check()?;
         let mut state = self.standing.0.lock();

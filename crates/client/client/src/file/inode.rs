@@ -17,6 +17,7 @@ use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
 use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
 use shoal_session::Session;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -365,6 +366,17 @@ impl OpenInode {
     /// caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
         self.commit_with(false).await.map(drop)
+    }
+
+    /// Commits once the writes under way are done, and says whether none was lost meanwhile. A task does
+    /// it, since a commit that is dropped loses its writes.
+    pub async fn save(self: Arc<Self>, runtime: &Handle) -> bool {
+        let before = self.losses.count().total();
+        let saved = runtime.spawn(async move {
+            drop(self.enter(ALONE).await);
+            self.commit().await.is_ok() && self.losses.count().total() == before
+        });
+        saved.await.unwrap_or(false)
     }
 
     /// A commit that is likely the last, and so deregisters the session too. But a program that has

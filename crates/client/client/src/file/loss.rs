@@ -34,7 +34,7 @@ pub enum Loss {
 #[derive(Clone, Copy, Default)]
 pub struct LossCount {
     pub evictions: u64,
-    pub failures: u64,
+    failures: u64,
     latest_failure: Option<Errno>,
 }
 
@@ -77,6 +77,10 @@ impl Drop for LossHistory {
 }
 
 impl LossCount {
+    pub fn total(&self) -> u64 {
+        self.evictions + self.failures
+    }
+
     pub fn failure_since(&self, earlier: &Self) -> Option<Errno> {
         self.latest_failure.filter(|_| self.failures > earlier.failures)
     }

@@ -18,7 +18,7 @@ mod write_lock;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -301,6 +301,9 @@ impl File {
             };
             // Writes may have been dropped during the wait, and this one must not follow the gap.
             self.check()?;
+            if self.client.0.refuses_writes.load(SeqCst) {
+                return Err(Errno::Io);
+            }
             let start = match edit {
                 Edit::Write { offset, bytes } => {
                     binding.inode.write(link, offset, bytes, has_room).await.and(Ok(offset))

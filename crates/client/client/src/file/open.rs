@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_proto::meta::{Intent, NewNode, Node, SetAttr};
+use shoal_proto::level::Level;
+use shoal_proto::meta::{Intent, NewNode, Node, Query, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
-use super::File;
+use super::{File, Permit};
 use crate::Client;
 use crate::lookup::RACES;
+use crate::request::unpack;
 use crate::session_state::SessionState;
 
 /// The flags of `open(2)` that concern a file system.
@@ -80,6 +82,16 @@ impl Client {
         let session_state = self.session_state().await?;
         let node = self.node(caller, file, flags.intent()).await?;
         self.open_existing(session_state, caller, node, flags).await?.not_following()
+    }
+
+    /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
+    pub(crate) async fn open_again(&self, old: &Permit) -> Result<Node, Errno> {
+        let Permit { caller, capability, .. } = old;
+        if self.map().level.require(Level::SAFEGUARDS).is_err() {
+            return self.node(caller, capability.file, Intent::Open(capability.rights)).await;
+        }
+        let query = Query::Reopen { capability: *capability, of: old.session_state.session.id() };
+        unpack!(self.query(capability.file.shard(), caller, query).await?, Node(node) => node)
     }
 
     /// Opens or creates the regular file called `name`. A symlink is `ELOOP`.

@@ -282,7 +282,8 @@ async fn a_refused_burst_is_repeated_ever_less_often_and_in_one_packet() {
 async fn a_call_gives_up_only_long_after_any_failover() {
     let (mut world, session) = start().await;
     let began = Instant::now();
-    assert_eq!(change(&session, SHARD).await.result, Err(Errno::TimedOut.into()));
+    let call = session.query(SHARD, Caller::root(), Vec::new(), Query::Report);
+    assert_eq!(call.await.result, Err(Errno::TimedOut.into()));
 
     assert!(began.elapsed() >= Duration::from_secs(120));
     let copies = std::iter::from_fn(|| world.deliveries.try_recv().ok()).count();
@@ -293,11 +294,33 @@ async fn a_call_gives_up_only_long_after_any_failover() {
 async fn a_call_gives_up_also_while_it_loses_one_relay_after_another() {
     let (world, session) = start().await;
     world.net.cut(ip(CLIENTS), None);
-    let (began, call) = (Instant::now(), change(&session, SHARD));
+    let (began, call) =
+        (Instant::now(), session.query(SHARD, Caller::root(), Vec::new(), Query::Report));
 
     let outcome = tokio::time::timeout(Duration::from_secs(140), call).await.unwrap();
     assert_eq!(outcome.result, Err(Errno::TimedOut.into()));
     assert!(began.elapsed() >= Duration::from_secs(120));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_gives_up_only_once_its_shard_has_taken_a_later_one_in_its_slot() {
+    for is_revoked in [true, false] {
+        let (mut world, session) = start().await;
+        let mut call = Box::pin(change(&session, SHARD));
+        let first = world.next().await;
+        let is_later = |it: &&Delivery| it.request().1.seq > first.request().1.seq;
+        let copies = arrivals(&mut world, Duration::from_secs(119)).await;
+        assert!((5..40).contains(&copies.len()) && !copies.iter().any(|it| is_later(&it)));
+        assert!(timeout(Duration::from_secs(200), &mut call).await.is_err());
+
+        let copies = arrivals(&mut world, MOMENT).await;
+        let answered = copies.iter().rfind(|it| is_later(it) == is_revoked).unwrap();
+        assert_eq!(slot(answered), slot(&first));
+        world.reply(answered, Ok(Answer::Done));
+        let expected = if is_revoked { Err(Errno::TimedOut.into()) } else { Ok(Answer::Done) };
+        assert_eq!(call.await.result, expected);
+        assert!(arrivals(&mut world, Duration::from_secs(60)).await.is_empty());
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,11 @@
 use std::fs::{self, Permissions};
-use std::future::pending;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures_util::FutureExt;
 use shoal_client::Client;
 use shoal_config::ClientConfig;
 use shoal_fuse::{Mount, MountOption, Options, Runtimes};
@@ -166,7 +166,7 @@ async fn serve(args: &Args, config: &ClientConfig, runtimes: Runtimes) -> anyhow
             return serve_part(args, subdirectory, &runtimes, client.clone(), stop()).await;
         }
         let mount = early.map_or_else(|| args.mount(&runtimes, &args.mountpoint), Ok)?;
-        Ok(mount.serve(client.clone(), stop()).await?)
+        Ok(mount.serve(client.clone(), stop().map(|()| None)).await?)
     };
     let served = served.await;
     client.close().await;
@@ -187,7 +187,9 @@ async fn serve_part(
     let private = private.keep();
     let whole = private.join("whole");
     fs::create_dir(&whole)?;
-    let served = tokio::spawn(args.mount(runtimes, &whole)?.serve(client, pending()));
+    let (stop_at, stopped) = tokio::sync::oneshot::channel();
+    let mut served =
+        tokio::spawn(args.mount(runtimes, &whole)?.serve(client, stopped.map(Result::ok)));
     let (part, mountpoint) = (Path::new(".").join(subdirectory), args.mountpoint.clone());
     let bind = tokio::task::spawn_blocking(move || {
         let bound = shoal_mounts::bind_beneath(&whole, &part, &mountpoint);
@@ -196,7 +198,8 @@ async fn serve_part(
     });
     bind.await?.with_context(|| format!("cannot mount /{}", subdirectory.display()))?;
     tokio::select! {
-        served = served => Ok(served??),
-        () = stop => Ok(shoal_mounts::detach(&args.mountpoint)?),
+        served = &mut served => return Ok(served??),
+        () = stop => drop(stop_at.send(args.mountpoint.clone())),
     }
+    Ok(served.await??)
 }

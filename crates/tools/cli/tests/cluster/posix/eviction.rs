@@ -231,3 +231,49 @@ fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {
         assert_eq!(fs::read(&there).unwrap(), b"newer");
     });
 }
+
+#[test]
+fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
+    let cluster = cluster!(mounts: 2);
+    let names = ["opened before", "opened since", "unlocked first"];
+    let paths = names.map(|name| on_both(&cluster, name));
+    paths.iter().for_each(|[_, there]| fs::write(there, "newer").unwrap());
+    let store = |file: &File| {
+        // SAFETY: the file keeps its length, and nothing reads the mapping.
+        let mut mapping = unsafe { MmapMut::map_mut(file) }.unwrap();
+        mapping.advise(Advice::DontFork).unwrap();
+        mapping.copy_from_slice(b"older");
+        mapping
+    };
+    with_eviction(&cluster, &cluster.mount(1).join("other"), |await_eviction| {
+        let [before, since, unlocked] = paths.each_ref().map(|[here, _]| here.clone());
+        let lock = open(cluster.mount(0).join("lock"));
+        let (before, unlocked) = (open(before), open(unlocked));
+        fcntl(&lock, F_SETLK(&range(F_WRLCK, 0, 1))).unwrap();
+        await_eviction();
+
+        assert_eq!([before, open(since.clone())].map(|it| errno(store(&it).flush())), [EIO; 2]);
+        let mapping = store(&unlocked);
+        drop(lock);
+        assert_eq!(errno(mapping.flush()), EIO);
+        paths.iter().for_each(|[_, there]| assert_eq!(fs::read(there).unwrap(), b"newer"));
+
+        let is_saved = || store(&open(since.clone())).flush().is_ok();
+        eventually("it may start afresh", Duration::from_secs(60), is_saved);
+    });
+}
+
+#[test]
+fn a_script_whose_flock_went_with_its_daemon_changes_nothing_until_it_lets_go() {
+    let cluster = cluster!(mounts: 1);
+    let dir = cluster.mount(0);
+    let mut holder = Program::shell(&dir, "exec 3>lock; flock 3");
+    let mut bystander = Program::shell(&dir, "exec 3>free 4>log; flock 3; flock -u 3");
+    cluster.kill("mount0");
+    cluster.up();
+
+    let change = format!("touch {}/new && echo changed", dir.display());
+    holder.send(&format!("{change}; echo closing; exec 3>&-; {change}"));
+    bystander.send(&change);
+    assert_eq!([bystander.finish(), holder.finish()], ["changed\n", "closing\nchanged\n"]);
+}

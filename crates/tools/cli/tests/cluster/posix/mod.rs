@@ -12,6 +12,7 @@ pub mod programs;
 mod queue;
 mod quotas;
 pub mod readers;
+mod stopping;
 pub mod suites;
 pub mod users;
 

@@ -40,7 +40,7 @@ pub fn library() -> PathBuf {
     libraries().join("libshoal_preload.so")
 }
 
-fn preloaded() -> Launcher {
+pub fn preloaded() -> Launcher {
     Launcher { preload: Some(library()) }
 }
 

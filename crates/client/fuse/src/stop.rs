@@ -1,0 +1,66 @@
+//! A mount that stops first saves all that it has, and tells what it could not.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
+use shoal_proto::{Errno, FileId};
+use tokio::time::timeout;
+
+use crate::files::OpenFile;
+use crate::volume::Volume;
+
+/// Beyond these, only the log names them.
+const MOST_NAMED: usize = 100;
+
+/// The files that have lost writes of which no `close` has told.
+#[derive(Default)]
+pub struct Unsaved(Mutex<BTreeSet<FileId>>);
+
+impl Unsaved {
+    /// For a handle that is not going to be closed again.
+    pub fn check(&self, open: &OpenFile) {
+        if open.file.has_lost_writes() && !open.has_told.load(Relaxed) {
+            self.note(open.file.id());
+        }
+    }
+
+    fn note(&self, file: FileId) {
+        tracing::error!(inode = file.0, "writes are lost, and no program was told");
+        let mut files = self.0.lock();
+        if files.len() < MOST_NAMED {
+            files.insert(file);
+        }
+    }
+}
+
+impl Volume {
+    /// As `syncfs`, whose kernel has written its pages back by now.
+    pub async fn sync_all(&self) -> Result<(), Errno> {
+        self.client().sync_all(CALL_TIMEOUT).await.is_empty().then_some(()).ok_or(Errno::Io)
+    }
+
+    /// Commits what has been written or stored so far. Every later write fails.
+    pub async fn save_all(&self) -> io::Result<()> {
+        let (client, handles) = (self.client(), self.files.all());
+        // The kernel may be gone, and then has no pages.
+        let stores = join_all(handles.iter().map(|(_, open)| open.collect_stores()));
+        let has_stores = timeout(FAILOVER_LIMIT / 4, stores).await.is_ok();
+        client.refuse_writes();
+        client.sync_all(FAILOVER_LIMIT).await.into_iter().for_each(|it| self.unsaved.note(it));
+        for (_, open) in handles {
+            match !has_stores && open.may_have_stores() {
+                true => self.unsaved.note(open.file.id()),
+                false => self.unsaved.check(&open),
+            }
+        }
+        let files = Vec::from_iter(self.unsaved.0.lock().iter().map(|file| file.0));
+        match files[..] {
+            [] => Ok(()),
+            _ => Err(io::Error::other(format!("could not save the writes to inodes {files:?}"))),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A mount that stops first saves all that it has.
+
+use std::fs::{self, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use memmap2::{Advice, MmapMut};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+
+use super::locks::open;
+use super::users::as_user;
+use super::{Launcher, on_both, with_own_descriptors};
+
+const BYTES: usize = 8 << 20;
+
+/// Puts a daemon whose end can be watched in the place of the first mount's.
+fn watched_daemon(cluster: &TestCluster, options: &str) -> Child {
+    cluster.kill("mount0");
+    run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
+    let bare = cluster.mount(0).metadata().unwrap().dev();
+    let mut mount = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
+    let daemon = mount.arg(cluster.mount(0)).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("it is mounted", Duration::from_secs(60), || {
+        cluster.mount(0).metadata().is_ok_and(|it| it.dev() != bare)
+    });
+    daemon
+}
+
+fn terminate(daemon: &Child) {
+    kill(Pid::from_raw(daemon.id() as i32), Signal::SIGTERM).unwrap();
+}
+
+/// Keeps a file open out of the reach of the programs that start `meanwhile`, which would flush it.
+fn while_open(open: impl FnOnce() -> File + Send, meanwhile: impl FnOnce()) {
+    let ((opened, is_open), (done, is_done)) = (mpsc::channel(), mpsc::channel::<()>());
+    std::thread::scope(|threads| {
+        let hold = move || {
+            let _file = open();
+            opened.send(()).unwrap();
+            let _hung_up = is_done.recv();
+        };
+        threads.spawn(|| with_own_descriptors(hold));
+        let _done = done;
+        is_open.recv().unwrap();
+        meanwhile();
+    });
+}
+
+/// Fills a file through a mapping, and closes it.
+fn fill(file: File) -> MmapMut {
+    file.set_len(BYTES as u64).unwrap();
+    // SAFETY: the file keeps its length, and nothing reads the mapping.
+    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    mapping.advise(Advice::DontFork).unwrap();
+    drop(file);
+    mapping.fill(7);
+    mapping
+}
+
+#[test]
+fn what_was_stored_after_the_last_close_outlasts_an_umount() {
+    let cluster = cluster!(mounts: 2);
+    let (mut daemon, [here, there]) = (watched_daemon(&cluster, "rw"), on_both(&cluster, "file"));
+    // So that the commit is still under way at the umount.
+    cluster.names(shoal_testkit::Role::Object).iter().for_each(|it| cluster.pause(it));
+    with_own_descriptors(|| drop(fill(open(here))));
+    eventually("it is unmounted", Duration::from_secs(60), || {
+        Command::new("umount").arg(cluster.mount(0)).status().unwrap().success()
+    });
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.names(shoal_testkit::Role::Object).iter().for_each(|it| cluster.resume(it));
+    assert!(daemon.wait().unwrap().success());
+    assert!(fs::read(there).unwrap() == vec![7; BYTES]);
+}
+
+#[test]
+fn a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings() {
+    for options in ["rw", "subdir=/"] {
+        let cluster = cluster!(mounts: 2);
+        let mut daemon = watched_daemon(&cluster, options);
+        let [written, mapped] = ["written", "mapped"].map(|name| on_both(&cluster, name));
+        with_own_descriptors(|| {
+            let (mut file, _mapping) = (open(written[0].clone()), fill(open(mapped[0].clone())));
+            file.write_all(b"unflushed").unwrap();
+            terminate(&daemon);
+            assert!(daemon.wait().unwrap().success());
+        });
+        assert_eq!(fs::read(&written[1]).unwrap(), b"unflushed");
+        assert!(fs::read(&mapped[1]).unwrap() == vec![7; BYTES]);
+    }
+}
+
+#[test]
+fn a_mount_that_cannot_save_a_file_as_it_stops_fails_and_names_it() {
+    let cluster = cluster!(mounts: 2);
+    let (mut daemon, [here, there]) = (watched_daemon(&cluster, "rw"), on_both(&cluster, "file"));
+    fs::set_permissions(cluster.mount(1), Permissions::from_mode(0o777)).unwrap();
+    let mut limit = Command::new(cluster.local().program());
+    limit.args("setquota -u 1000 -B 1M".split(' ')).arg(cluster.mount(1));
+    let write = || {
+        let mut file = as_user(1000, || open(here));
+        file.write_all(&vec![7; BYTES]).and(Ok(file)).unwrap()
+    };
+    while_open(write, || {
+        run(&mut limit);
+        terminate(&daemon);
+        assert!(!daemon.wait().unwrap().success());
+    });
+    let mut said = String::new();
+    daemon.stderr.unwrap().read_to_string(&mut said).unwrap();
+    assert!(said.contains(&format!("inodes [{}]", there.metadata().unwrap().ino())), "{said}");
+}
+
+/// What is left of a write to a file that stays open, if its daemon is killed after `sync -f`.
+fn kept_after_syncfs(launcher: Launcher) -> Vec<u8> {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let write = || {
+        let mut file = open(here);
+        file.write_all(b"unflushed").and(Ok(file)).unwrap()
+    };
+    while_open(write, || {
+        run(launcher.command("sync").arg("-f").arg(cluster.mount(0)));
+        cluster.kill("mount0");
+    });
+    fs::read(there).unwrap()
+}
+
+#[test]
+fn syncfs_saves_the_open_files() {
+    let kept = kept_after_syncfs(Launcher::default());
+    // It shows on every kernel that does not pass the call on.
+    known_bug::sometimes("stopped-mount-drops-writes-kill", || {
+        (kept == b"unflushed").then_some(()).ok_or(format!("the file has {kept:?}"))
+    });
+}
+
+#[test]
+fn a_preloaded_syncfs_saves_the_open_files() {
+    assert_eq!(kept_after_syncfs(crate::preload::preloaded()), b"unflushed");
+}
