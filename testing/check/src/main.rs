@@ -102,6 +102,14 @@ enum Check {
         #[command(flatten)]
         series: Series,
     },
+    /// Descriptors lie idle while their mount is evicted, and a quota refuses commits.
+    #[command(mut_arg("count", |it| it.default_value("5")))]
+    LostWrites {
+        #[command(flatten)]
+        stage: Stage,
+        #[command(flatten)]
+        series: Series,
+    },
     /// All managers die with a map half given out, and servers die and restart in their absence.
     ManagersAway {
         #[command(flatten)]
@@ -314,6 +322,9 @@ fn main() -> anyhow::Result<()> {
         }
         Check::LiveWriters { stage, series } => {
             stage.play(|dir| scenario::live_writers(dir, &series))
+        }
+        Check::LostWrites { stage, series } => {
+            stage.play(|dir| scenario::lost_writes(dir, &series))
         }
         Check::ManagersAway { stage, seconds, seed } => {
             stage.play(|dir| scenario::managers_away(dir, Duration::from_secs(seconds), seed))

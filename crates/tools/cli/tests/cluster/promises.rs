@@ -93,6 +93,11 @@ fn a_stuck_lock_holder_is_evicted_whole_and_never_sees_a_stale_answer() {
 }
 
 #[test]
+fn idle_descriptors_act_in_the_present_session_and_no_refused_write_is_silent() {
+    check("lost-writes --count 1");
+}
+
+#[test]
 fn no_call_waits_for_managers_that_died_with_a_map_half_given_out() {
     check("managers-away");
 }
