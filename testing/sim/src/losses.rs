@@ -9,7 +9,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::quota::{Account, SetLimit};
-use shoal_proto::{Caller, Errno, SessionId};
+use shoal_proto::{Caller, Errno};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -157,7 +157,7 @@ fn a_write_back_that_is_refused_fails_every_handle_that_was_open() {
             limit(client, 1000).await;
             let [first, second] = [open_own(client, WRITE).await, open_own(client, WRITE).await];
             let refused =
-                second.write_back(SessionId::default(), 0, 5000, &|_, _| Ok(vec![7; 5000])).await;
+                second.write_back(second.session(), 0, 5000, &|_, _| Ok(vec![7; 5000])).await;
             assert_eq!(refused, Err(Errno::OverQuota));
             let later = open_own(client, WRITE).await;
             assert_eq!([second.flush().await, second.close().await], [refused; 2]);

@@ -234,6 +234,9 @@ fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {
 
 #[test]
 fn a_process_that_lost_its_lock_stores_nothing_through_a_mapping() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 2);
     let names = ["opened before", "opened since", "unlocked first"];
     let paths = names.map(|name| on_both(&cluster, name));

@@ -64,6 +64,9 @@ fn fill(file: File) -> MmapMut {
 
 #[test]
 fn what_was_stored_after_the_last_close_outlasts_an_umount() {
+    if !super::can_map_shared() {
+        return;
+    }
     let cluster = cluster!(mounts: 2);
     let (mut daemon, [here, there]) = (watched_daemon(&cluster, "rw"), on_both(&cluster, "file"));
     // So that the commit is still under way at the umount.
@@ -80,6 +83,9 @@ fn what_was_stored_after_the_last_close_outlasts_an_umount() {
 
 #[test]
 fn a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings() {
+    if !super::can_map_shared() {
+        return;
+    }
     for options in ["rw", "subdir=/"] {
         let cluster = cluster!(mounts: 2);
         let mut daemon = watched_daemon(&cluster, options);
