@@ -11,15 +11,17 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Charge, Create, File, OpenFlags, Sought};
-use shoal_proto::{Caller, Errno, FileId, Name, Rights};
+use shoal_proto::{Caller, Errno, FileId, Rights};
 
 use crate::cached::{Cached, Freshness};
 use crate::dispatch::{Inode, Opened};
+use crate::inodes::Place;
 use crate::mappings::{Mapping, Opener};
 use crate::originals::PAGE_BYTES;
 use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
+use crate::walks::Retry;
 use crate::{convert, inodes};
 
 pub struct OpenFile {
@@ -63,8 +65,7 @@ impl Volume {
     pub async fn create(
         &self,
         Walker { caller, thread, .. }: &Walker,
-        dir: FileId,
-        name: &Name,
+        place: Place,
         (mode, umask): (u16, u16),
         flags: i32,
     ) -> Result<(Inode, Opened), Errno> {
@@ -72,22 +73,31 @@ impl Volume {
         let open = OpenFlags { create, ..convert::open_flags(flags) };
         let user = self.users.get(caller.uid);
         let charge = user.charge_handle()?;
+        let (dir, name) = (self.file(place.0), &place.1);
         self.look_ahead(caller, dir);
-        match self.client().open_at(caller, dir, name, open).await {
-            // The kernel takes it for new, and so would not apply `fs.protected_regular`.
-            Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
-                Err(Errno::Stale)
+        let mut file = loop {
+            let met = match self.client().open_at(caller, dir, name, open).await {
+                // The kernel takes it for new, and so would not apply `fs.protected_regular`.
+                Ok(file) if is_anothers(&file, caller) && self.is_sticky(caller, dir).await => {
+                    Some(file.attr().clone())
+                }
+                // It is a symlink or a special file by now, unless that has gone again.
+                Err(Errno::Loop | Errno::Unsupported) => {
+                    match self.client().walk(caller, dir, name, false).await {
+                        Err(Errno::NotFound) => None,
+                        found => found?.1,
+                    }
+                }
+                opened => break opened?,
+            };
+            if let Some(met) = met {
+                return Err(self.walks.retry(*thread, Retry::Create(dir, place.1, met.into())));
             }
-            Ok(mut file) => {
-                file.limit_locks(user.locks.clone());
-                let inode = self.inode(file.attr());
-                let opened = self.keep(*thread, inode.attr.ino, file, flags, charge).await?;
-                Ok((inode, opened))
-            }
-            // It is a symlink or a special file by now. This has the kernel walk the path again.
-            Err(Errno::Loop | Errno::Unsupported) => Err(Errno::Stale),
-            Err(errno) => Err(errno),
-        }
+        };
+        file.limit_locks(user.locks.clone());
+        let inode = self.placed(file.attr(), place);
+        let opened = self.keep(*thread, inode.attr.ino, file, flags, charge).await?;
+        Ok((inode, opened))
     }
 
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.

@@ -1,12 +1,15 @@
-//! The numbers by which the kernel knows our files. `stat` never shows any but the file's id.
+//! The inodes that the kernel holds, and the numbers by which it knows them. `stat` never shows any
+//! but the file's id, which nearly always is the kernel's number too.
 //!
-//! Nearly always that is the kernel's number too, and nothing is kept here. But the kernel holds a
-//! directory in one place only. Shown it in another, after a rename by another client, it has to
-//! move its whole subtree, and fails the call with `ESTALE` if it cannot get the locks for that at
-//! once. So a directory that turns up in a new place gets a new number, an *alias*.
+//! The kernel holds a directory in one place only. Shown it in another parent, it has to move it, and
+//! fails the call with `ESTALE` if it cannot get the locks for that at once. So there it gets another
+//! number, an *alias*, until `moved` has had the first one follow.
+
+use std::hash::{BuildHasher, RandomState};
 
 use fuser::INodeNo;
-use shoal_proto::{FileId, HashMap, Name};
+use shoal_client::Kept;
+use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
 
 /// Marks an alias. No file id has this bit.
 const ALIAS: u64 = 1 << 63;
@@ -14,21 +17,43 @@ const ALIAS: u64 = 1 << 63;
 /// A name in one of the kernel's directories.
 pub type Place = (INodeNo, Name);
 
-/// The directories and aliases that the kernel holds.
 #[derive(Default)]
 pub struct Inodes {
-    held: HashMap<INodeNo, Held>,
-    /// Invariant: the inverse of [`Held::place`].
+    held: HashMap<FileId, Held>,
+    aliases: HashMap<INodeNo, FileId>,
+    /// The directory that the kernel was last shown in each place. Invariant: that is its [`Number::place`].
     places: HashMap<Place, INodeNo>,
     aliases_made: u64,
+    hasher: RandomState,
 }
 
+#[derive(Default)]
 struct Held {
-    file: FileId,
-    is_directory: bool,
-    place: Option<Place>,
+    /// Never empty.
+    numbers: Vec<Number>,
+    /// What we last told of it. Its shard forgets that some time after its removal.
+    last: Option<Box<Attr>>,
+    /// The hash of a file's place, unless the kernel may have it in several.
+    only_place: Option<u64>,
+    kept: Option<Kept>,
+}
+
+struct Number {
+    inode: INodeNo,
     /// How many replies have named it. The kernel gives them back when it forgets the inode.
     replies: u64,
+    /// For a directory: where `..` and `getcwd` take it to be, even if another has its name by now.
+    place: Option<Place>,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    /// No lookup finds it again.
+    Retired,
+    Shown,
+    /// A directory that has been opened, or been made somebody's working directory.
+    Entered,
 }
 
 /// The file that a number stands for, unless it is an alias.
@@ -38,72 +63,196 @@ pub fn plain(inode: INodeNo) -> Option<FileId> {
 
 impl Inodes {
     pub fn file(&self, inode: INodeNo) -> FileId {
-        self.held.get(&inode).map_or(FileId(inode.0), |held| held.file)
+        self.aliases.get(&inode).copied().unwrap_or(FileId(inode.0))
     }
 
     pub fn is_directory(&self, inode: INodeNo) -> bool {
-        self.held.get(&inode).is_some_and(|held| held.is_directory)
+        inode == INodeNo::ROOT || self.place(inode).is_some()
     }
 
-    /// The number for a reply that shows `dir` in `place`.
-    pub fn directory(&mut self, dir: FileId, place: Place) -> INodeNo {
-        if let Some(&inode) = self.places.get(&place)
-            && let Some(held) = self.held.get_mut(&inode).filter(|held| held.file == dir)
-        {
-            held.replies += 1;
-            return inode;
+    /// Where the kernel has a directory, unless it has forgotten that.
+    pub fn whereabouts(&self, inode: INodeNo) -> Option<(FileId, Name)> {
+        let (parent, name) = self.place(inode)?;
+        Some((plain(*parent).or_else(|| self.aliases.get(parent).copied())?, name.clone()))
+    }
+
+    fn place(&self, inode: INodeNo) -> Option<&Place> {
+        self.numbers(self.file(inode)).find(|it| it.inode == inode)?.place.as_ref()
+    }
+
+    /// The names that the kernel has for a directory.
+    pub fn names(&self, dir: FileId) -> Vec<Name> {
+        self.numbers(dir).filter_map(|it| Some(it.place.as_ref()?.1.clone())).collect()
+    }
+
+    /// The number for a reply that shows `entry` in `place`.
+    pub fn show(&mut self, entry: Entry, place: Place) -> INodeNo {
+        let own = INodeNo(entry.file.0);
+        if entry.kind != Kind::Directory {
+            return self.show_as(own, entry, place);
         }
-        let own = INodeNo(dir.0);
-        let inode = if self.held.contains_key(&own) { self.unused() } else { own };
-        self.hold(inode, dir, true);
-        self.put(Some(inode), place);
-        inode
+        // Within its parent the kernel moves a directory without any lock.
+        let beside = self.numbers(entry.file).filter(|it| {
+            it.role != Role::Retired && it.place.as_ref().is_some_and(|it| it.0 == place.0)
+        });
+        let best = beside.max_by_key(|it| (self.places.get(&place) == Some(&it.inode), it.role));
+        let inode = match best {
+            Some(number) => number.inode,
+            None if self.held.contains_key(&entry.file) => self.unused(entry.file),
+            None => own,
+        };
+        self.show_as(inode, entry, place)
     }
 
     /// A number for one reply, which the kernel will take for a file that it has never seen.
-    pub fn alias(&mut self, file: FileId) -> INodeNo {
-        let inode = self.unused();
-        self.hold(inode, file, false);
+    pub fn alias(&mut self, entry: Entry, place: Place) -> INodeNo {
+        let inode = self.unused(entry.file);
+        self.show_as(inode, entry, place);
+        self.retire(inode);
         inode
     }
 
-    /// Follows a rename of the kernel's own, so that a working directory stays what it was.
-    pub fn renamed(&mut self, from: Place, to: Place, is_exchange: bool) {
-        let (moved, displaced) = (self.vacate(&from), self.vacate(&to));
-        self.put(moved, to);
-        self.put(displaced.filter(|_| is_exchange), from);
+    /// Counts a reply that has the kernel try to move the directory `inode` to `place`. False if the
+    /// kernel has forgotten it.
+    pub fn offer(&mut self, inode: INodeNo, place: &Place) -> bool {
+        self.vacate(place);
+        self.number(inode).map(|number| number.replies += 1).is_some()
+    }
+
+    /// The kernel has the directory `inode` in `place` now, and nothing else.
+    pub fn put(&mut self, inode: INodeNo, place: Place) {
+        let Some(number) = self.number(inode) else { return };
+        let before = number.place.replace(place.clone());
+        self.leave(inode, before);
+        self.places.insert(place, inode);
+    }
+
+    /// Another number of the same directory, which has been entered. If there is none, `inode` is noted.
+    pub fn enter(&mut self, inode: INodeNo) -> Option<INodeNo> {
+        self.place(inode)?;
+        let entered = self.numbers(self.file(inode)).find(|it| it.role == Role::Entered);
+        let entered = entered.map(|it| it.inode);
+        if let (None, Some(number @ Number { role: Role::Shown, .. })) =
+            (entered, self.number(inode))
+        {
+            number.role = Role::Entered;
+        }
+        entered.filter(|it| *it != inode)
+    }
+
+    /// Follows a rename of the kernel's own. `source` is what it had found in `from`.
+    pub fn renamed(&mut self, source: Option<FileId>, from: Place, to: Place, is_exchange: bool) {
+        let [old, new] = [&from, &to].map(|place| self.hasher.hash_one(place));
+        if let Some(held) = source.and_then(|file| self.held.get_mut(&file)) {
+            held.only_place = (held.only_place == Some(old)).then_some(new);
+        }
+        let moved = self.vacate(&from);
+        if !is_exchange {
+            self.removed(&to);
+        } else if let Some(other) = self.vacate(&to) {
+            self.put(other, from);
+        }
+        moved.inspect(|&moved| self.put(moved, to));
+    }
+
+    /// The kernel takes the directory in `place` for removed, for good. Should that be the wrong one
+    /// after all, it needs a new number.
+    pub fn removed(&mut self, place: &Place) {
+        self.vacate(place).inspect(|&inode| self.retire(inode));
+    }
+
+    /// The kernel is about to lose `place`. If that is all that it has cached of `file`, it forgets the
+    /// file at once unless a program holds it. So only then is the file kept, until it is forgotten.
+    pub fn keep(&mut self, file: FileId, place: &Place, keep: impl FnOnce(&Attr) -> Kept) {
+        let place = Some(self.hasher.hash_one(place));
+        let is_last = |attr: &Attr| attr.kind == Kind::File && attr.links == 1;
+        if let Some(held) = self.held.get_mut(&file)
+            && held.only_place == place
+            && let Some(last) = held.last.as_deref().filter(|attr| is_last(attr))
+        {
+            held.kept = Some(keep(last));
+        }
+    }
+
+    pub fn last(&self, file: FileId) -> Option<Attr> {
+        self.held.get(&file)?.last.as_deref().cloned()
+    }
+
+    pub fn remember(&mut self, attr: &Attr) {
+        if let Some(held) = self.held.get_mut(&attr.file) {
+            held.last = Some(attr.clone().into());
+        }
+    }
+
+    /// For a directory, of which no more than this is asked on the way through.
+    pub fn remember_access(&mut self, dir: FileId, access: &Access) {
+        let Some(held) = self.held.get_mut(&dir) else { return };
+        let entry = Entry { file: dir, kind: Kind::Directory };
+        let bare = || Attr::new(entry, access.clone(), dir, Timestamp::default()).into();
+        held.last.get_or_insert_with(bare).access.clone_from(access);
     }
 
     pub fn forget(&mut self, inode: INodeNo, replies: u64) {
-        let Some(held) = self.held.get_mut(&inode) else { return };
-        held.replies = held.replies.saturating_sub(replies);
-        if held.replies == 0
-            && let Some(Held { place: Some(place), .. }) = self.held.remove(&inode)
-        {
+        let Some(number) = self.number(inode) else { return };
+        number.replies = number.replies.saturating_sub(replies);
+        if number.replies > 0 {
+            return;
+        }
+        let (place, file) = (number.place.take(), self.file(inode));
+        self.leave(inode, place);
+        self.aliases.remove(&inode);
+        let numbers = &mut self.held.get_mut(&file).expect("it has a number").numbers;
+        numbers.retain(|it| it.inode != inode);
+        if numbers.is_empty() {
+            self.held.remove(&file);
+        }
+    }
+
+    fn show_as(&mut self, inode: INodeNo, entry: Entry, place: Place) -> INodeNo {
+        let only_place = Some(self.hasher.hash_one(&place));
+        let new = || Held { only_place, numbers: Vec::with_capacity(1), ..Held::default() };
+        let held = self.held.entry(entry.file).or_insert_with(new);
+        held.only_place = only_place.filter(|_| held.only_place == only_place);
+        match held.numbers.iter_mut().find(|it| it.inode == inode) {
+            Some(number) => number.replies += 1,
+            None => held.numbers.push(Number { inode, replies: 1, place: None, role: Role::Shown }),
+        }
+        match entry.kind {
+            Kind::Directory => self.put(inode, place),
+            // Or a rename of this file would be taken to move a directory that once had its name.
+            _ => drop(self.vacate(&place)),
+        }
+        inode
+    }
+
+    fn numbers(&self, file: FileId) -> impl Iterator<Item = &Number> {
+        self.held.get(&file).into_iter().flat_map(|held| &held.numbers)
+    }
+
+    fn number(&mut self, inode: INodeNo) -> Option<&mut Number> {
+        let file = self.file(inode);
+        self.held.get_mut(&file)?.numbers.iter_mut().find(|it| it.inode == inode)
+    }
+
+    fn retire(&mut self, inode: INodeNo) {
+        self.number(inode).expect("it has just been in a place").role = Role::Retired;
+    }
+
+    fn unused(&mut self, file: FileId) -> INodeNo {
+        self.aliases_made += 1;
+        let inode = INodeNo(ALIAS | self.aliases_made);
+        self.aliases.insert(inode, file);
+        inode
+    }
+
+    fn leave(&mut self, inode: INodeNo, place: Option<Place>) {
+        if let Some(place) = place.filter(|place| self.places.get(place) == Some(&inode)) {
             self.places.remove(&place);
         }
     }
 
-    fn hold(&mut self, inode: INodeNo, file: FileId, is_directory: bool) {
-        self.held.insert(inode, Held { file, is_directory, place: None, replies: 1 });
-    }
-
-    fn unused(&mut self) -> INodeNo {
-        self.aliases_made += 1;
-        INodeNo(ALIAS | self.aliases_made)
-    }
-
-    fn put(&mut self, inode: Option<INodeNo>, place: Place) {
-        let Some(inode) = inode else { return };
-        self.vacate(&place);
-        self.places.insert(place.clone(), inode);
-        self.held.get_mut(&inode).expect("what has a place is held").place = Some(place);
-    }
-
-    pub fn vacate(&mut self, place: &Place) -> Option<INodeNo> {
-        let inode = self.places.remove(place)?;
-        self.held.get_mut(&inode).expect("what has a place is held").place = None;
-        Some(inode)
+    fn vacate(&mut self, place: &Place) -> Option<INodeNo> {
+        self.places.remove(place)
     }
 }
 
@@ -111,25 +260,27 @@ impl Inodes {
 mod tests {
     use super::*;
 
-    const DIR: FileId = FileId(7);
+    const DIR: Entry = Entry { file: FileId(7), kind: Kind::Directory };
 
-    fn place(name: &str) -> Place {
-        (INodeNo::ROOT, Name::new(name).unwrap())
+    fn place(parent: u64, name: &str) -> Place {
+        (INodeNo(parent), Name::new(name).unwrap())
     }
 
     #[test]
-    fn a_directory_keeps_its_number_through_our_rename_but_not_through_anothers() {
+    fn a_directory_keeps_its_number_unless_another_client_gives_it_another_parent() {
         let mut inodes = Inodes::default();
-        let first = inodes.directory(DIR, place("a"));
-        inodes.renamed(place("a"), place("b"), false);
-        assert_eq!(inodes.directory(DIR, place("b")), first);
+        let first = inodes.show(DIR, place(1, "a"));
+        inodes.renamed(None, place(1, "a"), place(2, "b"), false);
+        assert_eq!(inodes.show(DIR, place(2, "b")), first);
+        assert_eq!(inodes.show(DIR, place(2, "c")), first);
 
-        let second = inodes.directory(DIR, place("c"));
+        let second = inodes.show(DIR, place(3, "c"));
         assert_ne!(second, first);
-        assert_eq!((inodes.file(first), inodes.file(second)), (DIR, DIR));
+        assert_eq!((inodes.file(first), inodes.file(second)), (DIR.file, DIR.file));
+        assert_eq!((inodes.enter(first), inodes.enter(second)), (None, Some(first)));
 
-        inodes.forget(first, 2);
+        inodes.forget(first, 3);
         inodes.forget(second, 1);
-        assert!(inodes.held.is_empty() && inodes.places.is_empty());
+        assert!(inodes.held.is_empty() && inodes.places.is_empty() && inodes.aliases.is_empty());
     }
 }

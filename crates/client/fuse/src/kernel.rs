@@ -23,7 +23,7 @@ use crate::backlog::Payload;
 use crate::convert::{self, permissions};
 use crate::dispatch::{Dispatcher, Opened, Reply, errno};
 use crate::listing::OpenDirectory;
-use crate::removed::Walker;
+use crate::removed::{Walker, unless_gone};
 use crate::volume::Volume;
 use crate::{Runtimes, acl, inodes, locks, xattrs};
 
@@ -89,7 +89,7 @@ impl Kernel {
         let thread = request.pid();
         self.names.serve_change(request, reply, move |volume, Walker { caller, .. }| async move {
             let set = volume.set_xattr(&caller, thread, volume.file(inode), name?, value, mode?);
-            volume.unless_removed(inode, set.await).map(drop)
+            unless_gone(set.await).map(drop)
         });
     }
 
@@ -241,9 +241,10 @@ impl Filesystem for Kernel {
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            let ask =
-                |file| volume.client().access(&walker.caller, file, Rights(wanted.bits() as u8));
-            volume.inquire(&walker, inode, ask).await.map(drop)
+            volume.enter_directory(&walker, inode).await?;
+            let rights = Rights(wanted.bits() as u8);
+            let checked = volume.client().access(&walker.caller, volume.file(inode), rights).await;
+            volume.unless_removed(&walker, inode, checked).await.map(drop)
         });
     }
 
@@ -308,15 +309,15 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            let (file, dir) = (volume.file(inode), volume.file(dir));
-            volume.enter(walker.thread, volume.link(&walker.caller, file, dir, &name?).await?).await
+            let linked = volume.link(&walker.caller, volume.file(inode), (dir, name?)).await?;
+            volume.enter(walker.thread, linked).await
         });
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            volume.unlink(&walker.caller, volume.file(dir), &name?).await
+            volume.unlink(&walker, &(dir, name?)).await
         });
     }
 
@@ -367,8 +368,7 @@ impl Filesystem for Kernel {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
             let modes = (permissions(mode), permissions(umask));
-            let (entry, opened) =
-                volume.create(&walker, volume.file(dir), &name?, modes, flags).await?;
+            let (entry, opened) = volume.create(&walker, (dir, name?), modes, flags).await?;
             Ok((volume.enter(walker.thread, entry).await?, opened))
         });
     }
@@ -496,8 +496,9 @@ impl Filesystem for Kernel {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            let directory = OpenDirectory::open(&volume, caller, volume.file(dir)).await?;
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            volume.enter_directory(&walker, dir).await?;
+            let directory = OpenDirectory::open(&volume, walker.caller, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
         });
@@ -563,8 +564,10 @@ impl Filesystem for Kernel {
         }
         match xattrs::name(name) {
             Ok(name) => self.names.serve_walker(request, reply, move |volume, walker| async move {
-                let ask = |file| volume.xattr(&walker.caller, walker.thread, file, &name, room);
-                volume.inquire(&walker, inode, ask).await?.ok_or(Errno::NoAttribute)
+                let value = volume
+                    .xattr(&walker.caller, walker.thread, volume.file(inode), &name, room)
+                    .await;
+                volume.unless_removed(&walker, inode, value).await?.ok_or(Errno::NoAttribute)
             }),
             Err(error) => reply.send(Err(error)),
         }
@@ -572,8 +575,11 @@ impl Filesystem for Kernel {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
-            let ask = |file| volume.xattr_names(&walker.caller, walker.thread, file);
-            xattrs::fit(volume.inquire(&walker, inode, ask).await?.unwrap_or_default(), room)
+            let names = volume.xattr_names(&walker.caller, walker.thread, volume.file(inode)).await;
+            xattrs::fit(
+                volume.unless_removed(&walker, inode, names).await?.unwrap_or_default(),
+                room,
+            )
         });
     }
 

@@ -6,7 +6,7 @@
 //! which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
-//! `listing`, `locks`, `mappings`, `xattrs`, `acl` and `removed`. `dispatch` decides which thread runs it.
+//! `listing`, `locks`, `mappings`, `xattrs`, `acl`, `moved` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
@@ -31,6 +31,7 @@ mod lock_records;
 mod locks;
 mod mappings;
 mod model;
+mod moved;
 mod names;
 mod originals;
 mod page_cache;

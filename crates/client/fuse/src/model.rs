@@ -54,6 +54,11 @@ impl Threads for ModelThreads {
         Some(self.0.lock()[&thread].0)
     }
 
+    /// A call through a descriptor has a thread of its own here, and so no trail.
+    fn has_path(&self, _: u32) -> Option<bool> {
+        Some(true)
+    }
+
     fn path_calls(&self, _: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {
         let calls = self.0.lock();
         Box::pin(ready(threads.iter().filter_map(|it| calls.get(it)?.1.clone()).collect()))
@@ -98,9 +103,10 @@ impl ModelMount {
     pub async fn unlink(&self, path: &str) -> Result<(), Errno> {
         self.call(async |call| {
             let (place, _lock) = call.lock_parent(path).await?;
-            call.ask(&place).await?;
+            let found = call.ask(&place).await?;
             call.check(place.0).await?;
-            self.volume.unlink(&call.walker().caller, self.volume.file(place.0), &place.1).await?;
+            self.volume.unlink(&call.walker(), &place).await?;
+            self.volume.inodes.lock().forget(found.ino, u64::MAX);
             self.dentries.lock().remove(&place);
             Ok(())
         })
@@ -116,11 +122,12 @@ impl ModelMount {
             };
             let _lock = self.lock(from.0).write_owned().await;
             call.ask(&from).await?;
-            call.find(&to).await?;
+            let replaced = call.find(&to).await?.filter(|it| it.kind != FileType::Directory);
             call.check(from.0).await?;
             call.check(to.0).await?;
             let walker = call.walker();
             self.volume.rename(&walker, from.clone(), to.clone(), RenameMode::Replace).await?;
+            replaced.inspect(|it| self.volume.inodes.lock().forget(it.ino, u64::MAX));
             self.dentries.lock().remove(&from);
             self.dentries.lock().insert(to);
             Ok(())
@@ -139,8 +146,8 @@ impl ModelMount {
                 return Err(Errno::NotPermitted);
             }
             let _source_lock = self.lock(source.ino).write_owned().await;
-            let (file, dir) = (self.volume.file(source.ino), self.volume.file(place.0));
-            self.volume.link(&call.walker().caller, file, dir, &place.1).await?;
+            let file = self.volume.file(source.ino);
+            self.volume.link(&call.walker().caller, file, place.clone()).await?;
             self.dentries.lock().insert(place);
             Ok(())
         })
@@ -209,9 +216,8 @@ impl ModelMount {
                 drop(lock);
                 return call.open_existing(found, flags).await;
             }
-            let (walker, dir) = (call.walker(), self.volume.file(place.0));
             let (inode, opened) =
-                self.volume.create(&walker, dir, &place.1, (mode, 0), flags).await?;
+                self.volume.create(&call.walker(), place.clone(), (mode, 0), flags).await?;
             self.dentries.lock().insert(place);
             drop(lock);
             let file = Descriptor { inode: inode.attr.ino, handle: opened.handle, flags };

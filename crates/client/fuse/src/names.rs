@@ -3,53 +3,99 @@
 use std::fs;
 use std::time::Duration;
 
-use fuser::{FileAttr, FileHandle, FileType, INodeNo};
+use fuser::{FileAttr, FileHandle, INodeNo};
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
-use shoal_proto::{Access, Attr, Caller, Errno, FileId, Kind, Name, Rights};
+use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
 use crate::convert;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
-use crate::removed::Walker;
+use crate::permissions::guarded;
+use crate::removed::{Walker, unless_gone};
 use crate::threads::Purpose;
 use crate::volume::Volume;
+use crate::walks::{Retry, Trail};
 
 impl Volume {
     pub async fn lookup(
         &self,
-        Walker { ref caller, thread, mut trail }: Walker,
-        (parent, name): Place,
+        Walker { caller, thread, mut trail }: Walker,
+        place: Place,
     ) -> Result<Inode, Errno> {
-        let dir = self.file(parent);
-        if let Some(attr) = self.handoffs.retrace(thread, caller, dir, &name) {
-            let inode = Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO };
-            return Ok(self.placed(inode, (parent, name)));
+        let caller = &self.moves.caller(thread).unwrap_or(caller);
+        let (dir, name) = (self.file(place.0), &place.1);
+        if let Some(attr) = self.handoffs.retrace(thread, caller, dir, name) {
+            let inode = self.placed(&attr, place);
+            return Ok(Inode { name_for: Duration::ZERO, attr_for: Duration::ZERO, ..inode });
         }
-        let purpose = match self.client().is_cached(dir, &name) {
-            true => Purpose::Stat,
-            false => self.purpose(thread).await,
-        };
-        let inode = match purpose {
-            Purpose::ExclusiveCreate if self.may_add(caller, dir).await => Err(Errno::NotFound),
-            _ => self.walk(caller, dir, &name, purpose == Purpose::Read).await,
-        };
-        let found = inode.as_ref().ok().map(|inode| FileId(inode.attr.ino.0));
-        let is_twin = trail.extend(dir, &name, found);
-        trail.is_at_directory = inode.as_ref().is_ok_and(|it| it.attr.kind == FileType::Directory);
-        self.walks.record(thread, trail);
-        let mut inode = inode?;
-        if inode.attr.kind == FileType::Directory {
-            self.step_ahead(caller, thread, FileId(inode.attr.ino.0), &name).await;
-        }
-        inode.attr = self.owned(caller, inode.attr).await?;
+        let found = self.find(caller, thread, &mut trail, dir, name).await;
+        let entry = found.as_ref().ok().map(|(entry, _)| *entry);
+        let is_twin = trail.extend(dir, name, entry.map(|entry| entry.file));
+        trail.is_at_directory = entry.is_some_and(|entry| entry.kind == Kind::Directory);
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
         // Had another client made the same rename in between, both would be told that they had
         // moved the file. So the kernel is shown two inodes, and the shard decides.
-        if is_twin && inode.attr.kind != FileType::Directory {
-            inode.attr.ino = self.inodes.lock().alias(FileId(inode.attr.ino.0));
-            inode.name_for = Duration::ZERO;
+        let needs_alias = is_twin || (trail.is_at_directory && trail.is_displacing(name));
+        self.walks.record(thread, trail);
+        let (entry, attr) = found?;
+        let mut access = None;
+        if entry.kind == Kind::Directory && self.is_kernel_guard {
+            self.step_ahead(caller, thread, entry.file, name).await;
+            // It asks again before it checks, but goes by this if another thread's lookup overtakes that.
+            access = unless_gone(self.client().directory_access(caller, entry.file).await)?;
         }
-        Ok(self.placed(inode, (parent, name)))
+        let moving = self.moving(thread, entry.file, &place);
+        let mut inodes = self.inodes.lock();
+        let ino = moving.unwrap_or_else(|| match needs_alias {
+            true => inodes.alias(entry, place),
+            false => inodes.show(entry, place),
+        });
+        attr.iter().for_each(|attr| inodes.remember(attr));
+        access.iter().for_each(|access| inodes.remember_access(entry.file, access));
+        let attr = match attr.filter(|attr| attr.kind != Kind::Directory) {
+            Some(attr) => convert::attributes(&attr),
+            None => guarded(entry.file, access.as_ref(), caller),
+        };
+        let name_for = if needs_alias { Duration::ZERO } else { self.kernel_cache };
+        // Even a file's are only as last committed, which is not good enough for a `stat`.
+        Ok(Inode { attr: FileAttr { ino, ..attr }, name_for, attr_for: Duration::ZERO })
+    }
+
+    /// Every path is walked through here, so a directory's attributes are not fetched: they change
+    /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
+    async fn find(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        trail: &mut Trail,
+        dir: FileId,
+        name: &Name,
+    ) -> Result<(Entry, Option<Attr>), Errno> {
+        let is_met =
+            matches!(&trail.retry, Some(Retry::Create(at, it, _)) if (*at, it) == (dir, name));
+        let purpose = match self.client().is_cached(dir, name) && !is_met {
+            true => Purpose::Stat,
+            false => self.purpose(thread).await,
+        };
+        match purpose {
+            Purpose::ExclusiveCreate if self.may_add(caller, dir).await => {
+                return Err(Errno::NotFound);
+            }
+            // The kernel then asks once more, and we know that to be the last time.
+            Purpose::Recheck if is_met => return Err(Errno::NotFound),
+            _ => {}
+        }
+        let met = trail.retry.take_if(|_| is_met);
+        match (self.client().walk(caller, dir, name, purpose == Purpose::Read).await, met) {
+            (Err(Errno::NotFound), Some(Retry::Create(.., met))) if purpose == Purpose::Create => {
+                Ok((met.entry(), Some(*met)))
+            }
+            (Ok((_, None)), _) if matches!(trail.retry, Some(Retry::Plain)) => {
+                let attr = Box::pin(self.client().stat_at(caller, dir, name)).await?;
+                Ok((attr.entry(), Some(attr)))
+            }
+            (found, _) => found,
+        }
     }
 
     /// The lookup before an exclusive create is answered "absent" without asking: the kernel shows
@@ -61,52 +107,28 @@ impl Volume {
         access.is_ok_and(|access| access.check(Kind::Directory, caller, rights).is_ok())
     }
 
-    /// Every path is walked through here, so a directory's attributes are not fetched: they change
-    /// with each create, and cost a request for each stripe. A `stat` asks for them afterwards.
-    async fn walk(
-        &self,
-        caller: &Caller,
-        dir: FileId,
-        name: &Name,
-        will_be_read: bool,
-    ) -> Result<Inode, Errno> {
-        let attr = match self.client().walk(caller, dir, name, will_be_read).await? {
-            (_, Some(attr)) => convert::attributes(&attr),
-            (entry, None) => convert::bare_attributes(entry.file, entry.kind),
-        };
-        // Even a file's are only as last committed, which is not good enough for a `stat`.
-        Ok(Inode { attr, name_for: self.kernel_cache, attr_for: Duration::ZERO })
+    /// For a reply that shows `attr` in `place`.
+    pub fn placed(&self, attr: &Attr, place: Place) -> Inode {
+        let ino = self.inodes.lock().show(attr.entry(), place);
+        let inode = self.inode(attr);
+        Inode { attr: FileAttr { ino, ..inode.attr }, ..inode }
     }
 
-    fn placed(&self, mut inode: Inode, place: Place) -> Inode {
-        if inode.attr.kind == FileType::Directory {
-            inode.attr.ino = self.inodes.lock().directory(FileId(inode.attr.ino.0), place);
-        } else {
-            // Or a rename of this file would be taken to move a directory that once had its name.
-            self.inodes.lock().vacate(&place);
-        }
-        inode
-    }
-
-    /// If the walker's trail leads to this inode, this is the second half of a `stat` by name, and
-    /// another client may have removed or replaced it since the first.
     pub async fn stat(&self, walker: &Walker, inode: INodeNo) -> Result<Inode, Errno> {
         let file = self.file(inode);
-        let stat = |file| async move {
+        let stat = async {
             let attr = self.client().stat(&walker.caller, file).await?;
             self.catch_up(walker.thread, attr).await
         };
-        Ok(match self.inquire(walker, inode, stat).await? {
-            None => removed(file),
-            Some(attr) if attr.file != file => {
-                Inode { attr_for: Duration::ZERO, ..self.inode(&attr) }
-            }
-            // No path leads to a file without links, so show it as it was just before.
-            Some(attr) if attr.links == 0 && walker.trail.step_to(file).is_some() => {
-                self.inode(&Attr { links: 1, ..attr })
-            }
-            Some(attr) => self.inode(&attr),
-        })
+        let attr = match unless_gone(stat.await)? {
+            Some(attr) if attr.links > 0 => return Ok(self.inode(&attr)),
+            attr => attr.or_else(|| self.inodes.lock().last(file)),
+        };
+        // No path leads to an inode without links, so show it as it was just before.
+        let had_a_name = self.had_a_name(walker, inode).await?;
+        let links = attr.as_ref().filter(|_| had_a_name).map_or(0, |attr| attr.links.max(1));
+        attr.iter().for_each(|attr| self.inodes.lock().remember(attr));
+        Ok(nameless(file, attr, links))
     }
 
     pub async fn set_attr(
@@ -125,34 +147,47 @@ impl Volume {
         {
             set.uid = Some(access.uid);
         }
+        let SetAttr { mode, uid, gid, size, .. } = set;
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
-            Some(handle) if set.size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
+            Some(handle) if size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
             _ => self.client().set_attr(caller, file, set).await,
         };
-        Ok(self
-            .unless_removed(inode, attr)?
-            .map_or_else(|| removed(file), |attr| self.inode(&attr)))
+        if size.is_some() || attr != Err(Errno::Stale) {
+            return Ok(self.inode(&attr?));
+        }
+        // What has been removed can be changed, as in Linux. That shows on this node alone.
+        let mut inodes = self.inodes.lock();
+        let mut last = inodes.last(file);
+        if let Some(last) = &mut last {
+            let access = &mut last.access;
+            access.mode = mode.unwrap_or(access.mode);
+            (access.uid, access.gid) = (uid.unwrap_or(access.uid), gid.unwrap_or(access.gid));
+            inodes.remember(last);
+        }
+        Ok(nameless(file, last, 0))
     }
 
     pub async fn make(&self, caller: &Caller, place: Place, node: NewNode) -> Result<Inode, Errno> {
         let dir = self.file(place.0);
         self.look_ahead(caller, dir);
         let attr = self.client().make(caller, dir, &place.1, node).await?;
-        Ok(self.placed(self.inode(&attr), place))
+        Ok(self.placed(&attr, place))
     }
 
-    pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
-        self.look_ahead(caller, dir);
-        self.client().unlink(caller, dir, name).await
+    pub async fn unlink(&self, walker: &Walker, place: &Place) -> Result<(), Errno> {
+        let dir = self.file(place.0);
+        self.look_ahead(&walker.caller, dir);
+        self.client().unlink(&walker.caller, dir, &place.1).await?;
+        self.keep_if_held(&walker.trail, place);
+        Ok(())
     }
 
     pub async fn remove_dir(&self, walker: &Walker, place: Place) -> Result<(), Errno> {
         let dir = self.file(place.0);
         let remove = |only| self.client().remove_dir(&walker.caller, dir, &place.1, only);
         self.displace(walker, &place, remove).await?;
-        // Should the kernel have taken the wrong one for dead after all, it needs a new number.
-        self.inodes.lock().vacate(&place);
+        self.inodes.lock().removed(&place);
         Ok(())
     }
 
@@ -170,35 +205,36 @@ impl Volume {
             self.client().rename(&walker.caller, dir, &from.1, to_dir, &to.1, mode)
         };
         self.displace(walker, &to, rename).await?;
-        self.inodes.lock().renamed(from, to, mode == RenameMode::Exchange);
+        if mode == RenameMode::Replace {
+            self.keep_if_held(&walker.trail, &to);
+        }
+        self.inodes.lock().renamed(walker.trail.earlier, from, to, mode == RenameMode::Exchange);
         Ok(())
     }
 
-    pub async fn link(
-        &self,
-        caller: &Caller,
-        file: FileId,
-        dir: FileId,
-        name: &Name,
-    ) -> Result<Inode, Errno> {
+    pub async fn link(&self, caller: &Caller, file: FileId, place: Place) -> Result<Inode, Errno> {
         // Asked first, since once the link is made no failure may be reported.
         let mut attr = self.client().stat(caller, file).await?;
         if is_protected(&attr, caller) {
             return Err(Errno::NotPermitted);
         }
-        self.client().link(caller, file, dir, name).await?;
+        self.client().link(caller, file, self.file(place.0), &place.1).await?;
         attr.links += 1;
-        Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
+        Ok(Inode { attr_for: Duration::ZERO, ..self.placed(&attr, place) })
     }
 
+    /// For a reply that has these attributes.
     pub fn inode(&self, attr: &Attr) -> Inode {
+        self.inodes.lock().remember(attr);
         let attr = convert::attributes(attr);
         Inode { attr, name_for: self.kernel_cache, attr_for: self.kernel_cache }
     }
 }
 
-fn removed(dir: FileId) -> Inode {
-    let attr = FileAttr { nlink: 0, ..convert::bare_attributes(dir, Kind::Directory) };
+/// Only of a directory can we have told nothing.
+fn nameless(file: FileId, last: Option<Attr>, links: u32) -> Inode {
+    let bare = || convert::bare_attributes(file, Kind::Directory);
+    let attr = FileAttr { nlink: links, ..last.as_ref().map_or_else(bare, convert::attributes) };
     Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO }
 }
 

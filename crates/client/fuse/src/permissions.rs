@@ -8,12 +8,12 @@
 
 use std::time::Duration;
 
-use fuser::{FileAttr, FileType, INodeNo};
+use fuser::{FileAttr, INodeNo};
 use shoal_proto::{Access, Acl, AclKind, Caller, Errno, FileId, Kind};
 
 use crate::convert;
 use crate::dispatch::Inode;
-use crate::removed::Walker;
+use crate::removed::{Walker, unless_gone};
 use crate::threads::Purpose;
 use crate::volume::Volume;
 
@@ -26,17 +26,22 @@ impl Volume {
             self.is_kernel_guard && (self.kernel_cache.is_zero() || self.client().has_split(file));
         let purpose =
             if is_worth_asking { self.purpose(walker.thread).await } else { Purpose::Stat };
-        let is_directory = inode == INodeNo::ROOT || self.inodes.lock().is_directory(inode);
-        let ask = |file| self.owner_and_mode(&walker, file, is_directory);
+        match purpose {
+            Purpose::Walk if self.kernel_cache.is_zero() => self.follow(&walker, inode).await?,
+            Purpose::Access => self.enter_directory(&walker, inode).await?,
+            Purpose::Walk | Purpose::Step => {}
+            _ => return Box::pin(self.stat(&walker, inode)).await,
+        }
+        let attr = self.owner_and_mode(&walker, inode).await;
         let attr = match purpose {
-            Purpose::Stat | Purpose::Read | Purpose::ExclusiveCreate => {
-                return Box::pin(self.stat(&walker, inode)).await;
-            }
-            Purpose::Access => Box::pin(self.inquire(&walker, inode, ask)).await?,
-            Purpose::Step => self.unless_removed(inode, ask(file).await)?,
+            Purpose::Access => Box::pin(self.unless_removed(&walker, inode, attr)).await?,
+            _ => unless_gone(attr)?,
         };
-        let attr = attr.unwrap_or_else(|| unguarded(file, &walker.caller));
-        if purpose == Purpose::Step {
+        let attr = attr.unwrap_or_else(|| match self.inodes.lock().last(file) {
+            Some(last) => convert::attributes(&last),
+            None => guarded(file, None, &walker.caller),
+        });
+        if purpose != Purpose::Access {
             // It comes between the requests of one call, and must not hide them from each other.
             self.walks.record(walker.thread, walker.trail.checking(file));
         }
@@ -50,62 +55,47 @@ impl Volume {
         inode: INodeNo,
         kind: AclKind,
     ) -> Result<Option<Acl>, Errno> {
-        let (client, caller) = (self.client(), &walker.caller);
-        let is_directory = inode == INodeNo::ROOT || self.inodes.lock().is_directory(inode);
-        let ask = |file| async move {
-            match is_directory {
-                true => client.directory_access(caller, file).await,
-                false => Ok(client.committed(caller, file).await?.access),
-            }
+        let (client, caller, file) = (self.client(), &walker.caller, self.file(inode));
+        let is_directory = self.inodes.lock().is_directory(inode);
+        let access = match is_directory {
+            true => client.directory_access(caller, file).await,
+            false => client.committed(caller, file).await.map(|attr| attr.access),
         };
-        let access = if walker.trail.is_checking(self.file(inode)) {
-            let access = self.unless_removed(inode, ask(self.file(inode)).await)?;
+        let access = if walker.trail.is_checking(file) {
             self.walks.record(walker.thread, walker.trail);
-            access
+            unless_gone(access)?
         } else {
-            self.inquire(&walker, inode, ask).await?
+            self.unless_removed(&walker, inode, access).await?
         };
+        let access = access.or_else(|| Some(self.inodes.lock().last(file)?.access));
         Ok(access.and_then(|access| access.acl(kind)))
-    }
-
-    /// What to tell of a directory that was looked up.
-    pub async fn owned(&self, caller: &Caller, attr: FileAttr) -> Result<FileAttr, Errno> {
-        let dir = FileId(attr.ino.0);
-        if attr.kind != FileType::Directory {
-            return Ok(attr);
-        }
-        if !self.is_kernel_guard {
-            return Ok(unguarded(dir, caller));
-        }
-        // It asks again before it checks, but goes by this if another thread's lookup overtakes that.
-        match self.guarded(dir, caller).await {
-            Err(Errno::Stale) => Ok(unguarded(dir, caller)),
-            attr => attr,
-        }
     }
 
     /// As much as a lookup tells.
     async fn owner_and_mode(
         &self,
         Walker { caller, thread, .. }: &Walker,
-        file: FileId,
-        is_directory: bool,
+        inode: INodeNo,
     ) -> Result<FileAttr, Errno> {
+        let (file, is_directory) = (self.file(inode), self.inodes.lock().is_directory(inode));
         match self.handoffs.attributes(*thread, caller, file) {
             Some(attr) => Ok(attr),
-            None if is_directory => self.guarded(file, caller).await,
-            None => Ok(convert::attributes(&self.client().committed(caller, file).await?)),
+            None if is_directory => {
+                let access = self.client().directory_access(caller, file).await?;
+                self.inodes.lock().remember_access(file, &access);
+                Ok(guarded(file, Some(&access), caller))
+            }
+            None => Ok(self.inode(&self.client().committed(caller, file).await?).attr),
         }
-    }
-
-    async fn guarded(&self, dir: FileId, caller: &Caller) -> Result<FileAttr, Errno> {
-        let Access { uid, gid, mode, .. } = self.client().directory_access(caller, dir).await?;
-        Ok(FileAttr { uid, gid, perm: mode, ..convert::bare_attributes(dir, Kind::Directory) })
     }
 }
 
-/// A directory in which the kernel will refuse `caller` nothing, not even `O_NOATIME`. If it has
-/// been removed, the next request finds that out.
-fn unguarded(dir: FileId, caller: &Caller) -> FileAttr {
-    FileAttr { uid: caller.uid, perm: 0o777, ..convert::bare_attributes(dir, Kind::Directory) }
+/// What the kernel needs to check a directory. Without `access` it will refuse `caller` nothing, not
+/// even `O_NOATIME`. If the directory has been removed, the next request finds that out.
+pub fn guarded(dir: FileId, access: Option<&Access>, caller: &Caller) -> FileAttr {
+    let bare = convert::bare_attributes(dir, Kind::Directory);
+    match access {
+        Some(&Access { uid, gid, mode, .. }) => FileAttr { uid, gid, perm: mode, ..bare },
+        None => FileAttr { uid: caller.uid, perm: 0o777, ..bare },
+    }
 }

@@ -1,15 +1,16 @@
-//! Requests about a directory that has been removed.
+//! Requests about what has been removed.
 //!
-//! Shards keep nothing of it, and answer `ESTALE`. But the kernel may still have it: as somebody's
-//! working directory, behind a descriptor, or between the lookup and the rest of one call. It takes
-//! `ESTALE` as a hint to walk the path again, but only if there is one, and only once.
+//! Shards keep nothing of a directory, and a file only for a while. Then they answer `ESTALE`. But the
+//! kernel may still have the inode: as somebody's working directory, behind a descriptor, or between the
+//! lookup and the rest of one call. It takes `ESTALE` as a hint to walk the path again, but only if
+//! there is one, and only once. Any other call is answered from what we last told of the inode.
 
 use fuser::INodeNo;
-use shoal_proto::{Caller, Errno, FileId, Kind};
+use shoal_proto::{Caller, Errno, FileId};
 
 use crate::inodes::Place;
 use crate::volume::Volume;
-use crate::walks::{Step, Trail};
+use crate::walks::{Retry, Trail};
 
 /// The thread behind a request, and how it came to the inode.
 pub struct Walker {
@@ -18,63 +19,66 @@ pub struct Walker {
     pub trail: Trail,
 }
 
+/// `None` if the shard no longer has the inode.
+pub fn unless_gone<T>(result: Result<T, Errno>) -> Result<Option<T>, Errno> {
+    match result {
+        Err(Errno::Stale) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl Volume {
-    /// Asks about `inode`. If that is a removed directory, a call by name is answered for the one
-    /// that has the name now, and any other with `None`.
-    pub async fn inquire<T, F: Future<Output = Result<T, Errno>>>(
+    /// As [`unless_gone`], but a call by name is made to walk again.
+    pub async fn unless_removed<T>(
         &self,
         walker: &Walker,
         inode: INodeNo,
-        ask: impl Fn(FileId) -> F,
+        result: Result<T, Errno>,
     ) -> Result<Option<T>, Errno> {
-        let mut file = self.file(inode);
-        let by_name = walker.trail.step_to(file);
-        loop {
-            if let Some(answer) = self.unless_removed(inode, ask(file).await)? {
-                return Ok(Some(answer));
-            }
-            let Some(Step { dir, name }) = &by_name else { return Ok(None) };
-            let successor = self.client().lookup(&walker.caller, *dir, name).await?;
-            // The kernel cannot be told of another kind of file here, so it must walk again. If it
-            // has, this is likely how the name came by one: it was absent in between.
-            if successor.kind != Kind::Directory && walker.trail.is_second_try {
-                return Err(Errno::NotFound);
-            }
-            if successor.kind != Kind::Directory || successor.file == file {
-                self.walks.record(walker.thread, Trail::second_try());
-                return Err(Errno::Stale);
-            }
-            file = successor.file;
+        let answer = unless_gone(result)?;
+        if answer.is_none() {
+            self.had_a_name(walker, inode).await?;
         }
+        Ok(answer)
+    }
+
+    /// For an inode that has no name any more: whether this very call has found it by one. The first
+    /// time that is `ESTALE`. On its second try, a call's lookups note all that it may ask.
+    pub async fn had_a_name(&self, walker: &Walker, inode: INodeNo) -> Result<bool, Errno> {
+        match self.is_by_name(walker, inode).await {
+            true if walker.trail.retry.is_none() => {
+                Err(self.walks.retry(walker.thread, Retry::Plain))
+            }
+            is_by_name => Ok(is_by_name),
+        }
+    }
+
+    /// The trail alone cannot tell, as it may be left from the call that made a descriptor.
+    pub async fn is_by_name(&self, walker: &Walker, inode: INodeNo) -> bool {
+        walker.trail.found() == Some(self.file(inode)) && self.has_path(walker.thread).await
     }
 
     /// Makes a change after which the kernel takes the directory that it has just found in `place`
     /// for removed, for good. Another client may have moved that one away since, so the change is
-    /// told which it must be. Not on the second try, whose `ESTALE` would reach the program.
+    /// told which it must be. On the second try the kernel has found an alias that nobody else holds.
     pub async fn displace<F: Future<Output = Result<(), Errno>>>(
         &self,
         Walker { thread, trail, .. }: &Walker,
         (dir, name): &Place,
         change: impl FnOnce(Option<FileId>) -> F,
     ) -> Result<(), Errno> {
-        let only = trail.directory_at(self.file(*dir), name).filter(|_| !trail.is_second_try);
-        let result = change(only).await;
-        if result == Err(Errno::Stale) {
-            self.walks.record(*thread, Trail::second_try());
+        let only = trail.directory_at(self.file(*dir), name).filter(|_| !trail.is_displacing(name));
+        match change(only).await {
+            Err(Errno::Stale) => Err(self.walks.retry(*thread, Retry::Displace(name.clone()))),
+            result => result,
         }
-        result
     }
 
-    /// A change that gets `None` succeeds, as in Linux, and shows nowhere. It must not go on to the
-    /// name's next directory, as the thread may hold this one by `O_PATH`.
-    pub fn unless_removed<T>(
-        &self,
-        inode: INodeNo,
-        result: Result<T, Errno>,
-    ) -> Result<Option<T>, Errno> {
-        match result {
-            Err(Errno::Stale) if self.inodes.lock().is_directory(inode) => Ok(None),
-            result => result.map(Some),
+    /// The kernel is about to hear that we have removed the name that it has just looked up. A bind mount or an `O_PATH`
+    /// descriptor may hold the file, and opens nothing that we would hear of.
+    pub fn keep_if_held(&self, trail: &Trail, place: &Place) {
+        if let Some(file) = trail.found() {
+            self.inodes.lock().keep(file, place, |attr| self.client().keep(attr));
         }
     }
 }

@@ -30,12 +30,18 @@ pub enum Purpose {
     Stat,
     /// A check of permissions that is all of its call, as in `access` and `chdir`.
     Access,
-    /// A check of permissions on the way to other requests.
+    /// A check of a directory that a path leads through. The thread holds no lock.
+    Walk,
+    /// Any other check of permissions on the way to other requests.
     Step,
     /// A lookup in an `open` that only reads.
     Read,
     /// The lookup that comes just before the create, in an `open` with `O_CREAT | O_EXCL`.
     ExclusiveCreate,
+    /// The same without `O_EXCL`.
+    Create,
+    /// In such an `open`, a lookup of a name that the kernel has cached.
+    Recheck,
 }
 
 /// A system call that takes a path. Its program may say anything here, so this is good only for hints.
@@ -91,6 +97,10 @@ pub trait Threads: Send + Sync {
     /// `thread` must be waiting for us. `None` if it is too early to tell.
     fn purpose(&self, thread: u32) -> Option<Purpose>;
 
+    /// Whether the call that `thread` waits in surely names a path, which the kernel will walk again
+    /// after `ESTALE`. `None` if it is too early to tell.
+    fn has_path(&self, thread: u32) -> Option<bool>;
+
     /// The calls that `threads` are blocked in, as far as can be told soon.
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>>;
 }
@@ -107,6 +117,16 @@ impl Volume {
         }
         Purpose::Stat
     }
+
+    /// `thread` must be waiting for us, so it goes to sleep as soon as it gets a processor.
+    pub async fn has_path(&self, thread: u32) -> bool {
+        loop {
+            match self.threads.has_path(thread) {
+                Some(has_path) => return has_path,
+                None => tokio::time::sleep(SLOW_PERIOD).await,
+            }
+        }
+    }
 }
 
 /// The threads of this machine.
@@ -121,14 +141,36 @@ impl Threads for Procfs {
         match shows(" fuse_permission") {
             false if shows(" fuse_") && shows("_sys_open") => Some(match aim(thread) {
                 Some(Aim::CreateNew) if shows(" fuse_atomic_open") => Purpose::ExclusiveCreate,
+                Some(Aim::Change) if shows(" fuse_atomic_open") => Purpose::Create,
+                Some(Aim::Change) if shows(" fuse_dentry_revalidate") => Purpose::Recheck,
                 Some(Aim::Read) => Purpose::Read,
                 _ => Purpose::Stat,
             }),
             false => shows(" fuse_").then_some(Purpose::Stat),
-            true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Step),
+            true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Walk),
             true if shows("faccessat") || shows("chdir") => Some(Purpose::Access),
             true => Some(Purpose::Step),
         }
+    }
+
+    fn has_path(&self, thread: u32) -> Option<bool> {
+        let (number, registers) = match Process::new(thread as i32).and_then(|it| it.syscall()) {
+            Ok(Syscall::Blocked { syscall_number, argument_registers, .. }) => {
+                (syscall_number, argument_registers)
+            }
+            Ok(_) => return None,
+            Err(_) => return Some(false),
+        };
+        Some(match (number, registers) {
+            (libc::SYS_newfstatat | libc::SYS_faccessat2, [_, _, _, flags, ..])
+            | (libc::SYS_statx, [_, _, flags, ..]) => flags as i32 & libc::AT_EMPTY_PATH == 0,
+            (libc::SYS_openat | libc::SYS_openat2 | libc::SYS_chdir | libc::SYS_faccessat, _)
+            | (libc::SYS_getxattr | libc::SYS_lgetxattr, _)
+            | (libc::SYS_listxattr | libc::SYS_llistxattr, _) => true,
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access, _) => true,
+            _ => false,
+        })
     }
 
     fn path_calls(&self, user: Arc<User>, threads: Vec<u32>) -> BoxFuture<'static, Vec<PathCall>> {

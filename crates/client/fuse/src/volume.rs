@@ -20,6 +20,7 @@ use crate::listing::OpenDirectory;
 use crate::lock_records::LockRecords;
 use crate::locks::Waits;
 use crate::mappings::Mappings;
+use crate::moved::Moves;
 use crate::originals::Copies;
 use crate::page_cache::PageCache;
 use crate::stop::Unsaved;
@@ -41,7 +42,8 @@ pub struct Volume {
     /// Set before it is mounted, if there is a disk for it.
     pub overflow: OnceLock<Arc<Overflow>>,
     pub callers: Callers,
-    pub inodes: Mutex<Inodes>,
+    pub inodes: Arc<Mutex<Inodes>>,
+    pub moves: Moves,
     pub walks: Walks,
     pub files: Handles<OpenFile>,
     pub mappings: Mappings,
@@ -68,7 +70,8 @@ impl Volume {
             users: Users::new(options.single_user || !options.allow_other, options.listing_bytes),
             overflow: OnceLock::new(),
             callers: Callers::default(),
-            inodes: Mutex::default(),
+            inodes: Arc::default(),
+            moves: Moves::default(),
             walks: Walks::default(),
             files: Handles::default(),
             mappings: Mappings::default(),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use shoal_proto::{FileId, Name};
+use shoal_proto::{Attr, Errno, FileId, Name};
 
 /// Above this many, the oldest trail is dropped. Its thread has presumably exited.
 const MOST_TRAILS: usize = 1 << 16;
@@ -22,10 +22,13 @@ pub const NOTICE_PERIOD: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Walks(Mutex<LinkedHashMap<u32, Trail>>);
 
-/// A lookup that found something.
-pub struct Step {
-    pub dir: FileId,
-    pub name: Name,
+/// Why the kernel has been sent back to the start of a path, which it will do only once.
+pub enum Retry {
+    Plain,
+    /// The directory of this name was not the one that the kernel was about to take for removed.
+    Displace(Name),
+    /// A create found this in its way, which the kernel can be told only by a lookup.
+    Create(FileId, Name, Box<Attr>),
 }
 
 /// The last two names that a thread has looked up since it made any other request.
@@ -34,11 +37,11 @@ pub struct Trail {
     last: Option<(FileId, Name, Option<FileId>)>,
     pub is_at_directory: bool,
     /// What the name before that stood for.
-    earlier: Option<FileId>,
+    pub earlier: Option<FileId>,
     /// When [`Walks::notice_queue`] last told of it.
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
-    pub is_second_try: bool,
+    pub retry: Option<Retry>,
     /// The inode whose permissions the kernel has begun to check since the last lookup.
     checked: Option<FileId>,
 }
@@ -54,6 +57,12 @@ impl Walks {
         if trails.len() > MOST_TRAILS {
             trails.pop_front();
         }
+    }
+
+    /// Returns the error that has the kernel try the thread's call again.
+    pub fn retry(&self, thread: u32, why: Retry) -> Errno {
+        self.record(thread, Trail { retry: Some(why), ..Trail::default() });
+        Errno::Stale
     }
 
     /// The threads that have walked into `dir`, and done nothing since. Each is told of once in
@@ -74,8 +83,8 @@ impl Walks {
 }
 
 impl Trail {
-    pub fn second_try() -> Self {
-        Self { is_second_try: true, ..Self::default() }
+    pub fn is_displacing(&self, name: &Name) -> bool {
+        matches!(&self.retry, Some(Retry::Displace(displaced)) if displaced == name)
     }
 
     pub fn checking(self, file: FileId) -> Self {
@@ -108,10 +117,9 @@ impl Trail {
             .2
     }
 
-    /// The last lookup, if it found `file`.
-    pub fn step_to(&self, file: FileId) -> Option<Step> {
-        let (dir, name, found) = self.last.as_ref()?;
-        (*found == Some(file)).then(|| Step { dir: *dir, name: name.clone() })
+    /// What the last lookup found.
+    pub fn found(&self) -> Option<FileId> {
+        self.last.as_ref()?.2
     }
 }
 

@@ -35,7 +35,7 @@ pub use loss::Losses;
 pub use open::{Create, OpenFlags, Opening};
 use pattern::Pattern;
 pub(crate) use permit::Permit;
-pub use reports::Reports;
+pub use reports::{Kept, Reports};
 use table::Binding;
 pub use table::OpenFiles;
 

@@ -42,7 +42,21 @@ struct Open {
     read: Option<(Caller, Timestamp)>,
 }
 
+/// Keeps an unlinked file as a handle would, until it is dropped.
+pub struct Kept(Client, FileId);
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.0.end_reporting(self.1);
+    }
+}
+
 impl Client {
+    pub fn keep(&self, attr: &Attr) -> Kept {
+        self.begin_reporting(attr, &Caller::root(), Rights::WRITE, false);
+        Kept(self.clone(), attr.file)
+    }
+
     pub(super) fn begin_reporting(
         &self,
         attr: &Attr,

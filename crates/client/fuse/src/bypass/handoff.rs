@@ -9,7 +9,7 @@ use fuser::FileAttr;
 use parking_lot::Mutex;
 use shoal_bypass::message::private_name;
 use shoal_client::{Charge, File};
-use shoal_proto::{Caller, FileId, HashMap, Name, Rights};
+use shoal_proto::{Attr, Caller, FileId, HashMap, Name, Rights};
 
 use super::calls::Guest;
 use crate::convert;
@@ -24,10 +24,8 @@ pub struct Handoff {
 }
 
 impl Handoff {
-    fn attributes(&self, of: FileId) -> Option<FileAttr> {
-        let Self { file, .. } = self;
-        (of == file.id())
-            .then(|| FileAttr { size: file.size(), ..convert::attributes(file.attr()) })
+    fn attributes(&self) -> Attr {
+        Attr { size: self.file.size(), ..self.file.attr().clone() }
     }
 }
 
@@ -48,18 +46,12 @@ impl Handoffs {
     }
 
     /// Answers the lookup of the thread's file. The kernel may ask twice.
-    pub fn retrace(
-        &self,
-        thread: u32,
-        caller: &Caller,
-        dir: FileId,
-        name: &Name,
-    ) -> Option<FileAttr> {
+    pub fn retrace(&self, thread: u32, caller: &Caller, dir: FileId, name: &Name) -> Option<Attr> {
         self.consult(thread, caller, |to, handoff| {
             let is_private =
                 || handoff.file.is_new() && name.as_bytes() == private_name(&to.nonce).as_bytes();
             let is_meant = (handoff.dir, &handoff.name) == (dir, name) || is_private();
-            handoff.attributes(handoff.file.id()).filter(|_| is_meant)
+            is_meant.then(|| handoff.attributes())
         })
     }
 
@@ -67,7 +59,8 @@ impl Handoffs {
     /// it, whatever a default ACL has left of its mode.
     pub fn attributes(&self, thread: u32, caller: &Caller, file: FileId) -> Option<FileAttr> {
         self.consult(thread, caller, |_, handoff| {
-            let attr = handoff.attributes(file)?;
+            let attr =
+                (handoff.file.id() == file).then(|| convert::attributes(&handoff.attributes()))?;
             let makers = if handoff.file.is_new() { u16::from(handoff.rights.0) << 6 } else { 0 };
             Some(FileAttr { perm: attr.perm | makers, ..attr })
         })

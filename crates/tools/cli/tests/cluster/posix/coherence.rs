@@ -2,14 +2,14 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
-use nix::sys::stat::{Mode, fstat, mkdirat};
+use nix::sys::stat::{Mode, mkdirat};
 use shoal_testkit::{cluster, run};
 use xattr::FileExt as _;
 
@@ -133,21 +133,6 @@ fn a_directory_that_another_mount_has_removed_is_empty_and_never_stale() {
     let script = "cd /proc/self/fd/0 && test -r . && touch . && ls -A && ! touch new";
     assert_eq!(run(Command::new("bash").args(["-ec", script]).stdin(held)), "");
     assert_eq!(fs::metadata(&here).unwrap().mode(), successor.mode());
-}
-
-/// The kernel tries a call again after one `ESTALE`, but passes the second on. Opening with `O_PATH`
-/// is a lookup and no more, so it stands for the first half of each try.
-#[test]
-fn a_stat_whose_directory_turns_into_a_file_on_both_tries_finds_it_absent() {
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "name");
-    for expected in [libc::ESTALE, libc::ENOENT] {
-        fs::create_dir(&there).unwrap();
-        let found = File::options().read(true).custom_flags(libc::O_PATH).open(&here).unwrap();
-        fs::remove_dir(&there).and_then(|()| fs::write(&there, "")).unwrap();
-        assert_eq!(errno(fstat(&found).map_err(Into::into)), expected);
-        fs::remove_file(&there).unwrap();
-    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod eviction;
 mod holes;
 mod locks;
 mod mappings;
+mod names;
 pub mod page_cache;
 pub mod programs;
 mod queue;

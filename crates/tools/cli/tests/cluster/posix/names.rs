@@ -1,0 +1,247 @@
+//! What a node holds stays itself, and shows where it is, while other mounts move and remove names.
+
+use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+use nix::sys::stat::{Mode, mkdirat};
+use nix::unistd::mkfifo;
+use shoal_proto::timeouts::READER_GRACE;
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+
+use super::{errno, on_both, remount};
+use crate::library::ROOT;
+
+/// A lookup and no more.
+fn hold(path: &Path) -> File {
+    File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
+}
+
+fn exchange(one: &Path, other: &Path) -> nix::Result<()> {
+    renameat2(AT_FDCWD, one, AT_FDCWD, other, RenameFlags::RENAME_EXCHANGE)
+}
+
+/// Runs `story` while each mount but the first does `meddle` over and over, given its root and a
+/// name that is new.
+fn beside_rivals(
+    cluster: &TestCluster,
+    meddle: impl Fn(&Path, &str) + Sync,
+    story: impl Fn() + Sync,
+) {
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|threads| {
+        for mount in 1..4 {
+            let turns = (0..).take_while(|_| !is_over.load(Relaxed));
+            let (root, meddle) = (cluster.mount(mount), &meddle);
+            threads.spawn(move || {
+                turns.for_each(|turn: u64| meddle(&root, &format!("{mount}.{turn}")))
+            });
+        }
+        let ends = [threads.spawn(&story), threads.spawn(&story)].map(|it| it.join());
+        is_over.store(true, Relaxed);
+        assert!(ends.iter().all(Result::is_ok));
+    });
+}
+
+/// What a shell says that works in `old/job`, once the second mount has made `moves`.
+fn after_moves(cluster: &TestCluster, moves: &str, script: &str) -> String {
+    let script = format!(
+        r#"cd "$0" && rm -rf ./* && mkdir -p old/job/sub new && echo old > old/result && echo new > new/result
+        cd old/job && (cd "$1" && {moves})
+        {script}"#
+    );
+    let roots = [0, 1].map(|number| cluster.mount(number));
+    run(Command::new("bash").args(["-ec", &script]).args(roots))
+}
+
+#[test]
+fn the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one() {
+    let cluster = cluster!(mounts: 2);
+    let script = r#"cat ../result && rm ../result && cat "$1/old/result" && realpath . --relative-to "$0"
+        mv "$0/old" below"#;
+    for (moves, place) in [
+        ("mv old/job new/job", "new/job"),
+        ("mv old/job new/other && mkdir old/job", "new/other"),
+        ("mv old/job new/job && mkdir top && mv new top/next", "top/next/job"),
+    ] {
+        assert_eq!(after_moves(&cluster, moves, script), format!("new\nold\n{place}\n"));
+    }
+    let from_below = r#"cd -P sub && mv "$1/old/job" "$1/new" && cat ../../result"#;
+    assert_eq!(after_moves(&cluster, "true", from_below), "new\n");
+}
+
+#[test]
+fn a_directory_that_another_mount_has_moved_keeps_its_flock() {
+    let cluster = cluster!(mounts: 2);
+    ["old/job", "new"].iter().for_each(|it| fs::create_dir_all(cluster.mount(0).join(it)).unwrap());
+    let holder = File::open(cluster.mount(0).join("old/job")).unwrap();
+    holder.lock().unwrap();
+    for (from, to) in [("old/job", "old/renamed"), ("old/renamed", "new/job")] {
+        fs::rename(cluster.mount(1).join(from), cluster.mount(1).join(to)).unwrap();
+        assert!(File::open(cluster.mount(0).join(to)).unwrap().try_lock().is_err(), "{to}");
+    }
+}
+
+#[test]
+fn getcwd_tells_no_old_place_before_a_moved_directory_is_used() {
+    let cluster = cluster!(mounts: 2);
+    let [[old, from], [_, to]] = ["old", "new"].map(|name| on_both(&cluster, name));
+    fs::create_dir(&old).unwrap();
+    let mut idle = Command::new("sleep").arg("600").current_dir(&old).spawn().unwrap();
+    fs::rename(from, to).unwrap();
+    let told = fs::read_link(format!("/proc/{}/cwd", idle.id()));
+    idle.kill().and_then(|()| idle.wait()).unwrap();
+    known_bug::always("moved-directory-parent", || match told.unwrap() == old {
+        true => Err("the working directory has its old name".into()),
+        false => Ok(()),
+    });
+}
+
+#[test]
+fn the_parent_of_a_moved_directory_is_the_new_one_on_a_mount_whose_kernel_checks_nothing() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount(&cluster, "single_user");
+    let said = after_moves(&cluster, "mv old/job new/job", "cat ../result || true");
+    known_bug::always("moved-directory-parent", || match said == "old\n" {
+        true => Err("../result is the old parent's".into()),
+        false => Ok(()),
+    });
+}
+
+#[test]
+fn a_descriptor_tells_of_its_own_inode_whatever_has_become_of_the_name_just_looked_up() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "name");
+    let successors: [fn(&Path); 3] =
+        [|_| (), |path| fs::write(path, "").unwrap(), |path| fs::create_dir(path).unwrap()];
+    for succeed in successors {
+        let _absent = fs::remove_file(&there);
+        fs::create_dir(&there).unwrap();
+        fs::set_permissions(&there, Permissions::from_mode(0o750)).unwrap();
+        let (before, held) = (fs::metadata(&there).unwrap(), hold(&here));
+        fs::remove_dir(&there).unwrap();
+        succeed(&there);
+        let after = held.metadata().unwrap();
+        assert_eq!((after.ino(), after.mode(), after.nlink()), (before.ino(), before.mode(), 0));
+    }
+
+    let [here, there] = on_both(&cluster, "lock");
+    let held = File::create(&here).unwrap();
+    assert_eq!(errno(fs::read_link(&here)), libc::EINVAL);
+    fs::remove_file(there).unwrap();
+    assert_eq!(held.metadata().unwrap().nlink(), 0);
+}
+
+#[test]
+fn a_name_that_is_exchanged_for_files_and_directories_is_never_absent_or_without_links() {
+    let cluster = cluster!(mounts: 4);
+    let name = cluster.mount(0).join("name");
+    fs::create_dir(&name).unwrap();
+    let replace = |root: &Path, new: &str| {
+        let new = root.join(new);
+        if fastrand::bool() { fs::create_dir(&new) } else { fs::write(&new, "") }.unwrap();
+        exchange(&new, &root.join("name")).unwrap();
+        fs::remove_dir(&new).or_else(|_| fs::remove_file(&new)).unwrap();
+    };
+    beside_rivals(&cluster, replace, || {
+        for _ in 0..3000 {
+            let seen = fs::metadata(&name).unwrap();
+            assert_eq!((seen.nlink(), seen.mtime() > 0), (1 + u64::from(seen.is_dir()), true));
+        }
+    });
+}
+
+#[test]
+fn a_directory_that_is_snatched_from_both_tries_of_an_rmdir_lives_on() {
+    let cluster = cluster!(mounts: 4);
+    let [job, done] = ["job", "done"].map(|name| cluster.mount(0).join(name));
+    fs::create_dir(&done).unwrap();
+    let move_away = |root: &Path, new: &str| {
+        let (new, job) = (root.join("done").join(new), root.join("job"));
+        fs::create_dir(&new).unwrap();
+        while exchange(&new, &job).is_err() {
+            let _made_by_another = fs::create_dir(&job);
+        }
+    };
+    beside_rivals(&cluster, move_away, || {
+        let mut held = Vec::new();
+        for _ in 0..150 {
+            thread::scope(|threads| {
+                let removal = threads.spawn(|| fs::remove_dir(&job));
+                while !removal.is_finished() {
+                    held.extend(File::open(&job).ok().map(|it| (it.metadata().unwrap().ino(), it)));
+                    held.dedup_by_key(|it| it.0);
+                }
+                let failure = removal.join().unwrap().err().and_then(|it| it.raw_os_error());
+                assert!(
+                    matches!(failure, None | Some(libc::ENOENT | libc::ENOTEMPTY)),
+                    "{failure:?}"
+                );
+            });
+            for (number, dir) in held.drain(..) {
+                // The name is too long, but a kernel that takes the directory for removed says that first.
+                let refusal = mkdirat(&dir, &*"x".repeat(256), Mode::S_IRWXU).unwrap_err();
+                let is_dead = refusal == nix::Error::ENOENT;
+                assert!(!is_dead || dir.metadata().unwrap().nlink() == 0, "{number} lives");
+            }
+        }
+    });
+}
+
+#[test]
+fn an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo() {
+    let cluster = cluster!(mounts: 4);
+    fs::write(cluster.mount(0).join("target"), "").unwrap();
+    let come_and_go = |root: &Path, _: &str| {
+        let name = root.join("name");
+        let _taken = match fastrand::bool() {
+            true => symlink("target", &name),
+            false => mkfifo(&name, Mode::S_IRWXU).map_err(Into::into),
+        };
+        let _gone = fs::remove_file(name);
+    };
+    beside_rivals(&cluster, come_and_go, || {
+        let name = cluster.mount(0).join("name");
+        for _ in 0..2000 {
+            File::options().read(true).append(true).create(true).open(&name).unwrap();
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not() {
+    let cluster = cluster!(mounts: 2);
+    let [fifo, ours, theirs, cached, draft] =
+        ["fifo", "ours", "theirs", "cached", "draft"].map(|name| on_both(&cluster, name));
+    mkfifo(&fifo[0], Mode::S_IRWXU).unwrap();
+    [&ours, &theirs, &draft].iter().for_each(|file| fs::write(&file[0], "text").unwrap());
+    let pipe = File::options().read(true).write(true).open(&fifo[0]).unwrap();
+    let held = [pipe, hold(&ours[0]), hold(&theirs[0])];
+    // The first mount's kernel keeps it under its old name too.
+    fs::rename(&draft[1], &cached[1]).unwrap();
+    let unheld = shoal_proto::FileId(fs::metadata(&cached[0]).unwrap().ino());
+    [&fifo[0], &ours[0], &theirs[1], &cached[0]].iter().for_each(|it| fs::remove_file(it).unwrap());
+
+    thread::sleep(READER_GRACE + Duration::from_secs(15));
+    let (observer, runtime) = (cluster.client().await, tokio::runtime::Handle::current());
+    let is_gone = |file| {
+        tokio::task::block_in_place(|| runtime.block_on(observer.stat(&ROOT, file))).is_err()
+    };
+    eventually("the cached file is gone", 4 * READER_GRACE, || is_gone(unheld));
+
+    let sizes = held.each_ref().map(|it| it.metadata().map(|it| (it.nlink(), it.len())).unwrap());
+    assert_eq!(sizes, [(0, 0), (0, 4), (0, 4)]);
+    let [fifo, ours, theirs] =
+        held.each_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+    File::options().read(true).write(true).open(fifo).unwrap();
+    assert_eq!(fs::read_to_string(ours).unwrap(), "text");
+    known_bug::sometimes("unlinked-fifo", || {
+        fs::read(theirs).map(drop).map_err(|error| format!("after another mount's unlink: {error}"))
+    });
+}
