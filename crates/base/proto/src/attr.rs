@@ -31,7 +31,7 @@ pub struct Entry {
 /// An inode's attributes.
 ///
 /// Each stripe of a split directory has its own. They agree on all but `size`, `links` and the
-/// times; see [`Attr::merge_stripe`].
+/// times; see [`Attr::merge_stripes`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attr {
     pub file: FileId,
@@ -111,12 +111,19 @@ impl Attr {
         now.seconds.saturating_sub(accessed.seconds) >= Self::ATIME_LAG.as_secs() as i64
     }
 
-    /// Adds another stripe's share to the attributes from a directory's home.
-    pub fn merge_stripe(&mut self, stripe: &Self) {
-        self.size += stripe.size;
-        self.links += stripe.links.saturating_sub(2);
-        self.modified = self.modified.max(stripe.modified);
-        self.changed = self.changed.max(stripe.changed);
+    /// Adds the other stripes' shares to the attributes from a directory's home.
+    pub fn merge_stripes<'a>(&mut self, others: impl Iterator<Item = &'a Self>) {
+        let mut times = vec![(self.modified, self.changed)];
+        for stripe in others {
+            self.size += stripe.size;
+            self.links += stripe.links.saturating_sub(2);
+            self.changed = self.changed.max(stripe.changed);
+            times.push((stripe.modified, stripe.changed));
+        }
+        // A time that was set ahead went to every stripe, so any other is from a later change.
+        let ahead = times.iter().find(|(modified, changed)| modified > changed).map(|it| it.0);
+        let later = times.iter().map(|it| it.0).filter(|modified| Some(*modified) != ahead);
+        self.modified = later.max().unwrap_or(self.modified);
     }
 }
 

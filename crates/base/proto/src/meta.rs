@@ -209,6 +209,9 @@ pub enum Query {
     /// From [`Level::SAFEGUARDS`](crate::level::Level::SAFEGUARDS) on. Opens a file again that an evicted
     /// session `of` the client's had open, whatever its mode has become. Answer: `Node`.
     Reopen { capability: Capability, of: SessionId },
+    /// A stripe's attributes in a snapshot of all. Without a `cut`, to the home, which takes one.
+    /// Answer: `Stripe`, or `ESTALE` if the snapshot is lost. From level 3.
+    Stripe { dir: FileId, cut: Option<CutId> },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -415,6 +418,10 @@ pub enum Answer {
     },
     Report(Box<Report>),
     Usage(Vec<Usage>),
+    Stripe {
+        cut: CutId,
+        attr: Attr,
+    },
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -589,7 +596,7 @@ impl Body {
                 | Query::Inode { intent: Intent::Open(_), .. }
                 | Query::Reopen { .. } => "open",
                 Query::Lookup { .. } => "lookup",
-                Query::Inode { .. } | Query::Attrs(_) => "getattr",
+                Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",

@@ -94,7 +94,7 @@ struct Shared {
     /// The managers' last word, for when they are down.
     space: Mutex<Option<Capacity>>,
     questions: SingleFlight<(Caller, Question), Result<Answer, Errno>>,
-    /// The rounds of questions to a split directory's stripes, other than its home.
+    /// The rounds of questions to a split directory's stripes.
     stripes: SingleFlight<(Caller, FileId), Result<StripeAttrs, Errno>>,
     /// By their fingerprints.
     first_changes: SingleFlight<u64, ()>,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use shoal_proto::board::Proof;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Intent, Node, Query};
 use shoal_proto::{
     Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights, SessionId, ShardId,
@@ -94,9 +95,10 @@ impl Client {
         if home.kind != Kind::Directory {
             return Err(Errno::NotDirectory);
         }
-        let mut stripes = self.other_stripes(caller, &home).await?.to_vec();
-        stripes.insert(0, (dir.shard(), home));
-        Ok(stripes)
+        match home.stripes.is_split() {
+            true => Ok(self.all_stripes(caller, &home).await?.to_vec()),
+            false => Ok(vec![(dir.shard(), home)]),
+        }
     }
 
     /// A directory's `..`.
@@ -185,28 +187,59 @@ impl Client {
     /// Turns the attributes from an inode's shard into those that a program should see.
     pub(crate) async fn complete(&self, caller: &Caller, mut attr: Attr) -> Result<Attr, Errno> {
         if attr.stripes.is_split() {
-            for (_, stripe) in Box::pin(self.other_stripes(caller, &attr)).await?.iter() {
-                attr.merge_stripe(stripe);
-            }
+            let stripes = Box::pin(self.all_stripes(caller, &attr)).await?;
+            attr = stripes[0].1.clone();
+            attr.merge_stripes(stripes[1..].iter().map(|(_, stripe)| stripe));
         } else if attr.kind == Kind::File {
             self.current().files.reconcile(&mut attr);
         }
         Ok(attr)
     }
 
-    /// A node's ranks share the whole round. Were they to share each question, every one of them
+    /// A split directory's stripes as they were at one instant, its home first.
+    ///
+    /// A node's ranks share the whole of this. Were they to share each question, every one of them
     /// would still wait for each stripe, and a late one ask it again.
-    async fn other_stripes(&self, caller: &Caller, home: &Attr) -> Result<StripeAttrs, Errno> {
+    async fn all_stripes(&self, caller: &Caller, home: &Attr) -> Result<StripeAttrs, Errno> {
+        let dir = home.file;
         let ask = |shard| async move {
-            Ok((shard, self.node_on(shard, caller, home.file, Intent::Walk).await?.attr))
+            Ok::<_, Errno>((shard, self.node_on(shard, caller, dir, Intent::Walk).await?.attr))
         };
-        let round = async {
-            try_join_all(home.stripes.shards(home.file).skip(1).map(ask)).await.map(Arc::from)
+        let rounds = async {
+            let first = try_join_all(home.stripes.shards(dir).skip(1).map(ask)).await?;
+            let second = try_join_all(home.stripes.shards(dir).map(ask)).await?;
+            // Versions only rise, so each stripe was like this between the rounds.
+            let is_still = second[0].1 == *home && second[1..] == first;
+            match is_still || self.session().map().level.active < Level::SAFEGUARDS {
+                true => Ok(second.into()),
+                false => self.cut_stripes(caller, home).await,
+            }
         };
-        self.0
-            .stripes
-            .share((caller.clone(), home.file), || None, tokio::task::yield_now(), round)
-            .await
+        self.0.stripes.share((caller.clone(), dir), || None, tokio::task::yield_now(), rounds).await
+    }
+
+    /// Changes to the directory wait for a moment, as for a listing.
+    async fn cut_stripes(&self, caller: &Caller, home: &Attr) -> Result<StripeAttrs, Errno> {
+        let dir = home.file;
+        let ask = |shard, cut| async move {
+            let answer = self.query(shard, caller, Query::Stripe { dir, cut }).await?;
+            unpack!(answer, Stripe { cut, attr } => (cut, (shard, attr)))
+        };
+        for _ in 0..RACES {
+            let round = async {
+                let (cut, first) = ask(dir.shard(), None).await?;
+                let others = home.stripes.shards(dir).skip(1).map(|shard| ask(shard, Some(cut)));
+                let others = try_join_all(others).await?.into_iter().map(|(_, stripe)| stripe);
+                Ok([first].into_iter().chain(others).collect())
+            };
+            match round.await {
+                // The snapshot has gone with a leader.
+                Err(Errno::Stale) => {}
+                Err(Errno::NotFound) => return Err(Errno::Stale),
+                stripes => return stripes,
+            }
+        }
+        Err(Errno::Io)
     }
 
     /// The inode that `name` stands for, in one request if both are on the same shard.

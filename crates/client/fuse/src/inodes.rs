@@ -6,10 +6,13 @@
 //! number, an *alias*, until `moved` has had the first one follow.
 
 use std::hash::{BuildHasher, RandomState};
+use std::mem;
 
 use fuser::INodeNo;
 use shoal_client::Kept;
 use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
+
+use crate::walks::Found;
 
 /// Marks an alias. No file id has this bit.
 const ALIAS: u64 = 1 << 63;
@@ -45,6 +48,8 @@ struct Number {
     /// For a directory: where `..` and `getcwd` take it to be, even if another has its name by now.
     place: Option<Place>,
     role: Role,
+    /// The kernel may be moving it to another parent, so only the lookup that does so finds it.
+    is_in_transit: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +98,9 @@ impl Inodes {
         }
         // Within its parent the kernel moves a directory without any lock.
         let beside = self.numbers(entry.file).filter(|it| {
-            it.role != Role::Retired && it.place.as_ref().is_some_and(|it| it.0 == place.0)
+            it.role != Role::Retired
+                && !it.is_in_transit
+                && it.place.as_ref().is_some_and(|it| it.0 == place.0)
         });
         let best = beside.max_by_key(|it| (self.places.get(&place) == Some(&it.inode), it.role));
         let inode = match best {
@@ -116,11 +123,25 @@ impl Inodes {
     /// kernel has forgotten it.
     pub fn offer(&mut self, inode: INodeNo, place: &Place) -> bool {
         self.vacate(place);
-        self.number(inode).map(|number| number.replies += 1).is_some()
+        let Some(number) = self.number(inode) else { return false };
+        number.replies += 1;
+        number.is_in_transit = number.place.as_ref().is_none_or(|it| it.0 != place.0);
+        if !number.is_in_transit {
+            self.put(inode, place.clone());
+        }
+        true
+    }
+
+    /// The kernel is done with an [`Self::offer`], and has taken it if there is a `place`.
+    pub fn settle(&mut self, inode: INodeNo, place: Option<Place>) {
+        let was_in_transit = self.number(inode).is_some_and(|it| mem::take(&mut it.is_in_transit));
+        if let Some(place) = place.filter(|_| was_in_transit) {
+            self.put(inode, place);
+        }
     }
 
     /// The kernel has the directory `inode` in `place` now, and nothing else.
-    pub fn put(&mut self, inode: INodeNo, place: Place) {
+    fn put(&mut self, inode: INodeNo, place: Place) {
         let Some(number) = self.number(inode) else { return };
         let before = number.place.replace(place.clone());
         self.leave(inode, before);
@@ -140,16 +161,21 @@ impl Inodes {
         entered.filter(|it| *it != inode)
     }
 
-    /// Follows a rename of the kernel's own. `source` is what it had found in `from`.
-    pub fn renamed(&mut self, source: Option<FileId>, from: Place, to: Place, is_exchange: bool) {
+    /// Follows a rename of the kernel's own. Each place comes with what the call has found there.
+    pub fn renamed(
+        &mut self,
+        (from, source): (Place, Option<Found>),
+        (to, target): (Place, Option<Found>),
+        is_exchange: bool,
+    ) {
         let [old, new] = [&from, &to].map(|place| self.hasher.hash_one(place));
-        if let Some(held) = source.and_then(|file| self.held.get_mut(&file)) {
+        if let Some(held) = source.and_then(|it| self.held.get_mut(&it.entry.file)) {
             held.only_place = (held.only_place == Some(old)).then_some(new);
         }
-        let moved = self.vacate(&from);
+        let moved = self.take_directory(&from, source);
         if !is_exchange {
-            self.removed(&to);
-        } else if let Some(other) = self.vacate(&to) {
+            self.removed(&to, target);
+        } else if let Some(other) = self.take_directory(&to, target) {
             self.put(other, from);
         }
         moved.inspect(|&moved| self.put(moved, to));
@@ -157,8 +183,14 @@ impl Inodes {
 
     /// The kernel takes the directory in `place` for removed, for good. Should that be the wrong one
     /// after all, it needs a new number.
-    pub fn removed(&mut self, place: &Place) {
-        self.vacate(place).inspect(|&inode| self.retire(inode));
+    pub fn removed(&mut self, place: &Place, found: Option<Found>) {
+        self.take_directory(place, found).inspect(|&inode| self.retire(inode));
+    }
+
+    /// A kernel that may keep names need not have looked this one up.
+    fn take_directory(&mut self, place: &Place, found: Option<Found>) -> Option<INodeNo> {
+        let last_shown = self.vacate(place);
+        found.map_or(last_shown, |it| (it.entry.kind == Kind::Directory).then_some(it.inode))
     }
 
     /// The kernel is about to lose `place`. If that is all that it has cached of `file`, it forgets the
@@ -215,7 +247,13 @@ impl Inodes {
         held.only_place = only_place.filter(|_| held.only_place == only_place);
         match held.numbers.iter_mut().find(|it| it.inode == inode) {
             Some(number) => number.replies += 1,
-            None => held.numbers.push(Number { inode, replies: 1, place: None, role: Role::Shown }),
+            None => held.numbers.push(Number {
+                inode,
+                replies: 1,
+                place: None,
+                role: Role::Shown,
+                is_in_transit: false,
+            }),
         }
         match entry.kind {
             Kind::Directory => self.put(inode, place),
@@ -235,7 +273,7 @@ impl Inodes {
     }
 
     fn retire(&mut self, inode: INodeNo) {
-        self.number(inode).expect("it has just been in a place").role = Role::Retired;
+        self.number(inode).into_iter().for_each(|number| number.role = Role::Retired);
     }
 
     fn unused(&mut self, file: FileId) -> INodeNo {
@@ -270,7 +308,7 @@ mod tests {
     fn a_directory_keeps_its_number_unless_another_client_gives_it_another_parent() {
         let mut inodes = Inodes::default();
         let first = inodes.show(DIR, place(1, "a"));
-        inodes.renamed(None, place(1, "a"), place(2, "b"), false);
+        inodes.renamed((place(1, "a"), None), (place(2, "b"), None), false);
         assert_eq!(inodes.show(DIR, place(2, "b")), first);
         assert_eq!(inodes.show(DIR, place(2, "c")), first);
 

@@ -36,10 +36,11 @@ pub struct Moves {
 }
 
 struct Move {
-    inode: INodeNo,
     /// In whose name the thread looks names up.
     caller: Caller,
-    /// Where its latest lookup has shown `inode`, if it has.
+    /// What it is to move, once it has come to the last name.
+    inode: Option<INodeNo>,
+    /// Where its latest lookup has shown that, if it has.
     shown: Option<Place>,
 }
 
@@ -83,9 +84,10 @@ impl Volume {
     pub fn moving(&self, thread: u32, found: FileId, place: &Place) -> Option<INodeNo> {
         let (mut all, mut inodes) = (self.moves.under_way.lock(), self.inodes.lock());
         let Move { inode, shown, .. } = all.get_mut(&thread)?;
-        let is_found = inodes.file(*inode) == found && inodes.offer(*inode, place);
+        let inode = (*inode)?;
+        let is_found = inodes.file(inode) == found && inodes.offer(inode, place);
         *shown = is_found.then(|| place.clone());
-        is_found.then_some(*inode)
+        is_found.then_some(inode)
     }
 
     /// A removed directory stays where it is.
@@ -160,10 +162,12 @@ impl Volume {
         let (device, caller) = (self.page_cache().device, caller.clone());
         let walk = move || {
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            all.lock().insert(thread, Move { inode, caller, shown: None });
-            let walked = walk_to(device, &Path::new("/").join(path));
-            let shown = all.lock().remove(&thread)?.shown.ok_or(Errno::Stale);
-            Some(walked.and(shown).map(|place| inodes.lock().put(inode, place)))
+            all.lock().insert(thread, Move { caller, inode: None, shown: None });
+            let aim = || _ = all.lock().get_mut(&thread).map(|it| it.inode = Some(inode));
+            let walked = walk_to(device, &Path::new("/").join(path), aim);
+            let shown = all.lock().remove(&thread)?.shown.filter(|_| walked.is_ok());
+            inodes.lock().settle(inode, shown.clone());
+            Some(walked.and(shown.map(drop).ok_or(Errno::Stale)))
         };
         // The walk may lead into any file system that is mounted on the way.
         let user = self.users.get(walker.caller.uid);
@@ -197,7 +201,7 @@ impl Volume {
 }
 
 /// Has the kernel look up `path`, which is from the file system's root. May block.
-fn walk_to(device: (u32, u32), path: &Path) -> Result<(), Errno> {
+fn walk_to(device: (u32, u32), path: &Path, before_last: impl FnOnce()) -> Result<(), Errno> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let mounts = shoal_mounts::mounts().unwrap_or_default();
     let way = mounts.iter().filter(|mount| mount.device == device).find_map(|mount| {
@@ -205,10 +209,12 @@ fn walk_to(device: (u32, u32), path: &Path) -> Result<(), Errno> {
         let top = open(&mount.mountpoint, flags, Mode::empty()).ok()?;
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let found = statx(&top, "", how, StatxFlags::INO).ok()?;
-        ((found.stx_dev_major, found.stx_dev_minor) == device).then_some((top, rest))
+        ((found.stx_dev_major, found.stx_dev_minor) == device).then_some((top, rest.iter()))
     });
-    let (top, rest) = way.ok_or(Errno::Unsupported)?;
-    match rest.iter().try_fold(top, |dir, name| openat(dir, name, flags, Mode::empty())) {
+    let (top, mut names) = way.ok_or(Errno::Unsupported)?;
+    let last = names.next_back().ok_or(Errno::Unsupported)?;
+    let step = |dir, name| openat(dir, name, flags, Mode::empty());
+    match names.try_fold(top, step).inspect(|_| before_last()).and_then(|dir| step(dir, last)) {
         Ok(_) => Ok(()),
         Err(rustix::io::Errno::ACCESS) => Err(Errno::Denied),
         Err(_) => Err(Errno::Stale),

@@ -14,7 +14,7 @@ use crate::permissions::guarded;
 use crate::removed::{Walker, unless_gone};
 use crate::threads::Purpose;
 use crate::volume::Volume;
-use crate::walks::{Retry, Trail};
+use crate::walks::{Found, Retry, Trail};
 
 impl Volume {
     pub async fn lookup(
@@ -29,15 +29,31 @@ impl Volume {
             return Ok(Inode { name_for: Duration::ZERO, attr_for: Duration::ZERO, ..inode });
         }
         let found = self.find(caller, thread, &mut trail, dir, name).await;
-        let entry = found.as_ref().ok().map(|(entry, _)| *entry);
-        let is_twin = trail.extend(dir, name, entry.map(|entry| entry.file));
-        trail.is_at_directory = entry.is_some_and(|entry| entry.kind == Kind::Directory);
+        let found_entry = found.as_ref().ok().map(|(entry, _)| *entry);
+        let shown = match found {
+            Ok(found) => self.show(caller, thread, &trail, found, place.clone()).await,
+            Err(errno) => Err(errno),
+        };
+        let found = found_entry.zip(shown.as_ref().ok());
+        trail.extend(dir, name, found.map(|(entry, shown)| Found { entry, inode: shown.attr.ino }));
+        self.walks.record(thread, trail);
+        shown
+    }
+
+    async fn show(
+        &self,
+        caller: &Caller,
+        thread: u32,
+        trail: &Trail,
+        (entry, attr): (Entry, Option<Attr>),
+        place: Place,
+    ) -> Result<Inode, Errno> {
+        let (dir, name) = (self.file(place.0), &place.1);
         // `rename` looks up both names, and if they give one inode it succeeds without asking us.
         // Had another client made the same rename in between, both would be told that they had
         // moved the file. So the kernel is shown two inodes, and the shard decides.
-        let needs_alias = is_twin || (trail.is_at_directory && trail.is_displacing(name));
-        self.walks.record(thread, trail);
-        let (entry, attr) = found?;
+        let is_twin = trail.has_twin(dir, name, entry.file);
+        let needs_alias = is_twin || (entry.kind == Kind::Directory && trail.is_displacing(name));
         let mut access = None;
         if entry.kind == Kind::Directory && self.is_kernel_guard {
             self.step_ahead(caller, thread, entry.file, name).await;
@@ -187,7 +203,8 @@ impl Volume {
         let dir = self.file(place.0);
         let remove = |only| self.client().remove_dir(&walker.caller, dir, &place.1, only);
         self.displace(walker, &place, remove).await?;
-        self.inodes.lock().removed(&place);
+        let found = walker.trail.found_at(dir, &place.1);
+        self.inodes.lock().removed(&place, found);
         Ok(())
     }
 
@@ -208,7 +225,9 @@ impl Volume {
         if mode == RenameMode::Replace {
             self.keep_if_held(&walker.trail, &to);
         }
-        self.inodes.lock().renamed(walker.trail.earlier, from, to, mode == RenameMode::Exchange);
+        let (source, target) =
+            (walker.trail.found_at(dir, &from.1), walker.trail.found_at(to_dir, &to.1));
+        self.inodes.lock().renamed((from, source), (to, target), mode == RenameMode::Exchange);
         Ok(())
     }
 

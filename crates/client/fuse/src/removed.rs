@@ -6,7 +6,7 @@
 //! there is one, and only once. Any other call is answered from what we last told of the inode.
 
 use fuser::INodeNo;
-use shoal_proto::{Caller, Errno, FileId};
+use shoal_proto::{Caller, Errno, FileId, Kind};
 
 use crate::inodes::Place;
 use crate::volume::Volume;
@@ -67,8 +67,9 @@ impl Volume {
         (dir, name): &Place,
         change: impl FnOnce(Option<FileId>) -> F,
     ) -> Result<(), Errno> {
-        let only = trail.directory_at(self.file(*dir), name).filter(|_| !trail.is_displacing(name));
-        match change(only).await {
+        let found = trail.found_at(self.file(*dir), name).map(|found| found.entry);
+        let only = found.filter(|it| it.kind == Kind::Directory && !trail.is_displacing(name));
+        match change(only.map(|it| it.file)).await {
             Err(Errno::Stale) => Err(self.walks.retry(*thread, Retry::Displace(name.clone()))),
             result => result,
         }

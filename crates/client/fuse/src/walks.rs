@@ -6,9 +6,10 @@
 
 use std::time::{Duration, Instant};
 
+use fuser::INodeNo;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
-use shoal_proto::{Attr, Errno, FileId, Name};
+use shoal_proto::{Attr, Entry, Errno, FileId, Name};
 
 /// Above this many, the oldest trail is dropped. Its thread has presumably exited.
 const MOST_TRAILS: usize = 1 << 16;
@@ -31,13 +32,24 @@ pub enum Retry {
     Create(FileId, Name, Box<Attr>),
 }
 
+/// What a lookup has shown the kernel.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub entry: Entry,
+    pub inode: INodeNo,
+}
+
+struct Step {
+    dir: FileId,
+    name: Name,
+    found: Option<Found>,
+}
+
 /// The last two names that a thread has looked up since it made any other request.
 #[derive(Default)]
 pub struct Trail {
-    last: Option<(FileId, Name, Option<FileId>)>,
-    pub is_at_directory: bool,
-    /// What the name before that stood for.
-    pub earlier: Option<FileId>,
+    last: Option<Step>,
+    earlier: Option<Step>,
     /// When [`Walks::notice_queue`] last told of it.
     noticed: Option<Instant>,
     /// The request before these lookups was answered with `ESTALE`.
@@ -71,7 +83,7 @@ impl Walks {
         let mut trails = self.0.lock();
         let latest = trails.iter_mut().rev().take(LONGEST_QUEUE);
         let due = latest.filter_map(|(thread, trail)| {
-            let has_arrived = trail.last.as_ref()?.2 == Some(dir);
+            let has_arrived = trail.found() == Some(dir);
             let is_due = trail.noticed.is_none_or(|noticed| now >= noticed + NOTICE_PERIOD);
             (has_arrived && is_due).then(|| {
                 trail.noticed = Some(now);
@@ -95,43 +107,58 @@ impl Trail {
         self.checked == Some(file)
     }
 
-    /// Notes a lookup, and says whether it found the same file as the name before it did.
-    ///
     /// The kernel looks a name up twice in a row if the first answer is not the one that it had.
-    pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<FileId>) -> bool {
+    pub fn extend(&mut self, dir: FileId, name: &Name, found: Option<Found>) {
         self.checked = None;
-        if let Some((last_dir, last_name, last_found)) =
-            self.last.replace((dir, name.clone(), found))
-            && (last_dir, &last_name) != (dir, name)
-        {
-            self.earlier = last_found;
+        let last = self.last.replace(Step { dir, name: name.clone(), found });
+        if last.as_ref().is_some_and(|last| !last.is_of(dir, name)) {
+            self.earlier = last;
         }
-        found.is_some() && found == self.earlier
     }
 
-    /// The directory that the last lookup found, if it was of this name.
-    pub fn directory_at(&self, dir: FileId, name: &Name) -> Option<FileId> {
-        self.last
-            .as_ref()
-            .filter(|last| self.is_at_directory && (last.0, &last.1) == (dir, name))?
-            .2
+    /// Whether the name that was looked up before this one stood for `file` too.
+    pub fn has_twin(&self, dir: FileId, name: &Name, file: FileId) -> bool {
+        let other = self.steps().find(|step| !step.is_of(dir, name));
+        other.and_then(|step| step.found).is_some_and(|found| found.entry.file == file)
+    }
+
+    /// What the kernel has for this name in the call that is under way. Other threads may have been
+    /// told otherwise since.
+    pub fn found_at(&self, dir: FileId, name: &Name) -> Option<Found> {
+        self.steps().find(|step| step.is_of(dir, name))?.found
     }
 
     /// What the last lookup found.
     pub fn found(&self) -> Option<FileId> {
-        self.last.as_ref()?.2
+        Some(self.last.as_ref()?.found?.entry.file)
+    }
+
+    fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.last.iter().chain(&self.earlier)
+    }
+}
+
+impl Step {
+    fn is_of(&self, dir: FileId, name: &Name) -> bool {
+        (self.dir, &self.name) == (dir, name)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use shoal_proto::Kind;
+
     use super::*;
+
+    fn found(file: FileId) -> Option<Found> {
+        Some(Found { entry: Entry { file, kind: Kind::Directory }, inode: INodeNo(file.0) })
+    }
 
     #[test]
     fn a_thread_is_noticed_now_and_then_for_as_long_as_it_queues() {
         let (walks, dir, now) = (Walks::default(), FileId(7), Instant::now());
         let mut trail = Trail::default();
-        trail.extend(FileId::ROOT, &Name::new("run").unwrap(), Some(dir));
+        trail.extend(FileId::ROOT, &Name::new("run").unwrap(), found(dir));
         walks.record(17, trail);
         assert_eq!(walks.notice_queue(now, dir), [17]);
         assert!(walks.notice_queue(now + NOTICE_PERIOD / 2, dir).is_empty());
@@ -143,11 +170,17 @@ mod tests {
     #[test]
     fn a_renames_source_is_remembered_while_its_target_is_looked_up_again() {
         let [source, target] = ["source", "target"].map(|name| Name::new(name).unwrap());
-        let (moved, mut trail) = (Some(FileId(7)), Trail::default());
-        for (name, found) in [(&source, moved), (&source, moved), (&target, None)] {
-            assert!(!trail.extend(FileId::ROOT, name, found));
+        let (moved, mut trail) = (FileId(7), Trail::default());
+        let steps = [
+            (&source, Some(moved)),
+            (&source, Some(moved)),
+            (&target, None),
+            (&target, Some(FileId(8))),
+        ];
+        for (name, file) in steps {
+            assert!(!file.is_some_and(|file| trail.has_twin(FileId::ROOT, name, file)));
+            trail.extend(FileId::ROOT, name, file.and_then(found));
         }
-        assert!(!trail.extend(FileId::ROOT, &target, Some(FileId(8))));
-        assert!(trail.extend(FileId::ROOT, &target, moved));
+        assert!(trail.has_twin(FileId::ROOT, &target, moved));
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shoal_namespace::{Ticket, View};
 use shoal_proto::lock::LockKey;
-use shoal_proto::meta::{CutId, Listed, PAGE_ITEMS, Page};
+use shoal_proto::meta::{Answer, CutId, Listed, PAGE_ITEMS, Page};
 use shoal_proto::timeouts::PIN_LIFETIME;
 use shoal_proto::{Attr, Errno, FileId, HashMap, Kind, Name, Rights, Time, mark};
 use shoal_state_machine::Read;
@@ -96,6 +96,33 @@ impl Turn<'_, '_> {
         self.leader.listings.pins.get_mut(&cut).ok_or(Errno::Stale)?.used = self.cx.now;
         let pinned = View(&*self.leader.listings.pins[&cut].snapshot);
         self.read_page(reader, pinned, dir, cut, after, with_attrs)
+    }
+
+    /// For a `stat`, which takes no right to the directory.
+    pub fn stripe_in_cut(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        dir: FileId,
+        cut: Option<CutId>,
+    ) -> Answering {
+        let cut = match (cut, reader.cut) {
+            (Some(cut), _) => cut,
+            (None, CutState::Taken(cut)) => cut?,
+            (None, CutState::Asked) => return Err(Unanswered::Blocked),
+            (None, CutState::Unasked) => {
+                let home = self.stripe(id, reader, dir, Rights(0))?;
+                if dir.shard() != self.config.id || !home.stripes.is_split() {
+                    return Err(Errno::Invalid.into());
+                }
+                reader.cut = CutState::Asked;
+                self.ask_cut(dir, id);
+                return Err(Unanswered::Blocked);
+            }
+        };
+        let pin = self.leader.listings.pins.get(&cut).ok_or(Errno::Stale)?;
+        let attr = View(&*pin.snapshot).attr(dir).filter(|attr| attr.kind == Kind::Directory);
+        Ok(Answer::Stripe { cut, attr: attr.ok_or(Errno::Stale)? })
     }
 
     pub fn glance(

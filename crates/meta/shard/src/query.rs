@@ -217,6 +217,7 @@ impl Turn<'_, '_> {
             Query::Glance { dir, ref after } => {
                 Answer::Page(self.glance(id, reader, dir, after.as_ref())?)
             }
+            Query::Stripe { dir, cut } => self.stripe_in_cut(id, reader, dir, cut)?,
             Query::TestLock { file, lock, wait } => {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }

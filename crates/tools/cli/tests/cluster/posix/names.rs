@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
@@ -243,5 +243,40 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
     assert_eq!(fs::read_to_string(ours).unwrap(), "text");
     known_bug::sometimes("unlinked-fifo", || {
         fs::read(theirs).map(drop).map_err(|error| format!("after another mount's unlink: {error}"))
+    });
+}
+
+#[test]
+fn any_change_moves_a_split_directorys_time_that_was_set_ahead() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    fs::create_dir(&here).and_then(|()| xattr::set(&here, "shoal.stripes", b"0")).unwrap();
+    let ahead = SystemTime::now() + Duration::from_secs(3600);
+    let modified = || fs::metadata(&there).unwrap().modified().unwrap();
+    for name in ["one", "two", "three"] {
+        File::open(&here).unwrap().set_modified(ahead).unwrap();
+        assert_eq!(modified(), ahead);
+        fs::write(here.join(name), "").unwrap();
+        fs::set_permissions(&here, Permissions::from_mode(0o750)).unwrap();
+        assert!(modified() <= SystemTime::now());
+    }
+}
+
+#[test]
+fn renames_within_a_split_directory_change_neither_its_size_nor_its_links() {
+    let cluster = cluster!(mounts: 4);
+    let dir = cluster.mount(0).join("dir");
+    fs::create_dir(&dir).and_then(|()| xattr::set(&dir, "shoal.stripes", b"0")).unwrap();
+    (1..4).for_each(|mount| fs::create_dir(dir.join(format!("{mount}.0"))).unwrap());
+    let rename = |root: &Path, name: &str| {
+        let (mount, turn) = name.split_once('.').unwrap();
+        let next = format!("{mount}.{}", turn.parse::<u64>().unwrap() + 1);
+        fs::rename(root.join("dir").join(name), root.join("dir").join(next)).unwrap();
+    };
+    beside_rivals(&cluster, rename, || {
+        for _ in 0..150 {
+            let seen = fs::metadata(&dir).unwrap();
+            assert_eq!((seen.len(), seen.nlink()), (3, 5));
+        }
     });
 }
