@@ -11,9 +11,8 @@ use crate::actor::Player;
 use crate::history::Record;
 use crate::verdict::{Promise, Verdict};
 
-/// Paths here go stale as they are walked, and the kernel has its own words for that. Each `EEXIST`
-/// is judged below.
-pub const REFUSALS: &[&str] = &["ENOENT", "EEXIST", "EINVAL", "ESTALE", "ELOOP"];
+/// Paths here go stale as they are walked. Each `EEXIST` is judged below.
+pub const REFUSALS: &[&str] = &["ENOENT", "EEXIST", "EINVAL"];
 
 const TREE_LIFE: Duration = Duration::from_secs(10);
 
@@ -45,6 +44,31 @@ fn last_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
+/// The last names of a directory and its parent. No two directories of a tree have the same name.
+fn place(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').map_or((path, ""), |(parent, name)| (name, last_name(parent)))
+}
+
+/// Each directory must be where some call has put it that no acknowledged move came after.
+fn judge_places(tree: &Subject, audit: &Record, verdict: &mut Verdict) {
+    for (name, parent) in audit.outcome.names().iter().map(|path| place(path)) {
+        let calls = tree.records.iter().filter(|it| !REFUSALS.contains(&&*it.outcome.result));
+        let moves = Vec::from_iter(calls.filter_map(|&record| match &record.action {
+            Action::Name(Op::Mkdir { path: to } | Op::Rename { to, .. }) if place(to).0 == name => {
+                Some((record, place(to).1))
+            }
+            _ => None,
+        }));
+        let latest = moves.iter().map(|it| it.0).rfind(|record| record.is_ok());
+        let may_be_last =
+            |record: &Record| latest.is_none_or(|it| it.start <= record.acknowledged());
+        if !moves.iter().any(|&(record, to)| to == parent && may_be_last(record)) {
+            let why = "a directory is not where it was last put";
+            verdict.contradicted(Promise::Linearizable, why, latest.into_iter().chain([audit]));
+        }
+    }
+}
+
 pub fn judge(tree: &Subject, verdict: &mut Verdict) {
     // Only an actor that was killed and is back makes a directory twice, and then only the tree.
     let makes_tree = |record: &Record| matches!(&record.action, Action::Name(Op::Mkdir { path }) if path == tree.path);
@@ -58,6 +82,7 @@ pub fn judge(tree: &Subject, verdict: &mut Verdict) {
 
     // Only the audit's walk meets a tree at rest.
     let Some(audit) = tree.audit() else { return };
+    judge_places(tree, audit, verdict);
     for &record in tree.records.iter().filter(|record| record.is_ok()) {
         match &record.action {
             Action::Name(Op::Rename { .. }) => verdict.count("moves of nested directories", 1),

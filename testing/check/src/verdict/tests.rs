@@ -339,6 +339,27 @@ fn a_read_is_not_torn_even_by_a_write_that_overlaps_it() {
 }
 
 #[test]
+fn a_moved_directory_ends_up_where_it_was_last_put_and_no_move_is_stale() {
+    let path = |rest: &str| format!("/check-rename-cycles/x{rest}");
+    for (result, end, broken) in [
+        ("ok", "/k0/k1", &[][..]),
+        ("ok", "/k1", &[Promise::Linearizable]),
+        ("ENOENT", "/k0/k1", &[Promise::Linearizable]),
+        ("unknown", "/k0/k1", &[]),
+        ("unknown", "/k1", &[]),
+        ("ESTALE", "/k1", &[Promise::Available]),
+    ] {
+        let mut story = Story::default();
+        ["", "/k0", "/k1"].iter().for_each(|it| _ = story.op(Op::Mkdir { path: path(it) }, "ok"));
+        story.op(Op::Rename { path: path("/k1"), to: path("/k0/k1") }, result);
+        let audit = story.call(Action::Walk { path: path("") }, "ok");
+        (audit.client, audit.outcome.seen.names) =
+            (crate::actor::OUTSIDER, Some(vec![path("/k0"), path(end)]));
+        assert_eq!(story.broken(), broken, "{result} {end}");
+    }
+}
+
+#[test]
 fn a_tree_of_moves_exists_only_if_an_earlier_call_may_have_made_it() {
     for (earlier, broken) in [("/x", &[][..]), ("/y", &[Promise::ExactlyOnce])] {
         let mut story = Story::default();

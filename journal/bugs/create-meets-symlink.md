@@ -1,0 +1,15 @@
+# An open that may create gave `ESTALE`
+
+Rank 3. Breaks P2, P24. Fixed.
+
+**How it showed.** While other mounts kept making the name a symlink or a FIFO and removing it, 1% of the opens failed.
+
+**Cause.** The answer to a create can only be a regular file. For anything else the kernel was sent to walk again, which it does
+once.
+
+**Fix.** The daemon notes what the create has met. If the second try's lookup finds the name absent, it is shown that, which had
+the name during the call.
+
+**Test.** `an_open_that_may_create_succeeds_while_others_make_its_name_a_symlink_or_a_fifo`.
+
+**Cost.** One more lookup in that race. It takes kernel stacks, and a symlink's target can still lose the same race.

@@ -1,0 +1,14 @@
+# No change moved a split directory's time once it was set ahead
+
+Rank 2. Breaks P24. Fixed.
+
+**How it showed.** After `touch` with a time an hour ahead, a create, a rename and an unlink all left that time.
+
+**Cause.** The greatest of the stripes' times was taken, and only one stripe sees a change.
+
+**Fix.** A time that lies beyond its stripe's change time was set on all stripes, so any other is from a later change, and counts
+first. If the set time passes and then a `chmod` comes, it counts again, until the next change.
+
+**Test.** `any_change_moves_a_split_directorys_time_that_was_set_ahead`.
+
+**Cost.** None.
