@@ -81,6 +81,12 @@ impl Cluster {
     pub fn operate(&mut self, name: &str, verb: Verb) -> Result<(), Refusal> {
         let servers = self.meant_by(name, verb);
         servers.first().ok_or(Refusal::NoSuchServer)?;
+        if verb == Verb::Resume && self.find(name).is_none() {
+            // A drain is ordered for one server by its name, and only so undone.
+            let nodes = self.map_mut().nodes.iter_mut().filter(|(id, _)| servers.contains(id));
+            nodes.for_each(|(_, node)| node.in_maintenance = false);
+            return Ok(());
+        }
         servers.into_iter().try_for_each(|id| self.operate_on(id, verb))
     }
 
@@ -178,4 +184,19 @@ impl Cluster {
     fn find(&self, name: &str) -> Option<NodeId> {
         self.map.nodes.iter().find(|(_, node)| node.name == name).map(|(&id, _)| id)
     }
+}
+
+#[test]
+fn the_end_of_a_domains_maintenance_ends_no_drain_in_it() {
+    let mut cluster = Cluster::form(1, NameKey(0), &[]);
+    for (id, name) in [(NodeId(1), "leaving"), (NodeId(2), "staying")] {
+        let (name, address, domain) = (name.into(), String::new(), "rack".into());
+        cluster.admit(id, &Profile { name, role: Role::Object, address, domain });
+    }
+    for (name, verb) in [("leaving", Verb::Drain), ("rack", Verb::Maintain), ("rack", Verb::Resume)]
+    {
+        cluster.operate(name, verb).unwrap();
+    }
+    let states = cluster.map.nodes.values().map(|node| (node.draining, node.in_maintenance));
+    assert_eq!(Vec::from_iter(states), [(true, false), (false, false)]);
 }

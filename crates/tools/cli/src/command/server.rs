@@ -45,7 +45,7 @@ enum Verb {
         #[arg(long)]
         reason: Option<String>,
     },
-    /// Undo a drain, or end maintenance.
+    /// Undo a server's drain, or end the maintenance of a server or a failure domain.
     Resume { name: String },
     /// Strike an empty server from the cluster, for good.
     Forget { name: String },

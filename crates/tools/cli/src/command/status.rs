@@ -29,7 +29,7 @@ pub struct Args {
     path: Option<PathBuf>,
     /// Wait up to this long for the cluster to be healthy, and fail if it is not.
     #[arg(long, value_name = "SECONDS")]
-    wait: Option<u64>,
+    wait: Option<u32>,
     #[command(flatten)]
     reach: Reach,
     #[command(flatten)]
@@ -90,7 +90,7 @@ struct Shard {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0));
+    let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
     let located = args.path.as_deref().map(reach::locate).transpose()?;
     let config = reach::with_key(located.as_ref().map_or(&args.reach.config, |it| &it.config));
     let verdict = match (config, &args.path) {

@@ -25,7 +25,7 @@ use crate::reach::{self, Reach};
 pub struct Args {
     /// The time between two samples. With --json there is one such interval.
     #[arg(short, long, value_name = "SECONDS", default_value_t = 2)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=u32::MAX.into()))]
     delay: u64,
     /// How many of the busiest to show in each table.
     #[arg(short = 'n', long, default_value_t = 12)]

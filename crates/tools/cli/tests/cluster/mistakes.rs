@@ -83,3 +83,12 @@ fn a_server_goes_on_when_its_log_cannot_be_written() {
     server.arg(&cluster.node("object0").config).stderr(fs::File::create("/dev/full").unwrap());
     assert_eq!(server.status().unwrap().code(), Some(TIMED_OUT));
 }
+
+#[test]
+fn a_wait_too_long_for_any_clock_is_refused_without_a_panic() {
+    for (verb, option) in [("status", "--wait"), ("top", "--delay")] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_shoal"));
+        let output = command.args([verb, option, &u64::MAX.to_string()]).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+    }
+}
