@@ -13,7 +13,7 @@ use crate::object::Part;
 pub const MAX_WIDTH: usize = 12;
 
 /// How many lost servers an object must survive, in a cluster of this many object servers.
-pub fn losses_to_survive(servers: usize) -> usize {
+pub const fn losses_to_survive(servers: usize) -> usize {
     match servers {
         0 | 1 => 0,
         2..=5 => 1,
@@ -49,6 +49,8 @@ pub struct Group {
     /// from each other, which cannot reveal an object that all of them have lost.
     pub unaudited_since: Option<u64>,
     /// The servers that lost a position by being gone. Each gets its own back if it returns.
+    /// Invariant: while a position is [exiled](crate::spread::Spread::is_exiled) its server stays
+    /// here, and is not forgotten. Nothing else tells that objects survive less than they did.
     pub displaced: Vec<(u8, NodeId)>,
 }
 

@@ -24,6 +24,7 @@ mod name;
 pub mod object;
 pub mod quota;
 pub mod relay;
+pub mod spread;
 mod time;
 pub mod timeouts;
 

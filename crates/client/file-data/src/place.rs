@@ -7,12 +7,16 @@
 //! Small objects keep to the same servers until they add up to a full one. So they share connections,
 //! packets and syncs.
 
+#[cfg(test)]
+mod tests;
+
 use shoal_proto::data::{
     BLOCK_BYTES, INLINE_BYTES, Layout, MAX_FRAGMENT_BYTES, Placement, PlacementGroupId,
     SMALL_COMMIT_BYTES,
 };
-use shoal_proto::group::{Group, losses_to_survive};
+use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::spread::{self, Spread};
 use shoal_proto::{FileId, NodeId, SessionId};
 
 use crate::health::Condition;
@@ -111,8 +115,9 @@ pub fn choose(
 ) -> Result<Plan, Unplaceable> {
     let groups = &map.groups.list;
     let parity = parity(map);
-    let stripe = object_bytes(map, wish.layout) / widest(map, wish.layout);
-    let wanted = data_fragments(wish.len, stripe).clamp(1, widest(map, wish.layout));
+    let widest = widest(map, wish.layout);
+    let stripe = object_bytes(map, wish.layout) / widest;
+    let wanted = data_fragments(wish.len, stripe).clamp(1, widest);
     // A narrower code has larger fragments, and they have a limit.
     let fewest = wish.len.div_ceil(MAX_FRAGMENT_BYTES as usize);
 
@@ -129,13 +134,19 @@ pub fn choose(
         other => other,
     };
 
+    let is_spread = spread::must_survive_a_domain(&map.nodes, groups);
     let mut best: Option<Seating> = None;
     for tried in 0..groups.len() {
         let id = (first + tried) % groups.len();
         // Every server owns each position equally often. So ties go to the same positions for a
         // whole round of the groups: a different choice in each would only add noise.
         let start = if is_pinned { id } else { first / groups.len() };
-        let seating = Seating::new(PlacementGroupId(id as u32), &groups[id], start, condition);
+        let mut seating = Seating::new(PlacementGroupId(id as u32), &groups[id], start, condition);
+        if is_spread {
+            let candidates = seating.owners.iter().map(|&(_, at)| at);
+            let apart = Spread::of(&map.nodes, &groups[id]).pick(parity, candidates);
+            seating.owners.retain(|(_, at)| apart >> at & 1 == 1);
+        }
         if best.as_ref().is_none_or(|best| seating.merit() > best.merit()) {
             best = Some(seating);
         }
@@ -206,12 +217,18 @@ fn data_fragments(len: usize, stripe: usize) -> usize {
     enough.max(len / LARGE_FRAGMENT_BYTES.min(stripe))
 }
 
+/// How many positions of a group one object can take.
 fn width(map: &ClusterMap) -> usize {
-    map.groups.list.first().map_or(1, |group| group.owners.len().max(1))
+    let (groups, parity) = (&map.groups.list, parity(map));
+    let usable = |group: &Group| match spread::must_survive_a_domain(&map.nodes, groups) {
+        true => Spread::of(&map.nodes, group).pick(parity, group.positions()).count_ones() as usize,
+        false => group.owners.len(),
+    };
+    groups.first().map_or(0, usable).max(parity + 1)
 }
 
 fn parity(map: &ClusterMap) -> usize {
-    losses_to_survive(map.groups.servers.len()).min(width(map) - 1)
+    spread::parity(&map.groups)
 }
 
 /// How many data fragments a full object has.

@@ -1,11 +1,17 @@
 //! What `shoal status` says of the objects.
 
+use std::collections::BTreeMap;
+
+use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
+use shoal_proto::spread::{self, ENOUGH_DOMAINS, LONGEST_HEAD, MOST_PARITY, Spread};
 use shoal_proto::{HashMap, NodeId};
 
 use crate::{Reports, object_servers};
 
-/// Why some object may lack a copy, in words that name the server. If there is nothing here, and
+const WHERE_TO_ADD: &str = ", in its failure domain or a new one, or else some files would not survive the loss of a domain";
+
+/// Why some object may lack a copy or be less safe than it was, in words that name the server. If there is nothing here, and
 /// every server that has [`holdings`] is up and has just reported, none does.
 pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     let mut behind = HashMap::<NodeId, usize>::default();
@@ -14,11 +20,23 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             *behind.entry(owner).or_default() += usize::from(group.is_catching_up(position));
         }
     }
-    let mut problems = Vec::new();
+    let (mut problems, is_spread) = (Vec::new(), is_spread(map));
+    let mut exiled = HashMap::<NodeId, usize>::default();
+    for server in map.groups.list.iter().filter(|_| is_spread).flat_map(|it| exiles(map, it)) {
+        *exiled.entry(server).or_default() += 1;
+    }
     for (id, node) in object_servers(map) {
         let mut say = |problem: &str| problems.push(format!("{} {problem}", node.name));
         if !node.stays() && behind.contains_key(&id) {
-            say("still owns placement groups; if this lasts, add an object server to take them");
+            let owns =
+                "still owns placement groups; if this lasts, add an object server to take them";
+            say(&format!("{owns}{}", if is_spread { WHERE_TO_ADD } else { "" }));
+        }
+        if let Some(count) = exiled.get(&id) {
+            say(&format!(
+                "has had {count} placement groups rebuilt in crowded failure domains; bring it \
+                 back, or add an object server{WHERE_TO_ADD}"
+            ));
         }
         let Some((_, report)) = reports.get(&id).filter(|_| node.up) else { continue };
         let known = map.groups.servers.get(&id).and_then(|standing| standing.incarnation);
@@ -45,19 +63,53 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     let unaudited = map.groups.list.iter().filter(|group| group.unaudited_since.is_some()).count();
     if unaudited > 0 {
         problems.push(format!(
-            "{unaudited} placement groups had several object servers out at once, and are not yet \
-             known to have every object that files refer to"
+            "{unaudited} placement groups had object servers out, and are not yet known to have \
+             every object that files refer to; if this lasts, bring back those that are down"
+        ));
+    }
+    if let crowded @ 1.. = count_crowded(map) {
+        problems.push(format!(
+            "{crowded} placement groups are yet to be spread over the failure domains, and some \
+             files may not survive the loss of one; if this lasts, make room on the full disks"
         ));
     }
     problems
 }
 
-/// How many groups each server owns a position of, or is a former owner in.
+fn is_spread(map: &ClusterMap) -> bool {
+    spread::must_survive_a_domain(&map.nodes, &map.groups.list)
+}
+
+/// The servers whose positions in this group are exiled.
+fn exiles(map: &ClusterMap, group: &Group) -> impl Iterator<Item = NodeId> {
+    let is_exiled = |(position, _): &&(u8, _)| Spread::of(&map.nodes, group).is_exiled(*position);
+    group.displaced.iter().filter(is_exiled).map(|&(_, server)| server)
+}
+
+/// The groups that are crowded, though the domains have room for them. One that has grown wider than
+/// that, while there were under three domains, stays crowded, and writers take only a part of it.
+fn count_crowded(map: &ClusterMap) -> usize {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    for (_, node) in object_servers(map).filter(|(_, node)| node.stays()) {
+        *sizes.entry(&node.domain).or_default() += 1;
+    }
+    let room: usize = sizes.values().map(|&size| size.min(MOST_PARITY)).sum();
+    let head = (1 << sizes.len().min(LONGEST_HEAD)) - 1;
+    let is_crowded = |group: &&Group| {
+        let spread = Spread::of(&map.nodes, group);
+        spread.worst_loss(head) > 1 || spread.worst_loss(u16::MAX) > MOST_PARITY
+    };
+    let fits = |group: &&Group| sizes.len() >= ENOUGH_DOMAINS && group.owners.len() <= room;
+    map.groups.list.iter().filter(fits).filter(is_crowded).count()
+}
+
+/// How many groups each server owns a position of, is a former owner in, or has one exiled in.
 pub fn holdings(map: &ClusterMap) -> HashMap<NodeId, u64> {
-    let mut holdings = HashMap::default();
+    let (mut holdings, is_spread) = (HashMap::default(), is_spread(map));
     for group in &map.groups.list {
         let mut holders = Vec::from(&group.owners[..]);
         holders.extend(group.former.iter().map(|&(_, former)| former));
+        holders.extend(exiles(map, group).filter(|_| is_spread));
         holders.sort_unstable();
         holders.dedup();
         holders.into_iter().for_each(|holder| *holdings.entry(holder).or_default() += 1);

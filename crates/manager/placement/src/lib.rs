@@ -11,13 +11,13 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub use health::{holdings, problems};
-use seating::Seating;
+use seating::{POSITIONS_PER_SERVER, Seating};
 use shoal_proto::data::PlacementGroupId;
 use shoal_proto::group::{Group, Groups, Standing};
 use shoal_proto::manager::Space;
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::object::{Audit, ObjectReport};
-use shoal_proto::{HashSet, NodeId};
+use shoal_proto::{HashSet, NodeId, spread};
 
 /// The last word from each object server that has been heard from.
 pub type Reports = BTreeMap<NodeId, (Space, ObjectReport)>;
@@ -31,7 +31,18 @@ pub fn plan(map: &ClusterMap, reports: &Reports) -> Option<Groups> {
     }
     let mut groups = as_reported(map, reports);
     Seating::new(map, &mut groups).arrange();
+    // A writer with an earlier map would store less than is now promised.
+    if !map.groups.list.is_empty() && promise(map, &groups) != promise(map, &map.groups) {
+        groups.list.iter_mut().for_each(|group| group.epoch = map.epoch + 1);
+    }
     (groups != map.groups).then_some(groups)
+}
+
+/// The parity of new objects, and whether the servers are in enough domains to lose one.
+fn promise(map: &ClusterMap, groups: &Groups) -> (usize, bool) {
+    let nodes = groups.servers.keys().filter_map(|id| map.nodes.get(id));
+    let domains = nodes.filter(|node| node.stays()).map(|node| &*node.domain);
+    (spread::parity(groups), spread::are_enough(domains))
 }
 
 /// Whether the reports tell anything that the map lacks. If not, and [`plan`] has left this map as
@@ -107,7 +118,7 @@ fn note_caught_up(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
                 && !report.unsettled.contains(&id)
             {
                 group.catching_up &= !(1 << position);
-                if report.stuck > 0 || !has_witnesses(map, group) {
+                if report.stuck > 0 || may_be_alone(id, position) || !has_witnesses(map, group) {
                     group.unaudited_since = Some(map.epoch + 1);
                 }
             }
@@ -115,10 +126,14 @@ fn note_caught_up(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {
     }
 }
 
+/// Whether an object may have its only fragment here, so that no other owner knows of it. These are
+/// the positions that a lone server owns, and nothing records whether the cluster began with one.
+fn may_be_alone(group: PlacementGroupId, position: u8) -> bool {
+    position == 0 && (group.0 as usize) < POSITIONS_PER_SERVER
+}
+
 fn has_witnesses(map: &ClusterMap, group: &Group) -> bool {
-    group.owners.len() > 1
-        && group.catching_up == 0
-        && group.owners.iter().all(|&owner| map.is_up(owner))
+    group.catching_up == 0 && group.owners.iter().all(|&owner| map.is_up(owner))
 }
 
 fn note_audits(map: &ClusterMap, reports: &Reports, groups: &mut Groups) {

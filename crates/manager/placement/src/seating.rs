@@ -1,16 +1,20 @@
 //! Gives every position of every group an owner: apart by failure domain first, then evenly.
+//!
+//! No move lowers what an object survives, by the rule of [`spread`]. Only a server that is gone has
+//! its positions rebuilt wherever there is room, as a fragment there is better than none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_proto::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
 use shoal_proto::map::ClusterMap;
+use shoal_proto::spread::{self, HEAD, LONGEST_HEAD, Spread};
 use shoal_proto::{HashMap, NodeId};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Enough that one position more or less is 4% of a server's load, and that as many servers share
 /// the rebuilding of a lost one. Every client holds the map, so more is not free.
-const POSITIONS_PER_SERVER: usize = 24;
+pub const POSITIONS_PER_SERVER: usize = 24;
 
 /// A failure domain, by number.
 type Domain = usize;
@@ -49,45 +53,35 @@ impl Server {
     }
 }
 
-/// What one position asks of its owner.
-struct Seat<'a> {
-    owners: &'a [NodeId],
-    /// The domains of the owners of the group's other positions.
-    company: SmallVec<[Domain; MAX_WIDTH]>,
-    /// The most owners that the group need have in one domain.
-    crowd: usize,
-}
-
-impl Seat<'_> {
-    fn admits_domain(&self, domain: Domain) -> bool {
-        self.company.iter().filter(|&&other| other == domain).count() < self.crowd
-    }
-
-    fn admits(&self, server: NodeId, domain: Domain) -> bool {
-        self.admits_domain(domain) && !self.owners.contains(&server)
-    }
-}
+/// Positions of one group, and their new owners.
+type Moves = SmallVec<[(u8, NodeId); 2]>;
 
 pub struct Seating<'a> {
     map: &'a ClusterMap,
     groups: &'a mut Vec<Group>,
     servers: HashMap<NodeId, Server>,
+    /// By domain.
+    names: Vec<&'a str>,
     /// Each domain's servers, and the first of each domain. A seat bars only a dozen servers and
     /// domains, so its best owner is found near the front, however large the cluster.
     queues: Vec<BTreeSet<Rank>>,
     fronts: BTreeSet<(Rank, Domain)>,
     /// How wide a group can be with so many owners in each domain.
     room: [usize; MAX_WIDTH + 1],
+    /// Whether objects must survive the loss of a domain.
+    is_spread: bool,
 }
 
 impl<'a> Seating<'a> {
     pub fn new(map: &'a ClusterMap, groups: &'a mut Groups) -> Self {
-        let (mut servers, mut domains) = (HashMap::default(), BTreeMap::new());
+        let (mut servers, mut domains, mut names) = (HashMap::default(), BTreeMap::new(), vec![]);
         for (&id, standing) in &groups.servers {
             let node = &map.nodes[&id];
             if node.stays() {
-                let next = domains.len();
-                let domain = *domains.entry(&node.domain).or_insert(next);
+                let domain = *domains.entry(&node.domain).or_insert_with(|| {
+                    names.push(&*node.domain);
+                    names.len() - 1
+                });
                 let (weight, is_inviting) = (standing.weight.into(), node.up && !standing.is_full);
                 servers.insert(
                     id,
@@ -104,16 +98,29 @@ impl<'a> Seating<'a> {
         }
         let fronts = queues.iter().filter_map(BTreeSet::first).copied().zip(0..).collect();
         let room = std::array::from_fn(|most| queues.iter().map(|it| it.len().min(most)).sum());
-        Self { map, groups: &mut groups.list, servers, queues, fronts, room }
+        let is_spread = spread::must_survive_a_domain(&map.nodes, &groups.list);
+        Self { map, groups: &mut groups.list, servers, names, queues, fronts, room, is_spread }
     }
 
     pub fn arrange(mut self) {
         if !self.servers.is_empty() {
             self.reinstate();
             self.replace_leavers();
+            if self.is_spread {
+                self.end_crowded_claims();
+            }
             self.balance();
             if self.groups.is_empty() || self.is_at_rest() {
-                self.grow();
+                let width = self.width();
+                let count = POSITIONS_PER_SERVER.div_ceil(width) * self.servers.len();
+                self.groups.resize(count.max(self.groups.len()), Group::default());
+                self.widen(width);
+            }
+            // These cannot wait. An object keeps the parity that it was written with, and a third
+            // domain that held nothing could leave again, and take the promise with it.
+            self.widen(losses_to_survive(self.servers.len()) + 1);
+            if self.names.len() >= HEAD && self.servers.values().all(|server| server.is_up) {
+                self.widen(HEAD);
             }
         }
     }
@@ -130,56 +137,93 @@ impl<'a> Seating<'a> {
     fn width(&self) -> usize {
         let count = self.servers.len();
         let mut width = if count <= 3 { count } else { MAX_WIDTH.min(count - 1) };
-        if self.queues.len() >= 3 {
-            width = width.min(self.room[losses_to_survive(count)]);
+        if self.is_spread {
+            width = width.min(self.room[spread::parity_of(count, self.widest().max(width)).max(1)]);
         }
         width
+    }
+
+    fn widest(&self) -> usize {
+        self.groups.iter().map(|group| group.owners.len()).max().unwrap_or(0)
     }
 
     /// Gives a server that returns the positions whose fragments it has. It acts on no map before
     /// this one, so it has dropped none, and fetches only what was written meanwhile.
     fn reinstate(&mut self) {
         for id in 0..self.groups.len() {
-            let is_away = |server| self.map.nodes.get(&server).is_some_and(|node| node.gone);
-            let displaced = &mut self.groups[id].displaced;
-            let returned: Vec<_> = displaced.extract_if(.., |(_, it)| !is_away(*it)).collect();
-            for (position, server) in returned {
-                let domain = self.servers.get(&server).map(|server| server.domain);
-                if domain.is_some_and(|domain| self.seat(id, position).admits(server, domain)) {
+            for (position, server) in self.groups[id].displaced.clone() {
+                if self.is_gone(server) {
+                    continue;
+                }
+                let is_exiled = self.is_spread && self.spread(id).is_exiled(position);
+                let is_even = self.evenness(id, position);
+                let returns = !self.groups[id].owners.contains(&server)
+                    && self.servers.get(&server).is_some_and(|it| is_exiled || is_even(it.domain));
+                if returns {
                     self.hand_over(id, position, server);
+                }
+                if returns || !is_exiled {
+                    self.groups[id].displaced.retain(|&(held, _)| held != position);
                 }
             }
         }
     }
 
     fn replace_leavers(&mut self) {
+        // Where one of two domains takes the place of another, the groups must never be in three.
+        // That would be taken for a promise, and what is left could not follow.
+        let in_use = self.groups.iter().flat_map(|it| Spread::of(&self.map.nodes, it).domains());
+        let is_changing = !self.is_spread && spread::are_enough(in_use.chain(self.names.clone()));
+        if is_changing && self.servers.len() < self.widest() {
+            return;
+        }
         for id in 0..self.groups.len() {
             for position in self.groups[id].positions() {
                 let owner = self.groups[id].owners[usize::from(position)];
-                if !self.servers.contains_key(&owner)
-                    && let Some(heir) = self.choose(id, position)
-                {
-                    self.hand_over(id, position, heir);
-                    let displaced = &mut self.groups[id].displaced;
-                    let is_gone = self.map.nodes.get(&owner).is_some_and(|node| node.gone);
-                    if is_gone && displaced.iter().all(|&(held, _)| held != position) {
-                        displaced.push((position, owner));
-                    }
+                if self.servers.contains_key(&owner) {
+                    continue;
+                }
+                let is_gone = self.is_gone(owner);
+                let anywhere = || {
+                    let heir = self.choose(&self.groups[id].owners, self.evenness(id, position));
+                    Some(smallvec![(position, heir.filter(|_| is_gone)?)])
+                };
+                let Some(moves) = self.way_out(id, position, None).or_else(anywhere) else {
+                    continue;
+                };
+                moves.into_iter().for_each(|(position, heir)| self.hand_over(id, position, heir));
+                let displaced = &mut self.groups[id].displaced;
+                if is_gone && displaced.iter().all(|&(held, _)| held != position) {
+                    displaced.push((position, owner));
+                }
+            }
+            if is_changing {
+                self.groups[id].displaced.clear();
+            }
+        }
+    }
+
+    /// A position that is safe where it is does not go back to a crowded domain. Writers would
+    /// otherwise have to count it there.
+    fn end_crowded_claims(&mut self) {
+        for id in 0..self.groups.len() {
+            for (position, server) in self.groups[id].displaced.clone() {
+                let home = self.map.nodes.get(&server).map(|node| &*node.domain);
+                if home.is_some_and(|home| !self.spread(id).allows(&[(position, home)], HEAD)) {
+                    self.groups[id].displaced.retain(|&(held, _)| held != position);
                 }
             }
         }
     }
 
-    /// Adds groups and widens them, one position of all groups at a time. New positions are in no
-    /// object yet, so there is nothing to catch up on.
-    fn grow(&mut self) {
-        let width = self.width();
-        let count = POSITIONS_PER_SERVER.div_ceil(width) * self.servers.len();
-        self.groups.resize(count.max(self.groups.len()), Group::default());
+    /// Adds one position to all groups at a time. New positions are in no object yet, so there is
+    /// nothing to catch up on.
+    fn widen(&mut self, width: usize) {
         for position in 0..width {
             for id in 0..self.groups.len() {
-                if self.groups[id].owners.len() == position
-                    && let Some(owner) = self.choose(id, position as u8)
+                let owners = &self.groups[id].owners;
+                if owners.len() == position
+                    && let Some(owner) = self.choose(owners, self.evenness(id, position as u8))
                 {
                     self.groups[id].owners.push(owner);
                     self.count(owner, 1);
@@ -188,7 +232,7 @@ impl<'a> Seating<'a> {
         }
     }
 
-    /// Moves at most one position of each group that is whole and at rest. Every move eases a
+    /// Makes at most one improvement to each group that is whole and at rest. Every one eases a
     /// crowded domain or narrows the gap between two servers, so the moves come to an end.
     fn balance(&mut self) {
         let inviting = self.servers.values().filter(|server| server.is_inviting);
@@ -199,22 +243,76 @@ impl<'a> Seating<'a> {
             let owners: Option<SmallVec<[_; MAX_WIDTH]>> =
                 group.owners.iter().map(present).collect();
             let Some(owners) = owners.filter(|_| group.catching_up == 0) else { continue };
-            let crowd = self.crowd(owners.len());
+            let (crowd, spread) = (self.crowd(owners.len()), self.spread(id));
             let mut seated: SmallVec<[_; MAX_WIDTH]> = group.positions().zip(&owners).collect();
             seated.sort_by(|(_, a), (_, b)| b.fill(0).total_cmp(&a.fill(0)));
-            let improvement = seated.into_iter().find_map(|(position, owner)| {
+
+            let head = self.head(&spread);
+            let rescue = seated.iter().filter(|_| self.is_spread).find_map(|&(position, owner)| {
+                let in_head = usize::from(position) < head;
+                let is_exposed =
+                    spread.is_exiled(position) || (in_head && spread.is_crowded(position, head));
+                let moves =
+                    is_exposed.then(|| self.way_out(id, position, Some(owner.domain)))??;
+                moves.iter().all(|(_, heir)| self.servers[heir].is_inviting).then_some(moves)
+            });
+            let evening = |&(position, owner): &(u8, &&Server)| {
                 let is_crowded =
                     owners.iter().filter(|it| it.domain == owner.domain).count() > crowd;
                 let gains = |fill: f64| is_crowded || fill < owner.fill(0);
-                let heir = gains(least).then(|| self.choose(id, position))??;
+                let is_even = gains(least).then(|| self.evenness(id, position))?;
+                let suits = |domain| is_even(domain) && self.allows(&spread, &[(position, domain)]);
+                let heir = self.choose(&group.owners, suits)?;
                 let server = &self.servers[&heir];
-                (server.is_inviting && gains(server.fill(1))).then_some((position, heir))
-            });
+                (server.is_inviting && gains(server.fill(1))).then(|| smallvec![(position, heir)])
+            };
+            let moves = rescue.or_else(|| seated.iter().find_map(evening)).unwrap_or_default();
+            drop(seated);
             drop(owners);
-            if let Some((position, heir)) = improvement {
-                self.hand_over(id, position, heir);
-            }
+            moves.into_iter().for_each(|(position, heir)| self.hand_over(id, position, heir));
         }
+    }
+
+    /// How a position can leave its owner, for any domain `but` one, and no object be less safe. If
+    /// no outsider may take one of the head, a later position's owner does, and is replaced in turn.
+    fn way_out(&self, id: usize, position: u8, but: Option<Domain>) -> Option<Moves> {
+        let (group, spread) = (&self.groups[id], self.spread(id));
+        let is_even = self.evenness(id, position);
+        let suits = |domain| Some(domain) != but && self.allows(&spread, &[(position, domain)]);
+        let heir = self.choose(&group.owners, |domain| is_even(domain) && suits(domain));
+        if let Some(heir) = heir.or_else(|| self.choose(&group.owners, suits)) {
+            return Some(smallvec![(position, heir)]);
+        }
+        let head = self.head(&spread);
+        let tail = group.positions().zip(&group.owners).skip(head);
+        tail.filter(|_| self.is_spread && usize::from(position) < head).find_map(|(at, &fellow)| {
+            let domain = self.servers.get(&fellow).filter(|it| it.is_up)?.domain;
+            let mut taken = group.owners.clone();
+            taken[usize::from(position)] = fellow;
+            let suits = |other| {
+                Some(domain) != but && self.allows(&spread, &[(position, domain), (at, other)])
+            };
+            Some(smallvec![(position, fellow), (at, self.choose(&taken, suits)?)])
+        })
+    }
+
+    fn is_gone(&self, server: NodeId) -> bool {
+        self.map.nodes.get(&server).is_some_and(|node| node.gone)
+    }
+
+    fn spread(&self, id: usize) -> Spread<'a> {
+        Spread::of(&self.map.nodes, &self.groups[id])
+    }
+
+    /// How many of a group's first positions are to be in different domains.
+    fn head(&self, spread: &Spread<'_>) -> usize {
+        let is_long = spread.width() == LONGEST_HEAD && spread.worst_loss(u16::MAX) == 1;
+        if is_long { LONGEST_HEAD } else { self.names.len().clamp(HEAD, LONGEST_HEAD) }
+    }
+
+    fn allows(&self, spread: &Spread<'a>, moves: &[(u8, Domain)]) -> bool {
+        let named = moves.iter().map(|&(position, domain)| (position, self.names[domain]));
+        !self.is_spread || spread.allows(&SmallVec::<[_; 2]>::from_iter(named), self.head(spread))
     }
 
     /// The most owners that a group of this width need have in one domain.
@@ -222,25 +320,25 @@ impl<'a> Seating<'a> {
         (1..width).find(|&per_domain| self.room[per_domain] >= width).unwrap_or(width)
     }
 
-    /// A position, or the one after the last.
-    fn seat(&self, id: usize, position: u8) -> Seat<'_> {
+    /// Tells whether a domain can take a position, or the one after the last, and have no more than
+    /// it need.
+    fn evenness(&self, id: usize, position: u8) -> impl Fn(Domain) -> bool + use<> {
         let group = &self.groups[id];
         let others = group.positions().zip(&group.owners).filter(|(other, _)| *other != position);
-        Seat {
-            owners: &group.owners,
-            company: others.filter_map(|(_, it)| Some(self.servers.get(it)?.domain)).collect(),
-            crowd: self.crowd(group.owners.len().max(usize::from(position) + 1)),
-        }
+        let company: SmallVec<[_; MAX_WIDTH]> =
+            others.filter_map(|(_, it)| Some(self.servers.get(it)?.domain)).collect();
+        let crowd = self.crowd(group.owners.len().max(usize::from(position) + 1));
+        move |domain| company.iter().filter(|&&other| other == domain).count() < crowd
     }
 
-    /// The best new owner for a seat.
-    fn choose(&self, id: usize, position: u8) -> Option<NodeId> {
-        let (seat, mut best) = (self.seat(id, position), None::<Rank>);
-        for &(front, domain) in self.fronts.iter().filter(|(_, it)| seat.admits_domain(*it)) {
+    /// The best server that is not `taken`, of the domains that suit.
+    fn choose(&self, taken: &[NodeId], suits: impl Fn(Domain) -> bool) -> Option<NodeId> {
+        let mut best = None::<Rank>;
+        for &(front, domain) in self.fronts.iter().filter(|(_, it)| suits(*it)) {
             if best.is_some_and(|best| best < front) {
                 break;
             }
-            let first = self.queues[domain].iter().find(|it| seat.admits(it.server, domain));
+            let first = self.queues[domain].iter().find(|it| !taken.contains(&it.server));
             best = best.into_iter().chain(first.copied()).min();
         }
         best.map(|best| best.server)

@@ -232,3 +232,35 @@ fn thousands_of_servers_own_even_shares_and_each_shares_its_groups_with_many() {
     let shared = cluster.map.groups.list.iter().filter(|group| group.owners.contains(&NodeId(0)));
     assert!(BTreeSet::from_iter(shared.flat_map(|group| &group.owners)).len() > 200);
 }
+
+#[test]
+fn what_a_lone_server_held_is_given_up_only_after_an_audit() {
+    let mut cluster = Cluster::new(1, 1);
+    (1..5).for_each(|id| cluster.add(id, id, DISK));
+    cluster.settle();
+    // No server reports an audit of this shard.
+    cluster.map.shards = vec![Vec::new()];
+    let before = cluster.map.clone();
+    (cluster.node(0).up, cluster.node(0).draining) = (false, true);
+    cluster.settle();
+    assert!(cluster.holds(0) > 0 && !cluster.problems().is_empty());
+
+    cluster.map = before;
+    cluster.report(0).1.incarnation = Incarnation(1);
+    cluster.settle();
+    assert!(!cluster.problems().is_empty(), "its disk may have been emptied");
+}
+
+#[test]
+fn heads_that_an_earlier_release_has_crowded_are_a_problem_until_they_are_apart() {
+    let mut cluster = Cluster::new(8, 4);
+    for group in &mut cluster.map.groups.list {
+        group.owners.sort_by_key(|owner| owner.0 % 4);
+    }
+    assert!(cluster.problems()[0].contains("yet to be spread"));
+    cluster.settle();
+    assert_eq!(cluster.problems(), [""; 0]);
+    for group in &cluster.map.groups.list {
+        assert_eq!(BTreeSet::from_iter(group.owners[..4].iter().map(|it| it.0 % 4)).len(), 4);
+    }
+}

@@ -116,6 +116,7 @@ impl Cluster {
             Verb::Resume => (node.draining, node.in_maintenance) = (false, false),
             Verb::Forget => {
                 nodes.remove(&id);
+                self.map_mut().groups.servers.remove(&id);
                 self.forgotten.insert(id);
             }
             Verb::Vouch => {
@@ -199,4 +200,16 @@ fn the_end_of_a_domains_maintenance_ends_no_drain_in_it() {
     }
     let states = cluster.map.nodes.values().map(|node| (node.draining, node.in_maintenance));
     assert_eq!(Vec::from_iter(states), [(true, false), (false, false)]);
+}
+
+#[test]
+fn no_map_has_the_standing_of_a_server_that_is_forgotten() {
+    let (id, name) = (NodeId(1), String::from("object1"));
+    let (role, address, domain) = (Role::Object, name.clone(), name.clone());
+    let mut cluster =
+        Cluster::form(1, NameKey(0), &[(id, Profile { name, role, address, domain })]);
+    let standing = shoal_proto::group::Standing { incarnation: None, weight: 1, is_full: false };
+    cluster.map_mut().groups.servers.insert(id, standing);
+    assert_eq!(cluster.operate("object1", Verb::Forget), Ok(()));
+    assert!(cluster.map.groups.servers.is_empty());
 }

@@ -106,7 +106,8 @@ pub async fn check(
         silent: RefCell::default(),
     };
     let map = latest_map(session).await;
-    let in_use = map.groups.servers.keys().filter(|id| !map.nodes[id].gone);
+    let in_use =
+        map.groups.servers.keys().filter(|id| map.nodes.get(id).is_some_and(|it| !it.gone));
     join_all(in_use.map(|&id| search.ask(&map, id, search.take_inventory(&map, id, depth)))).await;
     search.referred.borrow_mut().retain(|_, tally| !tally.is_whole());
 

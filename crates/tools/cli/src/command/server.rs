@@ -1,9 +1,14 @@
+use std::time::{Duration, Instant};
+
 use anyhow::Context;
 use shoal_proto::level::Level;
 use shoal_proto::manager::{self, Request};
 
 use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
+
+/// A drain that has not moved for this long says why.
+const STANDSTILL: Duration = Duration::from_secs(15);
 
 /// Take a server out of the cluster, for good or for a while. To add one, see `shoal init`: it joins when it starts.
 #[derive(clap::Args)]
@@ -85,12 +90,20 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
 /// Each status waits for a round of heartbeats, which paces the loop.
 async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
     let (config, left) = (reach.load()?, progress("{pos} replicas or placement groups left"));
+    let mut moved_at = Some(Instant::now());
     loop {
         let status = reach::status(&config).await?;
         let server = status.servers.iter().find(|server| server.node.name == name);
         match server.context("the server has been forgotten")?.holds {
             0 => return Ok(()),
-            holds => left.set_position(holds),
+            holds if holds != left.position() => {
+                left.set_position(holds);
+                moved_at = Some(Instant::now());
+            }
+            _ if moved_at.take_if(|at| at.elapsed() > STANDSTILL).is_some() => {
+                left.suspend(|| eprintln!("The drain waits:\n  {}", status.problems.join("\n  ")));
+            }
+            _ => {}
         }
     }
 }

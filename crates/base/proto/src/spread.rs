@@ -1,0 +1,149 @@
+//! The one rule for what an object survives, by which writers, managers and `fsck` all go.
+//!
+//! An object outlasts as many lost servers as it has parity fragments, and the loss of a failure
+//! domain if none has more of its positions than that. Writers see to both. The managers do not know
+//! which objects a group has, so they keep every object that it *may* have as safe as it was:
+//!
+//! - One with two parity fragments may be at any positions. So no move makes a third in a domain.
+//! - One with a single parity fragment is in the group's **head**, its first three positions.
+//!   So no move makes a second of those in a domain.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::NodeId;
+use crate::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
+use crate::map::{Node, Role};
+
+/// From this many failure domains on, an object must survive the loss of one.
+pub const ENOUGH_DOMAINS: usize = 3;
+/// As many positions as can always be kept apart.
+pub const HEAD: usize = ENOUGH_DOMAINS;
+/// The widest that groups get while objects have a single parity fragment. Writers before level 3
+/// take all of these, so they too are kept apart while there are domains enough.
+pub const LONGEST_HEAD: usize = 4;
+/// The most parity fragments of an object.
+pub const MOST_PARITY: usize = losses_to_survive(usize::MAX);
+
+type Nodes = BTreeMap<NodeId, Node>;
+
+/// How many parity fragments a new object gets. Groups never narrow, so it never falls back to one
+/// in groups that are wider than any head.
+pub fn parity(groups: &Groups) -> usize {
+    let width = groups.list.first().map_or(0, |group| group.owners.len());
+    parity_of(groups.servers.len(), width)
+}
+
+/// [`parity`], with so many servers and groups so wide.
+pub fn parity_of(servers: usize, width: usize) -> usize {
+    match width > LONGEST_HEAD {
+        true => MOST_PARITY,
+        false => losses_to_survive(servers).min(width.saturating_sub(1)),
+    }
+}
+
+/// Whether objects must survive the loss of a failure domain. That begins with enough domains of
+/// servers that stay, and does not end when one of them is drained or lost.
+pub fn must_survive_a_domain(nodes: &Nodes, groups: &[Group]) -> bool {
+    let servers = || nodes.values().filter(|node| node.role == Role::Object);
+    are_enough(servers().map(|node| &*node.domain))
+        && (are_enough(servers().filter(|node| node.stays()).map(|node| &*node.domain))
+            || are_enough(groups.iter().flat_map(|group| Spread::of(nodes, group).domains())))
+}
+
+/// Whether there are [`ENOUGH_DOMAINS`] different ones among these.
+pub fn are_enough<'a>(mut domains: impl Iterator<Item = &'a str>) -> bool {
+    let mut seen = SmallVec::<[_; ENOUGH_DOMAINS]>::new();
+    domains.any(|domain| {
+        seen.extend(Some(domain).filter(|it| !seen.contains(it)));
+        seen.len() == ENOUGH_DOMAINS
+    })
+}
+
+/// The failure domains of a group's positions. Sets of positions are bit masks.
+#[derive(Clone)]
+pub struct Spread<'a>(SmallVec<[Site<'a>; MAX_WIDTH]>);
+
+/// A position counts in both domains, since it goes back if the server that it was taken from does.
+#[derive(Clone, Copy)]
+struct Site<'a> {
+    /// Of its owner.
+    now: &'a str,
+    /// Of the server that is [displaced](Group::displaced) from it.
+    home: Option<&'a str>,
+}
+
+impl<'a> Site<'a> {
+    fn domains(self) -> impl Iterator<Item = &'a str> {
+        self.home.into_iter().chain([self.now])
+    }
+}
+
+impl<'a> Spread<'a> {
+    pub fn of(nodes: &'a Nodes, group: &Group) -> Self {
+        let domain = |server| nodes.get(server).map(|node| &*node.domain);
+        let site = |(position, owner)| {
+            let now = domain(owner).unwrap_or_default();
+            let displaced = group.displaced.iter().find(|(held, _)| *held == position);
+            Site { now, home: displaced.and_then(|(_, it)| domain(it)) }
+        };
+        Self(group.positions().zip(&group.owners).map(site).collect())
+    }
+
+    /// With repeats.
+    pub fn domains(self) -> impl Iterator<Item = &'a str> {
+        self.0.into_iter().flat_map(Site::domains)
+    }
+
+    pub fn width(&self) -> usize {
+        self.0.len()
+    }
+
+    /// How many of `positions` are lost with the domain that has most of them now.
+    pub fn worst_loss(&self, positions: u16) -> usize {
+        let lost = |with: &Site<'_>| self.among(positions).filter(|it| it.now == with.now).count();
+        self.among(positions).map(lost).max().unwrap_or(0)
+    }
+
+    /// Of the `candidates`, in their order, those that an object with so much parity may take.
+    pub fn pick(&self, parity: usize, candidates: impl Iterator<Item = u8>) -> u16 {
+        let reach = if parity < MOST_PARITY { HEAD } else { MAX_WIDTH };
+        candidates.map(usize::from).filter(|&at| at < reach).fold(0, |taken, at| {
+            let fits = self.0[at].domains().all(|it| self.count(taken, it) < parity.max(1));
+            taken | u16::from(fits) << at
+        })
+    }
+
+    /// Whether every object still survives a domain once these positions have gone to these domains.
+    pub fn allows(&self, moves: &[(u8, &'a str)], head: usize) -> bool {
+        let mut after = self.clone();
+        moves.iter().for_each(|&(position, domain)| after.0[usize::from(position)].now = domain);
+        moves.iter().all(|&(position, domain)| {
+            let Site { now, home } = self.0[usize::from(position)];
+            let returns = Some(domain) == home && self.is_exiled(position);
+            domain == now || returns || !after.is_crowded(position, head)
+        })
+    }
+
+    /// Whether some object might have too many fragments in the domain of this position's owner.
+    pub fn is_crowded(&self, position: u8, head: usize) -> bool {
+        let (at, domain) = (usize::from(position), self.0[usize::from(position)].now);
+        self.count(u16::MAX, domain) > MOST_PARITY
+            || (at < head && self.count((1 << head) - 1, domain) > 1)
+    }
+
+    /// Whether a lost server's position was rebuilt where it is crowded, for want of a better place.
+    pub fn is_exiled(&self, position: u8) -> bool {
+        let Site { now, home } = self.0[usize::from(position)];
+        home.is_some_and(|home| home != now) && self.is_crowded(position, HEAD)
+    }
+
+    fn count(&self, positions: u16, domain: &str) -> usize {
+        self.among(positions).filter(|site| site.now == domain || site.home == Some(domain)).count()
+    }
+
+    fn among(&self, positions: u16) -> impl Iterator<Item = &Site<'a>> {
+        self.0.iter().enumerate().filter(move |(at, _)| positions >> at & 1 == 1).map(|it| it.1)
+    }
+}
