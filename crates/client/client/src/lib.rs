@@ -33,6 +33,7 @@ pub use shoal_file_data::Sought;
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
+use shoal_proto::timeouts::FAILOVER_LIMIT;
 use shoal_proto::{Caller, Errno, FileId, Time};
 use shoal_rpc::Endpoint;
 pub use shoal_session::OpenError;
@@ -228,7 +229,8 @@ impl Client {
 
     async fn begin_anew(&self) -> Result<Arc<SessionState>, Errno> {
         let Shared { runtime, endpoint, options, session_state, is_closed, losses, .. } = &*self.0;
-        let is_closed = is_closed.lock().await;
+        // Callers try in turn, so each counts from its own call.
+        let is_closed = timeout(FAILOVER_LIMIT, is_closed.lock()).await.or(Err(Errno::Io))?;
         if *is_closed {
             return Err(Errno::Io);
         }

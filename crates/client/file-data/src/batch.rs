@@ -156,7 +156,7 @@ impl Batch {
         let Shared { data, capability, state, .. } = &*self.0;
         let room = data.0.memory.room_to_send(logged).await;
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
-        let (stored, credit) = data.offer(*capability, bytes.clone()).await;
+        let (stored, credit) = data.offer(*capability, bytes.clone(), room.asked).await;
         let state = &mut *state.lock();
         let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
         state.dirty.stored(chunk, stored);
@@ -235,7 +235,8 @@ impl Batch {
         state.uploads.retain(|upload| !upload.is_finished());
         state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;
-            let stored = objects.put(batch.capability, batch.layout, bytes, credit).await;
+            let stored =
+                objects.put(batch.capability, batch.layout, bytes, credit, room.asked).await;
             let mut state = batch.state.lock();
             match stored {
                 Ok(object) => state.dirty.stored(chunk, object.into()),

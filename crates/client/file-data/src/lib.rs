@@ -55,7 +55,7 @@ impl Data {
     /// There must be only one for a session, since it numbers the session's objects. They are
     /// encoded, stored and read ahead by tasks of `pool`.
     pub fn new(cluster: impl Cluster, settings: Settings, pool: Handle) -> Self {
-        let objects = Arc::new(Objects::new(Box::new(cluster)));
+        let objects = Arc::new(Objects::new(Arc::new(cluster)));
         let reader = Reader::new(objects.clone(), settings.read_memory_bytes, pool.clone());
         let memory = Memory::new(settings.write_memory_bytes);
         Self(Arc::new(Shared {

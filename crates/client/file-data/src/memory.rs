@@ -28,6 +28,7 @@ pub struct Memory {
 /// One chunk's share of the window.
 pub struct Room {
     permit: OwnedSemaphorePermit,
+    pub asked: Instant,
     taken: Instant,
 }
 
@@ -55,11 +56,13 @@ impl Memory {
     }
 
     pub async fn room_to_send(&self, bytes: usize) -> Room {
+        let asked = Instant::now();
         let permit = self.room.clone().acquire_many_owned(bytes.min(self.least_window()) as u32);
-        Room { permit: permit.await.expect("the semaphore is never closed"), taken: Instant::now() }
+        let permit = permit.await.expect("the semaphore is never closed");
+        Room { permit, asked, taken: Instant::now() }
     }
 
-    pub fn sent(&self, Room { mut permit, taken }: Room) {
+    pub fn sent(&self, Room { mut permit, taken, .. }: Room) {
         let (mut window, bytes) = (self.window.lock(), permit.num_permits());
         if taken.elapsed() < PROMPT {
             let more = bytes.min(self.half - *window);

@@ -26,11 +26,13 @@ const GLANCE: Duration = Duration::from_millis(50);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 
 pub struct Objects {
-    cluster: Box<dyn Cluster>,
+    cluster: Arc<dyn Cluster>,
     servers: Servers,
     health: Mutex<Health>,
     next_serial: AtomicU64,
     turn: Mutex<Turn>,
+    reads: Outage,
+    writes: Outage,
 }
 
 /// Counts a request toward its server's load until it is answered or dropped.
@@ -46,32 +48,52 @@ impl Drop for Load<'_> {
     }
 }
 
-/// How long a transfer has been tried. Its time in the line for credit does not count.
-struct Effort(Instant);
+/// Since when transfers of one kind have found too few servers, with none succeeding.
+type Outage = Mutex<Option<Instant>>;
 
-impl Effort {
-    fn begin() -> Self {
-        Self(Instant::now())
+/// How long a transfer has been tried. Its time in the lines for memory and credit counts only
+/// during an outage: a long line that moves fails nobody, and one that does not fails all together.
+struct Effort<'a> {
+    called: Instant,
+    /// Put off by its time in line.
+    began: Instant,
+    outage: &'a Outage,
+}
+
+impl<'a> Effort<'a> {
+    fn begin(called: Instant, outage: &'a Outage) -> Self {
+        Self { called, began: Instant::now(), outage }
     }
 
     fn spent(&self) -> Duration {
-        self.0.elapsed()
+        self.began.elapsed()
+    }
+
+    fn succeed(&self) {
+        *self.outage.lock() = None;
+    }
+
+    /// Notes an attempt that has failed, and says whether to give up.
+    fn fail(&self, met_an_outage: bool, limit: Duration) -> bool {
+        let since = met_an_outage.then(|| *self.outage.lock().get_or_insert_with(Instant::now));
+        self.spent() > limit || since.is_some_and(|since| since.max(self.called).elapsed() > limit)
     }
 
     /// For one attempt only, lest a transfer that waits for dead servers keep it from others.
     async fn await_credit(&mut self, cluster: &dyn Cluster, bytes: u64) -> Option<Credit> {
         let asked = Instant::now();
         let credit = cluster.await_credit(bytes).await;
-        self.0 += asked.elapsed();
+        self.began += asked.elapsed();
         credit
     }
 }
 
 impl Objects {
-    pub fn new(cluster: Box<dyn Cluster>) -> Self {
-        let servers = Servers::new(cluster.endpoint());
-        let (next_serial, turn) = (AtomicU64::new(1), Mutex::default());
-        Self { cluster, servers, health: Mutex::default(), next_serial, turn }
+    pub fn new(cluster: Arc<dyn Cluster>) -> Self {
+        let watched = cluster.clone();
+        let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
+        let (next_serial, (health, turn, reads, writes)) = (AtomicU64::new(1), Default::default());
+        Self { cluster, servers, health, next_serial, turn, reads, writes }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -104,7 +126,8 @@ impl Objects {
         let (asked, mut backoff) = (Instant::now(), BACKOFF);
         let result = loop {
             match call().await {
-                Err(Failure::Refused(Refusal::Overloaded)) if asked.elapsed() < READ_TIMEOUT => {}
+                Err(Failure::Refused(Refusal::Overloaded))
+                    if asked.elapsed() < READ_TIMEOUT && self.map().is_up(server) => {}
                 result => break result,
             }
             sleep(backoff.next(self.env())).await;
@@ -123,6 +146,10 @@ impl Objects {
             Err(_) => health.failed(&self.map(), server, now),
         }
         result
+    }
+
+    fn has_seen_an_outage(&self) -> bool {
+        self.health.lock().has_seen_an_outage(&self.map(), Instant::now())
     }
 
     /// Waits for a newer map than `known`, but no longer than the next pause.

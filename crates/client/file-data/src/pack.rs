@@ -15,6 +15,7 @@ use shoal_proto::data::{MAX_PACK_BYTES, Member, Object, ObjectId, ShareKey};
 use shoal_proto::{Capability, mark};
 use shoal_session::Credit;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::Data;
 use crate::dirty::Stored;
@@ -40,6 +41,7 @@ struct Ticket(u64);
 struct Share {
     capability: Capability,
     bytes: Bytes,
+    called: Instant,
     /// Its writer holds credit for it until this is dropped.
     loan: oneshot::Sender<()>,
     stored: oneshot::Sender<Stored>,
@@ -88,10 +90,12 @@ impl Data {
         &self,
         capability: Capability,
         bytes: Bytes,
+        called: Instant,
     ) -> (Option<Stored>, Option<Credit>) {
         let (packer, len) = (&self.0.packer, bytes.len() as u64);
         let ((loan, mut loan_ends), (stored, outcome)) = (oneshot::channel(), oneshot::channel());
-        let place = Place(packer, packer.0.lock().push(Share { capability, bytes, loan, stored }));
+        let place =
+            Place(packer, packer.0.lock().push(Share { capability, bytes, called, loan, stored }));
         tokio::select! {
             biased;
             _ = &mut loan_ends => {}
@@ -113,7 +117,8 @@ impl Data {
 /// would be many times the requests, just when the servers can least afford them.
 async fn store(objects: Arc<Objects>, shares: Vec<Share>) {
     let (mut members, mut loans, mut places, mut len) = (Vec::new(), Vec::new(), Vec::new(), 0);
-    for Share { capability, bytes, loan, stored } in shares {
+    let called = shares[0].called;
+    for Share { capability, bytes, loan, stored, .. } in shares {
         let skip = len;
         len += bytes.len();
         members.push(Member { file: capability.file, len: bytes.len() as u32 });
@@ -128,7 +133,7 @@ async fn store(objects: Arc<Objects>, shares: Vec<Share>) {
         }
         pack.into()
     };
-    let Ok(pack) = objects.put_pack(&members, &encrypted, loans).await else { return };
+    let Ok(pack) = objects.put_pack(&members, &encrypted, loans, called).await else { return };
     mark!("files shared a pack");
     for (capability, _, skip, stored) in places {
         let object = Object { id: ObjectId { file: capability.file, ..pack.id }, ..pack };

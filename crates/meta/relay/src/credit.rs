@@ -5,7 +5,8 @@
 //!
 //! 1. Credit comes from one **window** of bytes. That grows while it is full and credit comes back
 //!    within [`TARGET_DELAY`], and otherwise shrinks, but never so far that disks would go idle.
-//! 2. **Jobs take turns**, and each job's sessions stand in line.
+//! 2. **Jobs take turns**, and each job's sessions stand in line. Credit cannot be taken back, so a
+//!    job that has less than its **share** of a full window overdraws it. No job waits for another's.
 //! 3. A job's creates have a **head start** on that job's data, of [`HEAD_START`] for each further
 //!    session that makes files. It ends as soon as the creates pause, at all relays.
 //!
@@ -16,6 +17,7 @@ use std::time::Duration;
 use hashlink::{LinkedHashMap, LinkedHashSet};
 use shoal_proto::flow::{CREDIT_QUANTUM, Demand, JobId};
 use shoal_proto::load::{CreditLevel, Delay};
+use shoal_proto::timeouts::HEARTBEAT_DEADLINE;
 use shoal_proto::{HashMap, HashSet, SessionId, Time, mark};
 
 /// Credit that is out for longer than this has mostly stood in queues.
@@ -51,6 +53,8 @@ pub struct Credit {
     /// The sum of `debts`.
     granted: u64,
     debts: HashMap<SessionId, Debt>,
+    /// The same by job. None is zero.
+    owed: HashMap<JobId, u64>,
     /// Each session here is in its job's line, and in no other.
     waiters: HashMap<SessionId, Waiter>,
     /// None is empty. The job whose turn is next comes first.
@@ -63,6 +67,7 @@ pub struct Credit {
 /// What a session has been granted and has not given back.
 #[derive(Default)]
 struct Debt {
+    job: JobId,
     bytes: u64,
     last_grant: Time,
 }
@@ -71,6 +76,8 @@ struct Waiter {
     job: JobId,
     bytes: u64,
     since: Time,
+    /// It repeats its demand with every heartbeat.
+    heard: Time,
 }
 
 /// A job that is making files.
@@ -86,13 +93,14 @@ struct Creating {
 
 impl Credit {
     pub fn new(least_window: u64) -> Self {
-        let (debts, waiters, lines, creating, waited) = Default::default();
+        let (debts, owed, waiters, lines, creating, waited) = Default::default();
         Self {
             least_window,
             scale: 1,
             window: least_window,
             granted: 0,
             debts,
+            owed,
             waiters,
             lines,
             creating,
@@ -133,8 +141,9 @@ impl Credit {
         CreditLevel { window: self.window, granted: self.granted, wanted }
     }
 
-    pub fn has_waiters(&self) -> bool {
-        !self.waiters.is_empty()
+    /// Whether somebody waits though there is room, and so waits out a head start.
+    pub fn is_holding_back(&self) -> bool {
+        self.jobs_with_room().next().is_some()
     }
 
     /// A session that is in line already keeps its place.
@@ -145,9 +154,9 @@ impl Credit {
         if bytes == 0 {
             self.leave_line(session);
         } else if let Some(waiter) = self.waiters.get_mut(&session) {
-            waiter.bytes = bytes;
+            (waiter.bytes, waiter.heard) = (bytes, now);
         } else {
-            self.waiters.insert(session, Waiter { job, bytes, since: now });
+            self.waiters.insert(session, Waiter { job, bytes, since: now, heard: now });
             match self.lines.get_mut(&job) {
                 Some(line) => _ = line.insert(session),
                 None => _ = self.lines.insert(job, LinkedHashSet::from_iter([session])),
@@ -157,18 +166,15 @@ impl Credit {
 
     /// So many of the session's bytes are through.
     pub fn repay(&mut self, now: Time, session: SessionId, bytes: u64) {
-        let Some(debt) = self.debts.get_mut(&session) else { return };
+        let Some(debt) = self.debts.get(&session) else { return };
         let bytes = bytes.min(debt.bytes);
         let is_too_small = self.granted >= self.window && now - debt.last_grant < TARGET_DELAY;
         self.window = match is_too_small {
             true => self.window + bytes,
             false => self.window.saturating_sub(bytes).max(self.scale * self.least_window),
         };
-        self.granted -= bytes;
-        debt.bytes -= bytes;
-        if debt.bytes == 0 {
-            self.debts.remove(&session);
-        }
+        let debt = self.strike(session);
+        self.enter(session, Debt { bytes: debt.bytes - bytes, ..debt });
     }
 
     /// Grants what there is room for.
@@ -183,29 +189,59 @@ impl Credit {
 
     pub fn expire(&mut self, now: Time, is_connected: impl Fn(SessionId) -> bool) {
         self.creating.retain(|_, job| now - job.last_create < LONG_PAUSE);
-        self.debts.retain(|it, debt| now - debt.last_grant < GRANT_TIMEOUT && is_connected(*it));
-        self.granted = self.debts.values().map(|debt| debt.bytes).sum();
-        let gone = Vec::from_iter(self.waiters.keys().copied().filter(|it| !is_connected(*it)));
+        let is_lost = |(it, debt): &(&SessionId, &Debt)| {
+            now - debt.last_grant >= GRANT_TIMEOUT || !is_connected(**it)
+        };
+        let lost = Vec::from_iter(self.debts.iter().filter(is_lost).map(|(&it, _)| it));
+        lost.into_iter().for_each(|session| _ = self.strike(session));
+        let is_gone = |(it, waiter): &(&SessionId, &Waiter)| {
+            now - waiter.heard > HEARTBEAT_DEADLINE || !is_connected(**it)
+        };
+        let gone = Vec::from_iter(self.waiters.iter().filter(is_gone).map(|(&it, _)| it));
         gone.into_iter().for_each(|session| _ = self.leave_line(session));
     }
 
     fn grant_next(&mut self, now: Time) -> Option<Grant> {
         if self.is_scarce() {
             mark!("the window of credit was full");
-            return None;
         }
-        let (&job, line) = self.lines.iter().find(|(job, _)| !self.has_head_start(now, **job))?;
-        let session = *line.front().expect("no line is empty");
+        let job = self.jobs_with_room().find(|&job| !self.has_head_start(now, job))?;
+        let session = *self.lines[&job].front().expect("no line is empty");
         self.lines.to_back(&job);
         let Waiter { bytes, since, .. } = self.leave_line(session).expect("it is in line");
         if now > since {
             mark!("file data stood in line for credit");
         }
         self.waited.note(now - since);
-        let debt = self.debts.entry(session).or_default();
-        (debt.bytes, debt.last_grant) = (debt.bytes + bytes, now);
-        self.granted += bytes;
+        let owed = self.strike(session).bytes;
+        self.enter(session, Debt { job, bytes: owed + bytes, last_grant: now });
         Some(Grant { session, bytes })
+    }
+
+    /// Those that wait, in turn. However many jobs there are, they overdraw only by a second window.
+    fn jobs_with_room(&self) -> impl Iterator<Item = JobId> {
+        let share = self.window / self.owed.len().max(1) as u64;
+        let is_short = move |job: &JobId| self.owed.get(job).is_none_or(|&owed| owed < share);
+        let jobs = self.lines.keys().copied().take_while(|_| self.granted < 2 * self.window);
+        jobs.filter(move |job| !self.is_scarce() || is_short(job))
+    }
+
+    fn enter(&mut self, session: SessionId, debt: Debt) {
+        if debt.bytes > 0 {
+            self.granted += debt.bytes;
+            *self.owed.entry(debt.job).or_default() += debt.bytes;
+            self.debts.insert(session, debt);
+        }
+    }
+
+    /// Undoes [`Self::enter`].
+    fn strike(&mut self, session: SessionId) -> Debt {
+        let debt = self.debts.remove(&session).unwrap_or_default();
+        self.granted -= debt.bytes;
+        if let Some(rest @ 1..) = self.owed.remove(&debt.job).map(|owed| owed - debt.bytes) {
+            self.owed.insert(debt.job, rest);
+        }
+        debt
     }
 
     fn has_head_start(&self, now: Time, job: JobId) -> bool {
@@ -227,6 +263,29 @@ impl Credit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Puts these sessions of a job in line, and says who is then granted credit.
+    fn ask(credit: &mut Credit, now: Time, job: u16, sessions: std::ops::Range<u64>) -> Vec<u64> {
+        let demand = Demand { job: JobId(job), in_use: 0, wanted: CREDIT_QUANTUM };
+        sessions.for_each(|session| credit.demand(now, SessionId(session), demand));
+        credit.grant(now).iter().map(|grant| grant.session.0).collect()
+    }
+
+    #[test]
+    fn sessions_that_have_fallen_silent_in_line_hold_up_their_own_job_only_once() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        assert_eq!(ask(&mut credit, now, 1, 0..100).len(), 8);
+        let now = now + GRANT_TIMEOUT;
+        credit.expire(now, |_| true);
+        assert_eq!(ask(&mut credit, now, 1, 100..101), [100]);
+    }
+
+    #[test]
+    fn any_number_of_jobs_overdraw_by_one_window_at_most() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        let each = (0..100).map(|job| ask(&mut credit, now, job as u16, job..job + 1).len());
+        assert_eq!(each.sum::<usize>(), 16);
+    }
 
     #[test]
     fn the_window_keeps_more_disks_busy_however_slow_they_are() {

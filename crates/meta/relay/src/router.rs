@@ -267,8 +267,7 @@ impl<W: Wires> Router<W> {
         for Grant { session, bytes } in self.credit.grant(now) {
             self.tell(session, FromRelay::Credit { bytes, needs_credit: self.credit.is_scarce() });
         }
-        // Those that wait though there is room wait out a head start.
-        if self.credit.has_waiters() && !self.credit.is_scarce() {
+        if self.credit.is_holding_back() {
             self.wires.remind();
         }
     }

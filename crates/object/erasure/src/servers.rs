@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::data::{Fragment, Member, Object};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Part, Refusal, Reply, Request};
+use shoal_proto::timeouts::{DOWN_AFTER, READ_TIMEOUT, RETRY_PERIOD};
 use shoal_proto::{Capability, NodeId};
 use shoal_rpc::{CallError, Endpoint, Lane, Remote, Target};
+use tokio::time::{Instant, timeout};
 
 /// Why a call to an object server has no answer.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -19,19 +23,44 @@ pub enum Failure {
     /// The request may have been served.
     #[error(transparent)]
     Unanswered(#[from] CallError),
+    /// Its connection lives, so its disk has probably hung. The request may yet be served.
+    #[error("the server has stopped serving requests")]
+    Stalled,
     #[error("the server is not in the map, or answered another question")]
     Confused,
 }
 
 /// A connection to each object server, made when it is first needed. Every call is one attempt.
+///
+/// Invariant: every call ends. It waits in a server's queue only while that server answers others,
+/// and not for long once the map calls it down.
 pub struct Servers {
     endpoint: Endpoint,
-    remotes: Mutex<BTreeMap<NodeId, Remote<Request, Reply>>>,
+    latest_map: Box<dyn Fn() -> Option<Arc<ClusterMap>> + Send + Sync>,
+    peers: Mutex<BTreeMap<NodeId, Arc<Peer>>>,
+}
+
+struct Peer {
+    remote: Remote<Request, Reply>,
+    answered_at: Mutex<Instant>,
 }
 
 impl Servers {
+    /// Calls go by their own maps alone.
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self { endpoint: endpoint.clone(), remotes: Mutex::default() }
+        Self::following(endpoint, || None)
+    }
+
+    /// Calls that wait also look at the latest map.
+    pub fn following(
+        endpoint: &Endpoint,
+        latest_map: impl Fn() -> Option<Arc<ClusterMap>> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            endpoint: endpoint.clone(),
+            latest_map: Box::new(latest_map),
+            peers: Mutex::default(),
+        }
     }
 
     pub fn at<'a>(&'a self, map: &'a ClusterMap, id: NodeId) -> Server<'a> {
@@ -110,19 +139,35 @@ impl Server<'_> {
     }
 
     async fn call(self, request: &Request, payload: Bytes) -> Result<(Answer, Bytes), Failure> {
-        let (reply, payload) = self.remote()?.call(request, payload).await?;
-        Ok((reply?, payload))
+        let (peer, asked) = (self.peer()?, Instant::now());
+        let mut call = pin!(peer.remote.call(request, payload));
+        loop {
+            if let Ok(outcome) = timeout(DOWN_AFTER, &mut call).await {
+                let (reply, payload) = outcome?;
+                let answer = reply?;
+                *peer.answered_at.lock() = Instant::now();
+                return Ok((answer, payload));
+            }
+            // One that is down is given a while too: it may be back, with no managers to say so.
+            let latest = (self.servers.latest_map)().filter(|it| it.epoch > self.map.epoch);
+            let is_up = latest.as_deref().unwrap_or(self.map).is_up(self.id);
+            let patience = if is_up { READ_TIMEOUT } else { RETRY_PERIOD };
+            if asked.max(*peer.answered_at.lock()).elapsed() >= patience {
+                return Err(Failure::Stalled);
+            }
+        }
     }
 
-    fn remote(self) -> Result<Remote<Request, Reply>, Failure> {
+    fn peer(self) -> Result<Arc<Peer>, Failure> {
         let address = &self.map.nodes.get(&self.id).ok_or(Failure::Confused)?.address;
-        let mut remotes = self.servers.remotes.lock();
-        let known = remotes.get(&self.id).filter(|remote| remote.target().address == *address);
+        let mut peers = self.servers.peers.lock();
+        let known = peers.get(&self.id).filter(|peer| peer.remote.target().address == *address);
         Ok(known.cloned().unwrap_or_else(|| {
             let target = Target::node(self.id, address);
             let remote = Remote::new(&self.servers.endpoint, target, Lane::Object);
-            remotes.insert(self.id, remote.clone());
-            remote
+            let peer = Arc::new(Peer { remote, answered_at: Mutex::new(Instant::now()) });
+            peers.insert(self.id, peer.clone());
+            peer
         }))
     }
 }

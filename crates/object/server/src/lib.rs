@@ -114,13 +114,14 @@ pub async fn serve(
     tracing::info!(fragments = store.index().fragments(), "serving");
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
+    let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
     let server = Arc::new(Server {
         me: config.id,
         key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),
         store,
-        duties: Mutex::new(Duties::new(config.id, incarnation)),
+        duties: duties.clone(),
         pace: pace::Pace::default(),
-        peers: Servers::new(&endpoint),
+        peers: Servers::following(&endpoint, move || duties.lock().map().cloned()),
         served_bytes: 0.into(),
     });
 

@@ -34,7 +34,7 @@ pub struct Server {
     pub key: CapabilityKey,
     pub store: Store,
     /// Lock order: the store's index, then this.
-    pub duties: Mutex<Duties>,
+    pub duties: Arc<Mutex<Duties>>,
     pub pace: Pace,
     pub peers: Servers,
     pub served_bytes: AtomicU64,

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Catalog;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use index::{Entry, Freed, Index, Stored};
 pub use index::{Keys, Page};
 use log_file::{LogFileId, Record};
@@ -173,14 +173,22 @@ impl Store {
         self.probe.set_bookmark(bookmark);
     }
 
-    /// Returns once the fragment is synced. One that is here and sound is never replaced.
+    /// Returns once the fragment is synced. One that is here and sound is never replaced. A disk that
+    /// has hung fails all that wait for it, and may store them yet.
     pub async fn put(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         shoal_erasure::verify(&part.object, part.index, &(0..part.object.blocks()), &fragment)
             .map_err(|_| Refusal::Corrupt)?;
+        if self.probe.hang().now_or_never().is_some() {
+            return Err(Refusal::Io);
+        }
         let room = self.queue_room.clone().try_acquire_many_owned(Record::bytes(&part) as u32);
         let (done, stored) = oneshot::channel();
         _ = self.puts.send(Put { part, fragment, done, _room: room.or(Err(Refusal::Overloaded))? });
-        stored.await.unwrap_or(Err(Refusal::Io))
+        tokio::select! {
+            biased;
+            stored = stored => stored.unwrap_or(Err(Refusal::Io)),
+            () = self.probe.hang() => Err(Refusal::Io),
+        }
     }
 
     /// Fails with `Corrupt` whatever kept a working disk from giving the right bytes.

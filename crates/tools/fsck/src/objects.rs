@@ -21,7 +21,8 @@ use tokio::time::sleep;
 use crate::shards::Shards;
 use crate::{EXAMPLES, Error, LOOKS, PAUSE, Progress, latest_map};
 
-const INSPECTED_AT_ONCE: usize = 1024;
+/// Few enough that a busy disk reads them all before it is taken to have hung.
+const INSPECTED_AT_ONCE: usize = 64;
 const MANIFESTS_AT_ONCE: usize = 64;
 
 /// The objects, and their fragments.
@@ -98,8 +99,9 @@ pub async fn check(
     shards.scan(Table::Objects, refer).await?;
     let mut objects = Objects { objects: referred.len() as u64, ..Objects::default() };
 
+    let watched = session.clone();
     let search = Search {
-        servers: Servers::new(session.endpoint()),
+        servers: Servers::following(session.endpoint(), move || Some(watched.map())),
         progress,
         referred: referred.into(),
         unreferred: RefCell::default(),

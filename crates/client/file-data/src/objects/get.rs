@@ -72,7 +72,7 @@ impl Objects {
         capability: Capability,
         row: &Row,
     ) -> Result<Vec<Bytes>, Errno> {
-        let (mut effort, mut backoff) = (Effort::begin(), BACKOFF);
+        let (mut effort, mut backoff) = (Effort::begin(Instant::now(), &self.reads), BACKOFF);
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
         loop {
             let credit = effort.await_credit(&*self.cluster, row.bytes()).await;
@@ -81,8 +81,12 @@ impl Objects {
             drop(credit);
             let pieces = row.solve(&progress);
             let hope = progress.iter().filter(|progress| **progress != Progress::Bad).count();
-            let is_too_late = effort.spent() > READ_TIMEOUT || self.cluster.has_ended();
-            if pieces.is_some() || hope < row.needed() || is_too_late {
+            let is_too_late =
+                || effort.fail(self.has_seen_an_outage(), READ_TIMEOUT) || self.cluster.has_ended();
+            if pieces.is_some() {
+                effort.succeed();
+            }
+            if pieces.is_some() || hope < row.needed() || is_too_late() {
                 self.report_bad(&map, capability, row, &progress);
                 return pieces.ok_or(Errno::Io).inspect_err(|_| {
                     tracing::warn!(object = ?row.object, "too few good fragments can be read");

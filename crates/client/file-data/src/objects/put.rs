@@ -31,6 +31,8 @@ struct Contents<'a> {
     capability: Option<Capability>,
     layout: Layout,
     len: usize,
+    /// When its writer began to wait for memory.
+    called: Instant,
     members: &'a [Member],
     /// For an attempt with this serial.
     bytes: &'a (dyn Fn(u64) -> Bytes + Sync),
@@ -51,9 +53,10 @@ impl Objects {
         layout: Layout,
         bytes: Bytes,
         credit: Option<Credit>,
+        called: Instant,
     ) -> Result<Object, Errno> {
         let (capability, len, bytes) = (Some(capability), bytes.len(), &|_| bytes.clone());
-        self.insist(Contents { capability, layout, len, members: &[], bytes }, credit).await
+        self.insist(Contents { capability, layout, len, called, members: &[], bytes }, credit).await
     }
 
     /// As [`Self::put`], but it also fails when there are servers only for plain copies. The members
@@ -63,9 +66,11 @@ impl Objects {
         members: &[Member],
         bytes: &(dyn Fn(u64) -> Bytes + Sync),
         loan: impl Send,
+        called: Instant,
     ) -> Result<Object, Errno> {
         let (layout, len) = (Layout::default(), members.iter().map(|it| it.len as usize).sum());
-        self.insist(Contents { capability: None, layout, len, members, bytes }, Some(loan)).await
+        self.insist(Contents { capability: None, layout, len, called, members, bytes }, Some(loan))
+            .await
     }
 
     async fn insist(
@@ -73,11 +78,11 @@ impl Objects {
         contents: Contents<'_>,
         mut first_credit: Option<impl Send>,
     ) -> Result<Object, Errno> {
-        let Contents { capability, layout, len, .. } = contents;
+        let Contents { capability, layout, len, called, .. } = contents;
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
-        let (mut effort, mut outage_ended) = (Effort::begin(), Duration::ZERO);
+        let (mut effort, mut outage_ended) = (Effort::begin(called, &self.writes), Duration::ZERO);
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
             let credit = match first_credit {
@@ -86,10 +91,15 @@ impl Objects {
             };
             let map = self.map();
             let wish = Wish { file, is_pack, layout, len, session, turn, was_refused };
-            match self.plan(&map, wish).or_else(|why| self.plan_in_hope(&map, wish, why)) {
+            let plan = self.plan(&map, wish);
+            let has_too_few = plan == Err(Unplaceable::TooFewServers);
+            match plan.or_else(|why| self.plan_in_hope(&map, wish, why)) {
                 Ok(plan) if !wish.accepts(plan) => return Err(Errno::Invalid),
                 Ok(plan) => match self.attempt(&map, wish, plan, &contents).await {
-                    Ok(object) => return Ok(object),
+                    Ok(object) => {
+                        effort.succeed();
+                        return Ok(object);
+                    }
                     Err(Trouble::Failed(server, Failure::Refused(Refusal::Denied))) => {
                         tracing::warn!(%file, %server, "an object server denied a write");
                         return Err(Errno::Io);
@@ -120,7 +130,7 @@ impl Objects {
             } else if is_pack && effort.spent() > outage_ended + PACK_PATIENCE {
                 return Err(Errno::Io);
             }
-            if effort.spent() > CALL_TIMEOUT {
+            if effort.fail(has_too_few || self.has_seen_an_outage(), CALL_TIMEOUT) {
                 tracing::warn!(%file, "too few object servers take writes");
                 return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
             }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use shoal_proto::object::Part;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_or_stalled_server_is_written_around_within_a_second() {
@@ -164,4 +166,65 @@ async fn a_second_server_that_has_no_position_yet_is_no_reason_to_skip_the_only_
         });
     });
     assert!(committed.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_stays_with_a_stalled_server_that_the_map_calls_down() {
+    for (count, files) in [(2, 1), (6, 200)] {
+        let servers = Servers::start(count);
+        let (client, bytes) = (servers.client(Settings::default()), noise(1, 100 * KIB));
+        servers.stall(0);
+        let save = async |file| Handle::of(&client, &Shard::new(file)).save(0, &bytes).await;
+        let (saved, ()) = tokio::join!(timeout(MINUTE, join_all((0..files).map(save))), async {
+            sleep(MINUTE / 2).await;
+            servers.mark_down(0);
+        });
+        assert!(saved.is_ok(), "with {count} servers");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_and_writes_end_though_all_servers_stall_and_the_map_does_not_tell() {
+    let (servers, shard, bytes) = (Servers::start(3), Shard::new(1), noise(1, MIB));
+    let (reader, writer) = (Handle::open(&servers, &shard), Handle::open(&servers, &shard));
+    writer.save(0, &bytes).await;
+    reader.file.refresh(&shard.attr(), None);
+    (0..3).for_each(|server| servers.stall(server));
+    writer.write(0, &bytes).await.unwrap();
+    assert_eq!(timeout(3 * MINUTE, writer.commit()).await, Ok(Err(Errno::Io)));
+    assert_eq!(timeout(3 * MINUTE, reader.read(0, KIB)).await, Ok(Err(Errno::Io)));
+}
+
+/// How the commits of so many files of one client end, and how long the last takes.
+async fn close_together(servers: &Servers, files: u64) -> (Vec<Result<(), Errno>>, Duration) {
+    let (client, bytes) = (servers.client(Settings::default()), noise(1, 1500 * KIB));
+    let began = Instant::now();
+    let close = async |file| {
+        let handle = Handle::of(&client, &Shard::new(file));
+        handle.write(0, &bytes).await?;
+        handle.commit().await
+    };
+    let mut results = join_all((0..files).map(close)).await;
+    results.dedup();
+    (results, began.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_that_stand_in_line_while_no_server_answers_give_up_together() {
+    for (files, line) in [(64, Duration::ZERO), (1, MINUTE / 4)] {
+        let mut servers = Servers::start(3);
+        servers.line = line;
+        (0..3).for_each(|server| servers.kill(server));
+        let (results, took) = close_together(&servers, files).await;
+        assert_eq!(results, [Err(Errno::Io)]);
+        assert!((2 * MINUTE..3 * MINUTE).contains(&took), "{took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_line_that_moves_fails_nobody() {
+    let mut servers = Servers::start(6);
+    servers.line = 3 * MINUTE;
+    servers.kill(0);
+    assert_eq!(close_together(&servers, 64).await.0, [Ok(())]);
 }

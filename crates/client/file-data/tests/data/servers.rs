@@ -136,6 +136,14 @@ impl Servers {
         self.servers[server].1.abort();
     }
 
+    pub fn mark_down(&self, server: u32) {
+        self.map.send_modify(|map| {
+            let map = Arc::make_mut(map);
+            map.epoch += 1;
+            map.nodes.get_mut(&NodeId(server)).unwrap().up = false;
+        });
+    }
+
     /// Mends the disks, and has the map tell of a new run of each server.
     pub fn restart_all(&self) {
         self.disks().for_each(|mut disk| disk.is_broken = false);

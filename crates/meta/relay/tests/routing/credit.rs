@@ -319,15 +319,16 @@ async fn the_line_keeps_its_order_through_heartbeats() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn jobs_take_turns_however_long_the_line_of_one() {
+async fn a_job_has_its_share_at_once_however_long_the_line_of_another_and_whatever_that_holds() {
     let mut world = World::start().await;
-    let sessions = neighbours(&world, 40).await;
+    let sessions = neighbours(&world, 42).await;
     for session in &sessions[36..] {
         tokio::join!(create_as(other_job(), session), world.answer_next());
     }
     let admitted = stand_in_line(&sessions).await;
-    assert_eq!(move_objects(&admitted, Duration::from_secs(1)).await, (0..8).collect());
-    assert_eq!(move_objects(&admitted, MOMENT).await, (8..12).chain(36..40).collect());
+    let first = move_objects(&admitted, Duration::from_secs(1)).await;
+    assert_eq!(first, (0..8).chain(36..40).collect());
+    assert_eq!(move_objects(&admitted, MOMENT).await, (8..14).chain(40..42).collect());
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::codec;
 use shoal_proto::object::Cursor;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{is_full, is_shortage};
@@ -32,6 +33,7 @@ pub struct Probe {
     passed: tokio::sync::Mutex<u64>,
     writes: AtomicU64,
     fault: Mutex<Option<String>>,
+    has_hung: watch::Sender<bool>,
     bookmark: Mutex<Option<Cursor>>,
 }
 
@@ -56,6 +58,11 @@ impl Probe {
         self.fault.lock().clone()
     }
 
+    /// Resolves once the disk has hung.
+    pub async fn hang(&self) {
+        drop(self.has_hung.subscribe().wait_for(|has_hung| *has_hung).await);
+    }
+
     pub fn note_write(&self) {
         self.writes.fetch_add(1, Relaxed);
     }
@@ -73,9 +80,13 @@ impl Probe {
             match timeout(HANG_TIMEOUT, &mut probe).await {
                 Ok(outcome) => break outcome,
                 Err(_) if self.writes.load(Relaxed) > writes => {}
-                Err(_) => self.set_fault(Some(format!("no write ended in {HANG_TIMEOUT:?}"))),
+                Err(_) => {
+                    self.set_fault(Some(format!("no write ended in {HANG_TIMEOUT:?}")));
+                    self.has_hung.send_replace(true);
+                }
             }
         };
+        self.has_hung.send_replace(false);
         *passed += u64::from(outcome.is_ok());
         let fault = outcome.err().filter(|error| !is_full(error) && !is_shortage(error));
         self.set_fault(fault.as_ref().map(io::Error::to_string));

@@ -448,3 +448,25 @@ async fn on_a_real_disk_deleting_frees_space_and_a_restart_finds_the_rest() {
     .await;
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1, "only the stamp is left");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_has_hung_refuses_the_puts_that_wait_for_it() {
+    let disk = MemoryDisk::new(1 << 30);
+    run(&disk, async |store| {
+        let story = async {
+            disk.set_fault(Some(crate::disk::DiskFault::Hang));
+            let waiting = timeout(Duration::from_secs(40), put(store, 0, 3000)).await;
+            assert_eq!(waiting, Ok(Err(Refusal::Io)));
+            assert_eq!(put(store, 1, 3000).now_or_never(), Some(Err(Refusal::Io)));
+
+            disk.set_fault(None);
+            sleep(Duration::from_secs(1)).await;
+            put_all(store, 2..3, 3000).await;
+        };
+        select_biased! {
+            () = store.watch_disk().fuse() => unreachable!(),
+            () = story.fuse() => {}
+        }
+    })
+    .await;
+}
