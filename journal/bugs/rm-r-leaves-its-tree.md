@@ -16,6 +16,7 @@ descriptors read one directory at a time, and cannot come back to one 45 s later
 **Test.** `no_tool_leaves_a_tree_whose_owner_keeps_exchanging_every_part_of_its_path`,
 `rm_leaves_a_new_tree_that_has_taken_the_name_of_its_own`, `no_tool_follows_another_users_symlink_or_enters_another_mount`.
 
-**Cost.** A `stat` and a connection to the daemon for each directory; not measured. A path through another user's symlink is
+**Cost.** A `stat` and a connection to the daemon for each directory; 1,050 directories with 2,000 files took 2.9 s,
+where `rm -r` took 16.7, and 3,000 levels took 23 s (one run each, on a busy machine). A path through another user's symlink is
 refused. A symlink on the mount at the end of a path is no longer followed by `find`, `purge` and `project`, unless a slash ends
 it. Files that are made during a removal stay, and it then fails, as `rm -r` does.

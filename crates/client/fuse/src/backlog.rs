@@ -18,8 +18,8 @@ use tokio::time::timeout;
 
 use crate::users::User;
 
-/// As long as a call that no server answers. The writes that have the room may be waiting for a page
-/// that this one's thread has locked.
+/// As long as a call that no server answers. Otherwise, in an outage, each roomful of writes would
+/// add its own wait to that of the next.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(120);
 const BLOCK_BYTES: u64 = 4096;
 

@@ -30,28 +30,16 @@ pub struct Mounted {
     pub device: (u32, u32),
 }
 
-/// A mounted path, as a client of the cluster would name it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Located {
-    pub config: PathBuf,
-    /// From the file system's root.
-    pub path: PathBuf,
-}
-
 /// The Shoal mounts that this process can see, oldest first.
 pub fn mounts() -> io::Result<Vec<Mounted>> {
     Ok(lines(&std::fs::read("/proc/self/mountinfo")?).filter_map(parse).collect())
 }
 
-/// Finds the cluster that `path` is in, or `None` if it is not on a Shoal mount.
-pub fn locate(path: &Path) -> io::Result<Option<Located>> {
+/// The config of the cluster that `path` is in, or `None` if it is not on a Shoal mount.
+pub fn locate(path: &Path) -> io::Result<Option<PathBuf>> {
     let path = path.canonicalize()?;
-    let within = mounts()?.into_iter().filter_map(|mount| {
-        let rest = path.strip_prefix(&mount.mountpoint).ok()?;
-        let path = mount.root.components().chain(rest.components()).collect();
-        Some((mount.mountpoint.as_os_str().len(), Located { config: mount.config, path }))
-    });
-    Ok(within.max_by_key(|(depth, _)| *depth).map(|(_, located)| located))
+    let within = mounts()?.into_iter().filter(|mount| path.starts_with(&mount.mountpoint));
+    Ok(within.max_by_key(|mount| mount.mountpoint.as_os_str().len()).map(|mount| mount.config))
 }
 
 /// Takes a mount out of the tree at once, even if it is busy or its daemon is paused or dead.

@@ -10,7 +10,6 @@ use nix::unistd::{getegid, geteuid, getgroups};
 use serde::de::DeserializeOwned;
 use shoal_client::Client;
 use shoal_config::{ClientConfig, ServerKeys};
-use shoal_mounts::Located;
 use shoal_proto::manager::{Request, Status};
 use shoal_proto::timeouts::INSPECTION_TIMEOUT;
 use shoal_proto::{Caller, FileId, NodeId, codec};
@@ -93,8 +92,8 @@ pub async fn directory(client: &Client, caller: &Caller, path: &Path) -> anyhow:
     found.with_context(|| path.display().to_string())
 }
 
-/// Finds the cluster that a mounted path is in.
-pub fn locate(path: &Path) -> anyhow::Result<Located> {
+/// The config of the cluster that a mounted path is in.
+pub fn locate(path: &Path) -> anyhow::Result<PathBuf> {
     let located = shoal_mounts::locate(path).with_context(|| path.display().to_string())?;
     located.with_context(|| format!("{} is not on a Shoal mount", path.display()))
 }

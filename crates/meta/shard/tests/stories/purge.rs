@@ -111,6 +111,7 @@ fn the_first_read_after_a_day_leaves_a_trace_that_outlasts_a_failover() {
     let mut world = World::new(1, 1);
     let file = world.make(ROOT, "old", Kind::File).attr.file;
     world.now = world.now + 2 * Attr::ATIME_LAG;
+    world.tick();
     world.query(file.shard(), open(file)).unwrap();
     world.fail_over(file.shard());
     let accessed = world.view(file.shard()).attr(file).unwrap().accessed;

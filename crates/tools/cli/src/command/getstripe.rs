@@ -88,7 +88,7 @@ impl Stripe {
 impl Spread {
     fn of(path: &Path) -> anyhow::Result<Self> {
         let file = FileId(path.metadata()?.ino());
-        reach::with_client(&reach::locate(path)?.config, async |client, caller| {
+        reach::with_client(&reach::locate(path)?, async |client, caller| {
             let extents = extents(client, caller, file).await?;
             Ok(Self::new(&client.map(), &extents))
         })

@@ -92,7 +92,7 @@ struct Shard {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait.unwrap_or(0).into());
     let located = args.path.as_deref().map(reach::locate).transpose()?;
-    let config = reach::with_key(located.as_ref().map_or(&args.reach.config, |it| &it.config));
+    let config = reach::with_key(located.as_ref().unwrap_or(&args.reach.config));
     let verdict = match (config, &args.path) {
         (Err(_), Some(path)) => ask_mount(path, deadline),
         // A key that this user may not read says nothing of the cluster's health.

@@ -106,16 +106,18 @@ fn no_tool_follows_another_users_symlink_or_enters_another_mount() {
         fs::create_dir_all(&dir).and(File::create(dir.join("secret"))).unwrap();
     }
     users_symlink(&kept, &link);
+    users_symlink(&kept, &top.join("link"));
     for tool in ["rm -r", PURGE, "project -p 17 -r", "find"] {
         let said = complaint(shoal(&cluster, tool).arg(link.join("in")));
         assert!(said.contains("another user's symlink"), "{said}");
     }
 
     let script = r#"mount --bind kept top/bound
-        "$0" find top && "$0" project -p 17 -r top && "$0" $1 top && ! "$0" rm -r top"#;
+        "$0" find top ! -type l && "$0" project -p 9 -r top &&
+        "$0" project top/link | cut -c 1-5 && "$0" project -p 17 -r top && "$0" $1 top && ! "$0" rm -r top"#;
     let mut tools = Command::new("unshare");
     tools.args(["-m", "sh", "-ec", script]).arg(cluster.local().program()).arg(PURGE);
-    assert_eq!(run(tools.current_dir(cluster.mount(0))), "top\ntop/bound\n");
+    assert_eq!(run(tools.current_dir(cluster.mount(0))), "top\ntop/bound\n    9\n");
     assert_eq!([&top, &kept, &kept.join("in")].map(|it| project(it)), ["17", "0", "0"]);
     assert!(kept.join("in/secret").exists() && top.join("bound/secret").exists());
 }
