@@ -3,6 +3,7 @@
 //! We never see either, so this errs on the side of old pages and of more sizes.
 
 use std::ops::RangeInclusive;
+use std::time::SystemTime;
 
 /// How new some pages are, oldest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,13 +24,30 @@ pub struct Cached {
     oldest_page: Freshness,
     /// The oldest from before a drop that is under way.
     dropping: Freshness,
+    /// No other attributes may be sent until it is known to have landed.
+    pub unlanded: Option<Unlanded>,
+}
+
+/// The reply to a `chmod` or its like. The kernel takes its size however late that is, and throws away the
+/// pages beyond it, with their stores.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Unlanded {
+    pub thread: u32,
+    /// Its time of change, which no other reply has.
+    pub mark: SystemTime,
 }
 
 impl Cached {
     /// An inode that is new to the kernel.
     pub fn new(size: u64) -> Self {
         let none = Freshness::Current;
-        Self { sizes: size..=size, last_size: size, oldest_page: none, dropping: none }
+        Self {
+            sizes: size..=size,
+            last_size: size,
+            oldest_page: none,
+            dropping: none,
+            unlanded: None,
+        }
     }
 
     /// Before a reply that has this size.

@@ -22,7 +22,7 @@ use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::walks::Retry;
-use crate::{convert, inodes};
+use crate::{convert, descriptors, inodes};
 
 pub struct OpenFile {
     pub file: File,
@@ -132,6 +132,17 @@ impl Volume {
         self.refresh(thread, &open).await
     }
 
+    /// Before an unlock, since whoever it lets in must find what was stored under the lock.
+    pub async fn flush_stores(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
+        if open.may_have_stores()
+            && let Some(descriptor) = self.descriptor(thread, open.mapping.inode).await
+            && descriptors::flush(descriptor).await.is_ok()
+        {
+            return Ok(());
+        }
+        open.collect_stores().await
+    }
+
     /// After a call in which the client has caught up with the file's writers.
     pub async fn refresh(&self, thread: u32, open: &OpenFile) -> Result<(), Errno> {
         match self.committed(open.mapping.inode).await {
@@ -179,7 +190,7 @@ impl Volume {
         if self.correct_size(walker.thread, &open.mapping, attr.size).await.is_some() {
             self.drop_older_pages(&open.mapping, &attr).await?;
         }
-        open.cached(|cached| cached.send_size(attr.size));
+        self.note_size(walker.thread, open.mapping.inode, attr.size).await;
         Ok(self.inode(&attr))
     }
 
@@ -284,12 +295,15 @@ impl OpenFile {
         self.page_cache.drop_stale(&self.mapping, Freshness::Version(0)).await
     }
 
-    /// Has the kernel write back what has been stored through mappings. Our only means is a drop.
+    /// Has the kernel write back what has been stored through mappings, by a drop. That works under any
+    /// lock of the inode's.
     pub async fn collect_stores(&self) -> Result<(), Errno> {
-        match self.mapping.originals.get() {
-            Some(_) => self.page_cache.drop_stale(&self.mapping, Freshness::Current).await,
-            None => Ok(()),
+        if self.mapping.originals.get().is_some() {
+            self.page_cache.drop_stale(&self.mapping, Freshness::Current).await?;
+            // Some kernels do not wait for a write-back that they had begun by themselves.
+            drop(self.mapping.turn.write().await);
         }
+        Ok(())
     }
 
     pub fn may_have_stores(&self) -> bool {

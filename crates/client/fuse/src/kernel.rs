@@ -112,9 +112,8 @@ impl Kernel {
         let thread = request.pid();
         self.names.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
-            // Whoever this lets in must find what was stored under the lock.
             if lock.mode != LockMode::Exclusive && open.file.has_locks() {
-                open.collect_stores().await?;
+                volume.flush_stores(thread, &open).await?;
             }
             let locked = match lock.mode {
                 LockMode::Unlocked => open.file.try_lock(lock).await,
@@ -185,7 +184,7 @@ impl Filesystem for Kernel {
             match open {
                 Some(handle) => volume.revalidate(&walker, handle).await,
                 None if volume.page_cache().is_probing(walker.thread) => {
-                    volume.answer_probe(inode).await
+                    volume.answer_probe(walker.thread, inode).await
                 }
                 None => {
                     let thread = walker.thread;
@@ -227,14 +226,8 @@ impl Filesystem for Kernel {
                 // It would pass the file's pages by, as an open would.
                 inodes::plain(inode).ok_or(Errno::Stale)?;
             }
-            let changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
-            match size {
-                None => volume.send_size(walker.thread, inode, changed.attr.size).await,
-                // A probe would never end: the kernel takes no other size during a truncation.
-                Some(_) => {
-                    _ = volume.page_cache().with(inode, |it| it.send_size(changed.attr.size))
-                }
-            }
+            let mut changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
+            volume.send_change(walker.thread, inode, &mut changed.attr, size.is_some()).await;
             Ok(changed)
         });
     }

@@ -8,7 +8,7 @@
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,
 //! `listing`, `locks`, `mappings`, `xattrs`, `acl`, `moved` and `removed`. `dispatch` decides which thread runs it.
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
-//! `originals` tells what has been stored into a page.
+//! `descriptors` finds the way to an inode of the kernel's. `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
 //! `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
@@ -21,6 +21,7 @@ mod bypass;
 mod cached;
 mod caller;
 mod convert;
+mod descriptors;
 mod dispatch;
 mod fence;
 mod files;

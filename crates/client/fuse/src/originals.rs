@@ -16,6 +16,8 @@ use shoal_proto::{Errno, HashMap};
 
 /// The kernel's pages are this long, or a multiple.
 pub const PAGE_BYTES: usize = 4096;
+/// Two clients may share a page, but not one of these.
+const WORD_BYTES: usize = 4;
 /// 128 MiB for all of a mount's files.
 const MOST_COPIES: usize = 1 << 15;
 static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
@@ -101,13 +103,7 @@ impl Stores<'_> {
             let bytes = || ours.iter().zip(&padded).zip(original).map(|((a, b), c)| (*a, *b, *c));
             // A store beyond the end would undo a cut.
             let is_cut_off = bytes().skip(theirs.len()).any(|(ours, _, old)| ours != old);
-            // A store may leave a byte as it was. So where both have been at the same bytes, we cannot
-            // tell how far ours reach.
-            let is_unclear = is_shared
-                && bytes()
-                    .any(|(ours, theirs, old)| ours != old && theirs != old && ours != theirs)
-                && bytes().any(|(ours, theirs, old)| ours == old && theirs != old);
-            if is_cut_off || is_unclear {
+            if is_cut_off || (is_shared && is_unclear(ours, &padded, original)) {
                 return Err(Errno::Io);
             }
             let newer = |(ours, theirs, old)| if ours == old { theirs } else { ours };
@@ -115,6 +111,21 @@ impl Stores<'_> {
         }
         Ok(merged)
     }
+}
+
+/// A store may leave a byte as it was, and is then not seen. Tells whether one may have met a byte that
+/// another client has changed, so that to keep that byte would undo a part of the store.
+fn is_unclear(ours: &[u8], theirs: &[u8], original: &[u8]) -> bool {
+    let is_stored = |at: usize| ours[at] != original[at];
+    let is_changed = |at: usize| theirs[at] != original[at];
+    let is_kept = |at: usize| is_changed(at) && !is_stored(at);
+    let is_stored_beside =
+        |at: usize| (at - at % WORD_BYTES..ours.len()).take(WORD_BYTES).any(is_stored);
+    let any = |test: &dyn Fn(usize) -> bool| (0..ours.len()).any(test);
+    any(&is_kept)
+        && (!any(&is_stored)
+            || any(&|at| is_stored(at) && is_changed(at) && ours[at] != theirs[at])
+            || any(&|at| is_kept(at) && is_stored_beside(at)))
 }
 
 fn page_at(bytes: &[u8], start: usize) -> &[u8] {
@@ -142,16 +153,17 @@ mod tests {
 
     #[test]
     fn only_stores_are_laid_over_the_file_and_each_only_once() {
-        let originals = fetched(b"......");
-        assert_eq!(originals.write_back(0, b"aa....").merge(b"....bb", true).unwrap(), b"aa..bb");
-        assert_eq!(originals.write_back(0, b"aaa...").merge(b"cc..bb", true).unwrap(), b"cca.bb");
+        let originals = fetched(b"............");
+        let merge = |ours, file| originals.write_back(0, ours).merge(file, true).unwrap();
+        assert_eq!(merge(b"aa..........", b"..........bb"), b"aa........bb");
+        assert_eq!(merge(b"aa..aa......", b"cc........bb"), b"cc..aa....bb");
     }
 
     #[test]
     fn a_refused_store_does_not_come_along_with_the_next() {
         let originals = fetched(b"....");
         let _refused = originals.write_back(0, b"a...");
-        assert_eq!(originals.write_back(0, b"a..b").merge(b"....", true).unwrap(), b"...b");
+        assert_eq!(originals.write_back(0, b"a..b").merge(b"....", false).unwrap(), b"...b");
     }
 
     #[test]
@@ -162,11 +174,14 @@ mod tests {
 
     #[test]
     fn stores_into_bytes_that_another_client_has_changed_fail_unless_they_cover_them_all() {
-        let merge =
-            |ours, is_shared| fetched(b"....").write_back(0, ours).merge(b"bb..", is_shared);
-        assert_eq!(merge(b"aaa.", true).unwrap(), b"aaa.");
-        assert_eq!(merge(b"a.a.", true), Err(Errno::Io));
-        assert_eq!(merge(b"a.a.", false).unwrap(), b"aba.");
+        let merge = |ours: &[u8], is_shared| {
+            fetched(b"........").write_back(0, ours).merge(b"...bb...", is_shared)
+        };
+        assert_eq!(merge(b"..aaaa..", true).unwrap(), b"..aaaa..");
+        for ours in [b"...a....", b"..a.....", b"........"] {
+            assert_eq!(merge(ours, true), Err(Errno::Io));
+        }
+        assert_eq!(merge(b"...a....", false).unwrap(), b"...ab...");
     }
 
     #[test]

@@ -12,32 +12,30 @@
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
-use fuser::{FileType, INodeNo, Notifier};
+use fuser::{FileAttr, FileType, INodeNo, Notifier};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, open, statx};
-use shoal_proto::{Attr, Caller, Errno, FileId, HashMap, HashSet};
+use rustix::fs::Statx;
+use shoal_proto::timeouts::EVICTION_TIMEOUT;
+use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::cached::{Cached, Freshness};
+use crate::cached::{Cached, Freshness, Unlanded};
 use crate::convert::IO_BYTES;
+use crate::descriptors;
 use crate::dispatch::Inode;
 use crate::mappings::Mapping;
-use crate::threads::first_argument;
 use crate::volume::Volume;
 
 const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 /// How long writes pause at most for a try at a size. It doubles whenever it is too short.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How many of a file's oldest openers may lend us their descriptor.
-const OPENERS_SEARCHED: usize = 4;
 
 #[derive(Default)]
 pub struct PageCache {
@@ -116,27 +114,6 @@ impl PageCache {
         }
         Ok(())
     }
-
-    /// `None` unless `thread`, or one that has opened the inode, has a descriptor of it that we can see.
-    async fn probe<'a>(
-        self: &'a Arc<Self>,
-        thread: u32,
-        mapping: &'a Mapping,
-        file: FileId,
-    ) -> Option<SizeProbe<'a>> {
-        let openers = |it: &Mapping| {
-            Vec::from_iter(it.openers.lock().values().take(OPENERS_SEARCHED).map(|it| it.thread))
-        };
-        let (device, openers) = (self.device, openers(mapping));
-        let find = move || {
-            // Only `thread` is known to wait for us. To ask another for its call would wait for its `execve`.
-            find_descriptor(thread, first_argument(thread), device, file).or_else(|| {
-                openers.into_iter().find_map(|it| find_descriptor(it, None, device, file))
-            })
-        };
-        let descriptor = spawn_blocking(find).await.ok()??.into();
-        Some(SizeProbe { page_cache: self, mapping, descriptor, pause: FIRST_PAUSE })
-    }
 }
 
 /// Sees and changes the size that the kernel holds.
@@ -151,7 +128,7 @@ impl SizeProbe<'_> {
     fn observe(&self) -> Option<u64> {
         // With the record locked, so that no other size is sent between the look and its note.
         self.page_cache.with(self.mapping.inode, |cached| {
-            let size = stat(&self.descriptor, AtFlags::STATX_DONT_SYNC).ok()?.stx_size;
+            let size = descriptors::held(&self.descriptor).ok()?.stx_size;
             cached.observe(size);
             Some(size)
         })?
@@ -169,7 +146,7 @@ impl SizeProbe<'_> {
         let asking = spawn_blocking(move || {
             let (_resizing, thread) = (resizing, rustix::thread::gettid().as_raw_pid() as u32);
             page_cache.probing.lock().insert(thread);
-            let answer = stat(&descriptor, AtFlags::STATX_FORCE_SYNC);
+            let answer = descriptors::refresh(&descriptor);
             page_cache.probing.lock().remove(&thread);
             answer.is_ok()
         });
@@ -199,17 +176,77 @@ impl Volume {
 
     /// Before a reply that has this size.
     pub async fn send_size(&self, thread: u32, inode: INodeNo, size: u64) {
+        self.correct_size_under_pages(thread, inode, size).await;
+        self.note_size(thread, inode, size).await;
+    }
+
+    /// A reply with this size then changes nothing: it has the kernel's, or has been overtaken.
+    async fn correct_size_under_pages(&self, thread: u32, inode: INodeNo, size: u64) {
         if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages()) {
-            // The reply then changes nothing: it has the kernel's size, or has been overtaken.
             self.correct_size(thread, &mapping, size).await;
         }
-        self.page_cache().with(inode, |cached| cached.send_size(size));
+    }
+
+    /// Before the reply to a change of attributes, whose size the kernel never discards.
+    pub async fn send_change(
+        &self,
+        thread: u32,
+        inode: INodeNo,
+        attr: &mut FileAttr,
+        is_cut: bool,
+    ) {
+        // The kernel makes one such change at a time.
+        self.page_cache().with(inode, |cached| cached.unlanded = None);
+        if is_cut {
+            // A probe would never end: the kernel takes no other size until it is done with this one.
+            self.page_cache().with(inode, |cached| cached.send_size(attr.size));
+            return;
+        }
+        self.correct_size_under_pages(thread, inode, attr.size).await;
+        // No program is shown this reply.
+        self.page_cache().with(inode, |cached| {
+            attr.size = attr.size.max(cached.last_size());
+            attr.ctime += Duration::from_nanos(1);
+            cached.send_size(attr.size);
+            cached.unlanded = Some(Unlanded { thread, mark: attr.ctime });
+        });
+    }
+
+    /// Records a size that is about to be sent, once no earlier one can land after it.
+    pub async fn note_size(&self, thread: u32, inode: INodeNo, size: u64) {
+        let try_send = |cached: &mut Cached| {
+            // A thread that asks again is done with its last reply.
+            cached.unlanded.take_if(|it| it.thread == thread && thread != 0);
+            if cached.unlanded.is_none() {
+                cached.send_size(size);
+            }
+            cached.unlanded
+        };
+        while let Some(unlanded) = self.page_cache().with(inode, try_send).flatten() {
+            Box::pin(self.await_landing(thread, inode, unlanded)).await;
+            self.page_cache().with(inode, |cached| cached.unlanded.take_if(|it| *it == unlanded));
+        }
+    }
+
+    /// Its thread needs only a core for that, so this may be waited for under any lock of the kernel's.
+    async fn await_landing(&self, thread: u32, inode: INodeNo, unlanded: Unlanded) {
+        let Some(descriptor) = self.descriptor(thread, inode).await else { return };
+        let mark = unlanded.mark.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let is_marked =
+            |it: Statx| Duration::new(it.stx_ctime.tv_sec as u64, it.stx_ctime.tv_nsec) == mark;
+        let began = Instant::now();
+        while self.page_cache().with(inode, |it| it.unlanded) == Some(Some(unlanded))
+            && !descriptors::held(&descriptor).map_or(true, is_marked)
+            && began.elapsed() < EVICTION_TIMEOUT
+        {
+            sleep(FIRST_PAUSE).await;
+        }
     }
 
     /// Answers a [`SizeProbe`].
-    pub async fn answer_probe(&self, inode: INodeNo) -> Result<Inode, Errno> {
+    pub async fn answer_probe(&self, thread: u32, inode: INodeNo) -> Result<Inode, Errno> {
         let attr = self.committed(inode).await?;
-        self.page_cache().with(inode, |cached| cached.send_size(attr.size));
+        self.note_size(thread, inode, attr.size).await;
         Ok(Inode { attr_for: Duration::ZERO, ..self.inode(&attr) })
     }
 
@@ -246,7 +283,8 @@ impl Volume {
         if page_cache.with(inode, |cached| cached.surely_has_size(size)) != Some(false) {
             return Some(size);
         }
-        let mut probe = page_cache.probe(thread, mapping, self.file(inode)).await?;
+        let descriptor = self.descriptor(thread, inode).await?.into();
+        let mut probe = SizeProbe { page_cache, mapping, descriptor, pause: FIRST_PAUSE };
         let is_right = |held, newest| (size.min(newest)..=size.max(newest)).contains(&held);
         loop {
             let resizing = mapping.resizing.clone().lock_owned().await;
@@ -265,26 +303,4 @@ impl Volume {
     pub async fn committed(&self, inode: INodeNo) -> Result<Attr, Errno> {
         self.client().committed(&Caller::root(), self.file(inode)).await
     }
-}
-
-/// A reference of our own to the kernel's inode, which stays good if the program closes its descriptor.
-/// Getting it takes no request, and works also if the file has no name.
-fn find_descriptor(
-    thread: u32,
-    likeliest: Option<u64>,
-    device: (u32, u32),
-    file: FileId,
-) -> Option<OwnedFd> {
-    let is_file =
-        |it: Statx| ((it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == (device, file.0);
-    let folder = PathBuf::from(format!("/proc/{thread}/fd"));
-    let likeliest = likeliest.map(|it| folder.join(it.to_string()));
-    let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
-    let ours = |path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-    let mut descriptors = likeliest.into_iter().chain(all).filter_map(ours);
-    descriptors.find(|it| stat(it, AtFlags::STATX_DONT_SYNC).is_ok_and(is_file))
-}
-
-fn stat(descriptor: &OwnedFd, sync: AtFlags) -> io::Result<Statx> {
-    Ok(statx(descriptor, "", sync | AtFlags::EMPTY_PATH, StatxFlags::INO | StatxFlags::SIZE)?)
 }

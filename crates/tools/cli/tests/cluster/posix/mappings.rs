@@ -3,17 +3,20 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use memmap2::{Advice, MmapMut};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::stat::Mode;
-use shoal_testkit::cluster;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use shoal_testkit::{cluster, known_bug};
 
 use super::locks::range;
-use super::page_cache::open;
+use super::page_cache::{number_at, open};
+use super::readers::overwrite;
 use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
 
 pub fn map(file: &File) -> MmapMut {
@@ -59,11 +62,8 @@ fn an_unlock_writes_a_mappings_stores_back() {
     count_under_locks(|_| ());
 }
 
-#[test]
-fn a_mounts_own_changes_drop_no_page_that_a_read_is_filling() {
-    if !can_map_shared() {
-        return;
-    }
+/// Does `meanwhile` to a file while a read into its mapping waits, and tells whether that read was kept.
+fn read_into_mapping(meanwhile: impl FnOnce(&File, &Path) + Send) -> Result<(), String> {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "output");
     let input = there.with_file_name("input");
@@ -82,13 +82,56 @@ fn a_mounts_own_changes_drop_no_page_that_a_read_is_filling() {
         thread::scope(|threads| {
             threads.spawn(|| input.read_exact_at(&mut mapping[..PAGE], 0).unwrap());
             thread::sleep(Duration::from_millis(300));
-            let looked = here.metadata().and(File::open(&here)).and(output.sync_all());
+            let done = threads.spawn(|| meanwhile(&output, &here)).join();
             cluster.resume("mount1");
-            looked.unwrap();
+            done.unwrap();
         });
         mapping.flush().unwrap();
     });
-    assert!(fs::read(&there).unwrap()[..PAGE] == [7; PAGE]);
+    let is_kept = fs::read(&there).unwrap()[..PAGE] == [7; PAGE];
+    is_kept.then_some(()).ok_or("the bytes of a read are not in the synced file".into())
+}
+
+#[test]
+fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
+    if can_map_shared() {
+        let look = |output: &File, path: &Path| {
+            path.metadata().and(File::open(path)).and(output.sync_all()).unwrap();
+            output.lock().and_then(|()| output.unlock()).unwrap();
+        };
+        read_into_mapping(look).unwrap();
+    }
+}
+
+/// The kernel drops all pages at each `mmap` of a descriptor that passes them by, and does not tell us.
+#[test]
+fn another_mapping_drops_no_page_that_a_read_is_filling() {
+    if can_map_shared() {
+        known_bug::sometimes("read-into-mapping", || read_into_mapping(|file, _| drop(map(file))));
+    }
+}
+
+#[test]
+fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_old() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let store = |number: u64| {
+        let [here, there] = on_both(&cluster, &number.to_string());
+        fs::write(&there, [0; PAGE]).unwrap();
+        let mut mapping = map(&open(&here));
+        assert_eq!(mapping[0], 0);
+        overwrite(&there, 1);
+        mapping[..8].copy_from_slice(&number.to_le_bytes());
+        let (is_synced, found) = (mapping.flush().is_ok(), number_at(&open(&there), 0));
+        let is_right = found == if is_synced { number } else { 1 };
+        is_right.then_some(()).ok_or(format!("a synced store of {number} over 1 made {found}"))
+    };
+    with_own_descriptors(|| {
+        [0, 2, 256].into_iter().try_for_each(store).unwrap();
+        known_bug::always("store-equal-to-an-old-page", || store(1 << 32));
+    });
 }
 
 #[test]
@@ -142,4 +185,58 @@ fn mappings_by_two_names_of_a_file_are_the_same_memory() {
     let mut second = map(&open_at("second", OFlag::O_RDWR).into());
     (first[0], second[1]) = (b'a', b'b');
     assert_eq!([&first[..], &second[..]], [b"ab"; 2]);
+}
+
+/// Has this thread run on the last core alone, and there before any of a lower `priority`.
+fn take_last_core(priority: i32) {
+    let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set((0..CpuSet::MAX_CPU).rfind(|core| all.is_set(*core)).unwrap());
+    sched_setaffinity(None, &one).unwrap();
+    // Where this is refused, the reply is merely not late.
+    // SAFETY: the call only reads its argument.
+    unsafe {
+        libc::sched_setscheduler(
+            0,
+            libc::SCHED_FIFO,
+            &libc::sched_param { sched_priority: priority },
+        )
+    };
+}
+
+/// The kernel takes the size in that reply, and throws away the pages beyond it.
+#[test]
+fn a_late_reply_to_a_chmod_drops_no_stores_into_what_has_been_added_since() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, [b'o'; PAGE]).unwrap();
+    let (late, writer) = (File::open(&here).unwrap(), open(&there));
+    let (mode, pause) = (late.metadata().unwrap().permissions(), Duration::from_millis(100));
+    let has_stored = AtomicBool::new(false);
+    cluster.pause("mount0");
+    let mapping = thread::scope(|threads| {
+        threads.spawn(|| {
+            take_last_core(1);
+            late.set_permissions(mode).unwrap();
+        });
+        thread::sleep(pause);
+        threads.spawn(|| {
+            take_last_core(2);
+            let began = Instant::now();
+            while began.elapsed() < 20 * pause && !has_stored.load(SeqCst) {}
+        });
+        thread::sleep(pause);
+        cluster.resume("mount0");
+        thread::sleep(2 * pause);
+        writer.write_all_at(&[b'n'; PAGE], PAGE as u64).and_then(|()| writer.sync_all()).unwrap();
+        let file = open(&here);
+        let mut mapping = map(&file);
+        mapping[PAGE..].fill(b's');
+        has_stored.store(true, SeqCst);
+        (mapping, file)
+    });
+    mapping.0.flush().unwrap();
+    assert!(fs::read(&there).unwrap()[PAGE..] == [b's'; PAGE]);
 }

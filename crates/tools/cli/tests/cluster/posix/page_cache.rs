@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -13,10 +14,10 @@ use memmap2::MmapMut;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use shoal_testkit::{TestCluster, cluster, eventually};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::readers::Reader;
-use super::{PAGE, can_map_shared, errno, on_both};
+use super::{PAGE, can_map_shared, errno, on_both, with_own_descriptors};
 
 pub fn open(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
@@ -86,6 +87,60 @@ fn a_stat_finds_the_end_that_another_mount_has_made_while_a_neighbour_extends_th
         });
         assert!([written, (round + 1) * STEP].contains(&size), "round {round} found {size} bytes");
     }
+}
+
+#[test]
+fn a_stat_finds_that_end_also_if_no_living_thread_has_opened_the_file() {
+    const STEP: u64 = 1000;
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let writer = open(&there);
+    let (ask, asked) = mpsc::channel();
+    let (tell, told) = mpsc::channel();
+    let neighbour = |path: &Path| {
+        let file = thread::scope(|threads| threads.spawn(|| open(path)).join().unwrap());
+        asked.into_iter().for_each(|len| tell.send(file.set_len(len)).unwrap());
+    };
+    thread::scope(|threads| {
+        threads.spawn(|| with_own_descriptors(|| neighbour(&here)));
+        for round in 0..300 {
+            let (written, longer) = (round * STEP + 1, (round + 1) * STEP);
+            writer.write_all_at(b"!", written - 1).and_then(|()| writer.sync_all()).unwrap();
+            ask.send(longer).unwrap();
+            thread::sleep(Duration::from_micros(2 * round));
+            let size = here.metadata().unwrap().len();
+            told.recv().unwrap().unwrap();
+            assert!([written, longer].contains(&size), "round {round} found {size} bytes");
+        }
+        drop(ask);
+    });
+}
+
+/// On some kernels that waits for the thread's `execve`, which may be closing a file of this mount.
+#[test]
+fn to_put_a_size_right_the_daemon_asks_no_thread_for_its_call_but_the_caller() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let (writer, _kept, trace) = (open(&there), open(&here), cluster.scratch("trace"));
+    let mut strace = Command::new("strace");
+    strace.args(["-qq", "-f", "-y", "-e", "trace=openat", "-o"]).arg(&trace);
+    let mut strace = strace.arg("-p").arg(daemon(&cluster).to_string()).spawn().unwrap();
+    let calls_read = || {
+        let lines = fs::read_to_string(&trace).unwrap_or_default();
+        Vec::from_iter(lines.lines().filter(|it| it.contains("syscall\"")).map(String::from))
+    };
+    let mut end = 0;
+    eventually("a search is traced", Duration::from_secs(60), || {
+        let is_traced = !calls_read().is_empty();
+        end += 1;
+        writer.write_all_at(b"!", end).unwrap();
+        run(Command::new("stat").arg(&here));
+        is_traced
+    });
+    kill(Pid::from_raw(strace.id() as i32), Signal::SIGINT).unwrap();
+    strace.wait().unwrap();
+    let opener = format!("/proc/{}/", nix::unistd::gettid());
+    assert_eq!(calls_read().into_iter().find(|it| it.contains(&opener)), None);
 }
 
 /// Each of the neighbour's writes has the kernel discard the attributes that it is waiting for.
@@ -208,7 +263,7 @@ fn kill_while_dropping_pages(strike: impl Fn(&TestCluster)) {
     let cluster = cluster!(mounts: 1);
     let program = cluster.scratch("punch_and_store");
     let source = super::fixture("punch_and_store.c");
-    shoal_testkit::run(Command::new("cc").arg(source).arg("-pthread").arg("-o").arg(&program));
+    run(Command::new("cc").arg(source).arg("-pthread").arg("-o").arg(&program));
     for round in 0..10 {
         let path = cluster.mount(0).join(round.to_string());
         let mut program = Command::new(&program).arg(&path).spawn().unwrap();

@@ -15,7 +15,7 @@ use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
-use shoal_testkit::{cluster, run};
+use shoal_testkit::{TestCluster, cluster, known_bug, run};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at};
@@ -315,6 +315,60 @@ fn sendfile_and_mappings_reach_the_end_that_another_mount_has_made() {
             assert_eq!(map(&follower).last(), Some(&(round as u8)));
         }
     }
+}
+
+/// All that `sendfile` gives of `source`.
+fn sent(cluster: &TestCluster, source: &File) -> Vec<u8> {
+    let (copy, mut offset) = (cluster.scratch("copy"), 0);
+    let sink = File::create(&copy).unwrap();
+    while rustix::fs::sendfile(&sink, source, Some(&mut offset), 1 << 20).unwrap() > 0 {}
+    fs::read(copy).unwrap()
+}
+
+#[test]
+fn sendfile_reaches_the_bytes_that_its_open_had_a_writer_commit() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    with_own_descriptors(|| {
+        fs::write(&there, "old").unwrap();
+        let mut log = File::options().append(true).open(&there).unwrap();
+        log.write_all(b", new").unwrap();
+        assert_eq!(sent(&cluster, &File::open(&here).unwrap()), b"old, new");
+    });
+}
+
+#[test]
+fn sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open() {
+    let cluster = cluster!(mounts: 2);
+    let _daemon = remount(&cluster, "single_user");
+    let [here, there] = on_both(&cluster, "file");
+    with_own_descriptors(|| {
+        fs::write(&there, "old").unwrap();
+        let mapping = map(&File::open(&here).unwrap());
+        assert_eq!(&mapping[..], b"old");
+        fs::write(&there, [7; 5000]).unwrap();
+        assert_eq!(sent(&cluster, &File::open(&here).unwrap()).len(), 5000);
+    });
+}
+
+/// The kernel answers from its pages and its size, and sends us nothing.
+#[test]
+fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "old").unwrap();
+    with_own_descriptors(|| {
+        let source = File::options().read(true).write(true).open(&here).unwrap();
+        assert_eq!(sent(&cluster, &source), b"old");
+        fs::write(&there, "newer").unwrap();
+        let found = String::from_utf8(sent(&cluster, &source)).unwrap();
+        // It shows every time, but on kernels that pass it on as a read.
+        known_bug::sometimes("sendfile-misses-writes", || {
+            (found == "newer").then_some(()).ok_or(format!("it gave {found:?} for \"newer\""))
+        });
+        source.metadata().unwrap();
+        assert_eq!(sent(&cluster, &source), b"newer");
+    });
 }
 
 /// Has threads read `path` through descriptors that they opened before `change` began, and that they

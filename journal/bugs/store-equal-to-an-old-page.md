@@ -1,0 +1,15 @@
+# A store is not seen where it equals an old page
+
+Rank 2. Breaks P27, P34. Partly fixed.
+
+**How it showed.** One node had a page of zeros mapped. Another wrote the number 1 there and synced. With no lock or `stat` in between, the first stored 0 over it, and the file kept 1. A store of 256 made 257. `msync` succeeded.
+
+**Cause.** It came with the cure of [mappings-share-a-page](mappings-share-a-page.md). A store shows only as a difference from the page as it was fetched.
+
+**Fix.** Where a byte of another client's would be kept, the write-back gives `EIO` if the page shows no store at all, if both have changed one byte differently, or if it shows a store in the same aligned four bytes.
+
+What is left is a store whose changed bytes all lie in other words than the other client's. That looks exactly like two clients with a slice each. To refuse it, every shared page would have to give `EIO`.
+
+**Test.** `a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_old`, whose last case is expected to fail.
+
+**Cost.** Slices that meet within a page can give `EIO`: if they meet within four bytes, or if one client's stores leave its part of that page as it was.
