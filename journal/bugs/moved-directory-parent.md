@@ -25,5 +25,5 @@ parent's lock, which a call that waits for this very recall may hold.
 
 **Cost.** Each step of a path looks the directory's own name up, nearly always in the cache. So a relative path needs the shard of
 its first directory's name too. The first step after a move waits for the kernel's locks, 10 s at most, and lists the new parent
-if the name has changed. A directory that has left the mounted part of the tree, or whose new place neither root nor the caller
-may reach, refuses relative paths with `ESTALE`.
+if the name has changed. A directory whose new place is out of reach (outside the mounted part of the tree, under another mount,
+after `umount -l`, or shut to both root and the caller) refuses relative paths with `ESTALE`.

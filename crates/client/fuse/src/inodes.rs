@@ -20,7 +20,6 @@ const ALIAS: u64 = 1 << 63;
 /// A name in one of the kernel's directories.
 pub type Place = (INodeNo, Name);
 
-#[derive(Default)]
 pub struct Inodes {
     held: HashMap<FileId, Held>,
     aliases: HashMap<INodeNo, FileId>,
@@ -50,6 +49,50 @@ struct Number {
     role: Role,
     /// The kernel may be moving it to another parent, so only the lookup that does so finds it.
     is_in_transit: bool,
+    /// Its owner or mode has changed, and the kernel has not been seen to have the new ones.
+    is_outdated: bool,
+}
+
+impl Number {
+    fn new(inode: INodeNo, replies: u64) -> Self {
+        Self {
+            inode,
+            replies,
+            place: None,
+            role: Role::Shown,
+            is_in_transit: false,
+            is_outdated: false,
+        }
+    }
+}
+
+impl Held {
+    fn compare(&mut self, access: &Access) {
+        if self.last.as_ref().is_some_and(|last| guard(&last.access) != guard(access)) {
+            self.numbers.iter_mut().for_each(|number| number.is_outdated = true);
+        }
+    }
+}
+
+/// The owner, the group and the mode.
+pub type Guard = (u32, u32, u16);
+
+fn guard(access: &Access) -> Guard {
+    (access.uid, access.gid, access.mode)
+}
+
+impl Default for Inodes {
+    fn default() -> Self {
+        let root = Held { numbers: vec![Number::new(INodeNo::ROOT, u64::MAX)], ..Held::default() };
+        let (aliases, places, aliases_made, hasher) = Default::default();
+        Self {
+            held: HashMap::from_iter([(FileId::ROOT, root)]),
+            aliases,
+            places,
+            aliases_made,
+            hasher,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -212,6 +255,7 @@ impl Inodes {
 
     pub fn remember(&mut self, attr: &Attr) {
         if let Some(held) = self.held.get_mut(&attr.file) {
+            held.compare(&attr.access);
             held.last = Some(attr.clone().into());
         }
     }
@@ -221,7 +265,21 @@ impl Inodes {
         let Some(held) = self.held.get_mut(&dir) else { return };
         let entry = Entry { file: dir, kind: Kind::Directory };
         let bare = || Attr::new(entry, access.clone(), dir, Timestamp::default()).into();
+        held.compare(access);
         held.last.get_or_insert_with(bare).access.clone_from(access);
+    }
+
+    pub fn is_outdated(&self, inode: INodeNo) -> bool {
+        self.numbers(self.file(inode)).any(|it| it.inode == inode && it.is_outdated)
+    }
+
+    /// The kernel has been seen to hold this, or is taken to be up to date if there is no way to look.
+    /// False if it is not.
+    pub fn observe(&mut self, inode: INodeNo, seen: Option<Guard>) -> bool {
+        let last = self.last(self.file(inode)).map(|last| guard(&last.access));
+        let is_current = seen.is_none() || seen == last;
+        self.number(inode).into_iter().for_each(|number| number.is_outdated &= !is_current);
+        !self.is_outdated(inode)
     }
 
     pub fn forget(&mut self, inode: INodeNo, replies: u64) {
@@ -247,13 +305,7 @@ impl Inodes {
         held.only_place = only_place.filter(|_| held.only_place == only_place);
         match held.numbers.iter_mut().find(|it| it.inode == inode) {
             Some(number) => number.replies += 1,
-            None => held.numbers.push(Number {
-                inode,
-                replies: 1,
-                place: None,
-                role: Role::Shown,
-                is_in_transit: false,
-            }),
+            None => held.numbers.push(Number::new(inode, 1)),
         }
         match entry.kind {
             Kind::Directory => self.put(inode, place),
@@ -319,6 +371,6 @@ mod tests {
 
         inodes.forget(first, 3);
         inodes.forget(second, 1);
-        assert!(inodes.held.is_empty() && inodes.places.is_empty() && inodes.aliases.is_empty());
+        assert!(inodes.held.len() == 1 && inodes.places.is_empty() && inodes.aliases.is_empty());
     }
 }

@@ -5,6 +5,7 @@
 //! only a call that holds none waits for it: one that is walking a path, or has come to its end.
 
 use std::ffi::OsStr;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +27,8 @@ use crate::walks::Retry;
 /// any rename between two directories.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(1);
+const STEP: OFlags =
+    OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 #[derive(Default)]
 pub struct Moves {
@@ -49,13 +52,19 @@ impl Moves {
     pub fn caller(&self, thread: u32) -> Option<Caller> {
         Some(self.under_way.lock().get(&thread)?.caller.clone())
     }
+
+    /// Makes `calls` on our own mount, which then wait for no other calls of ours. They move nothing.
+    pub fn as_ours<T, F: FnOnce() -> T>(&self, calls: F) -> impl FnOnce() -> T + use<T, F> {
+        let all = self.under_way.clone();
+        move || run_as_ours(&all, Caller::root(), |_| calls()).0
+    }
 }
 
 impl Volume {
     /// Before a step out of the directory `inode`, which may be to `..`. Returns once the kernel has it
     /// in the right parent, or fails.
     pub async fn follow(&self, walker: &Walker, inode: INodeNo) -> Result<(), Errno> {
-        if self.moves.caller(walker.thread).is_some() || self.is_in_place(walker, inode).await? {
+        if self.is_in_place(walker, inode).await? {
             return Ok(());
         }
         if Box::pin(self.bring(walker, inode, || self.is_in_place(walker, inode))).await? {
@@ -161,15 +170,15 @@ impl Volume {
         let (all, inodes) = (self.moves.under_way.clone(), self.inodes.clone());
         let (device, caller) = (self.page_cache().device, caller.clone());
         let walk = move || {
-            let thread = rustix::thread::gettid().as_raw_pid() as u32;
-            all.lock().insert(thread, Move { caller, inode: None, shown: None });
-            let aim = || _ = all.lock().get_mut(&thread).map(|it| it.inode = Some(inode));
-            let walked = walk_to(device, &Path::new("/").join(path), aim);
-            let shown = all.lock().remove(&thread)?.shown.filter(|_| walked.is_ok());
+            let (walked, shown) = run_as_ours(&all, caller, |thread| {
+                let aim = || _ = all.lock().get_mut(&thread).map(|it| it.inode = Some(inode));
+                walk_to(device, &Path::new("/").join(path), aim)
+            });
+            let shown = shown.filter(|_| walked.is_ok());
             inodes.lock().settle(inode, shown.clone());
             Some(walked.and(shown.map(drop).ok_or(Errno::Stale)))
         };
-        // The walk may lead into any file system that is mounted on the way.
+        // It may wait for the kernel's locks.
         let user = self.users.get(walker.caller.uid);
         timeout_at(end, user.run_blocking(walk)).await.ok().flatten().ok_or(Errno::Io)?
     }
@@ -200,23 +209,48 @@ impl Volume {
     }
 }
 
+/// Also returns where the thread's last lookup has shown what it was to move.
+fn run_as_ours<T>(
+    all: &Mutex<HashMap<u32, Move>>,
+    caller: Caller,
+    calls: impl FnOnce(u32) -> T,
+) -> (T, Option<Place>) {
+    let thread = rustix::thread::gettid().as_raw_pid() as u32;
+    all.lock().insert(thread, Move { caller, inode: None, shown: None });
+    let result = calls(thread);
+    (result, all.lock().remove(&thread).and_then(|it| it.shown))
+}
+
 /// Has the kernel look up `path`, which is from the file system's root. May block.
 fn walk_to(device: (u32, u32), path: &Path, before_last: impl FnOnce()) -> Result<(), Errno> {
-    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let mounts = shoal_mounts::mounts().unwrap_or_default();
-    let way = mounts.iter().filter(|mount| mount.device == device).find_map(|mount| {
-        let rest = path.strip_prefix(&mount.root).ok()?;
-        let top = open(&mount.mountpoint, flags, Mode::empty()).ok()?;
-        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = statx(&top, "", how, StatxFlags::INO).ok()?;
-        ((found.stx_dev_major, found.stx_dev_minor) == device).then_some((top, rest.iter()))
-    });
-    let (top, mut names) = way.ok_or(Errno::Unsupported)?;
+    let way = own_mounts(device).find_map(|(top, root)| Some((top, path.strip_prefix(root).ok()?)));
+    let (mut dir, mut names) =
+        way.map(|(top, rest)| (top, rest.iter())).ok_or(Errno::Unsupported)?;
     let last = names.next_back().ok_or(Errno::Unsupported)?;
-    let step = |dir, name| openat(dir, name, flags, Mode::empty());
-    match names.try_fold(top, step).inspect(|_| before_last()).and_then(|dir| step(dir, last)) {
-        Ok(_) => Ok(()),
-        Err(rustix::io::Errno::ACCESS) => Err(Errno::Denied),
-        Err(_) => Err(Errno::Stale),
+    let step = |dir: &OwnedFd, name| {
+        openat(dir, name, STEP, Mode::empty()).map_err(|errno| match errno {
+            rustix::io::Errno::ACCESS => Errno::Denied,
+            _ => Errno::Stale,
+        })
+    };
+    for name in names {
+        // Something else may be mounted on the way.
+        dir = Some(step(&dir, name)?).filter(|it| is_on(device, it)).ok_or(Errno::Unsupported)?;
     }
+    before_last();
+    step(&dir, last).map(drop)
+}
+
+/// The top of each mount of ours that we can reach, and its path from the file system's root. May block.
+pub fn own_mounts(device: (u32, u32)) -> impl Iterator<Item = (OwnedFd, PathBuf)> {
+    let mounts = shoal_mounts::mounts().unwrap_or_default().into_iter();
+    mounts.filter(move |mount| mount.device == device).filter_map(move |mount| {
+        let top = open(&mount.mountpoint, STEP, Mode::empty()).ok()?;
+        is_on(device, &top).then_some((top, mount.root))
+    })
+}
+
+fn is_on(device: (u32, u32), dir: &OwnedFd) -> bool {
+    let found = statx(dir, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
+    found.is_ok_and(|it| (it.stx_dev_major, it.stx_dev_minor) == device)
 }

@@ -170,7 +170,12 @@ impl Volume {
             _ => self.client().set_attr(caller, file, set).await,
         };
         if size.is_some() || attr != Err(Errno::Stale) {
-            return Ok(self.inode(&attr?));
+            let changed = self.inode(&attr?);
+            // The kernel never discards this reply.
+            if mode.is_some() || uid.is_some() || gid.is_some() {
+                self.inodes.lock().observe(inode, None);
+            }
+            return Ok(changed);
         }
         // What has been removed can be changed, as in Linux. That shows on this node alone.
         let mut inodes = self.inodes.lock();

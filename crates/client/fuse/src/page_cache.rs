@@ -90,6 +90,11 @@ impl PageCache {
         self.probing.lock().contains(&thread)
     }
 
+    /// Has the kernel keep no ACL that it has asked for by now. It drops no page, and so never waits.
+    pub fn forget_acls(&self, inode: INodeNo) {
+        let _forgotten = self.notifier.as_ref().map(|it| it.inval_inode(inode, -1, 0));
+    }
+
     /// Returns once the pages of `range` are gone, and those that were dirty written back. It also has
     /// the kernel discard the attributes in every reply that it now awaits for this inode.
     pub async fn invalidate(&self, inode: INodeNo, range: Range<u64>) -> Result<(), Errno> {

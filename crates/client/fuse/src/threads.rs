@@ -26,7 +26,8 @@ const SLOW_PERIOD: Duration = Duration::from_millis(1);
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Or for anything that we cannot tell. To be wrong with this costs only requests.
+    /// Or for anything that we cannot tell. A check that is taken for this is answered all the same, but
+    /// nothing is done beforehand about a move or a `chmod` by another client.
     Stat,
     /// A check of permissions that is all of its call, as in `access` and `chdir`.
     Access,

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,7 +14,9 @@ use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+use xattr::FileExt as _;
 
+use super::users::as_user;
 use super::{errno, on_both, remount};
 use crate::library::ROOT;
 
@@ -278,5 +280,54 @@ fn renames_within_a_split_directory_change_neither_its_size_nor_its_links() {
             let seen = fs::metadata(&dir).unwrap();
             assert_eq!((seen.len(), seen.nlink()), (3, 5));
         }
+    });
+}
+
+/// The kernel discards the attributes in a reply if anything else has touched the inode since the
+/// request. Here that is the answer to another thread's `fgetxattr`.
+#[test]
+fn a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "fifo");
+    mkfifo(&there, Mode::S_IRWXU).unwrap();
+    let held = File::options().read(true).write(true).open(here).unwrap();
+    let path = format!("/proc/self/fd/{}", held.as_raw_fd());
+    let open = || File::options().read(true).write(true).open(&path).is_ok();
+    for mode in [0o777, 0o700].repeat(5) {
+        fs::set_permissions(&there, Permissions::from_mode(mode)).unwrap();
+        cluster.pause("mount0");
+        let is_open = thread::scope(|threads| {
+            threads.spawn(|| held.get_xattr("system.posix_acl_default"));
+            thread::sleep(Duration::from_millis(50));
+            let opener = threads.spawn(|| as_user(1000, open));
+            thread::sleep(Duration::from_millis(50));
+            cluster.resume("mount0");
+            opener.join().unwrap()
+        });
+        assert_eq!(is_open, mode == 0o777);
+    }
+}
+
+#[test]
+fn a_descriptor_shows_the_acl_that_another_mount_has_set() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let held = File::create(here).unwrap();
+    for entry in ["u:1001:r", "u:1002:rw"] {
+        run(Command::new("setfacl").args(["-m", entry]).arg(&there));
+        let list = "system.posix_acl_access";
+        assert_eq!(held.get_xattr(list).unwrap(), xattr::get(&there, list).unwrap());
+    }
+}
+
+#[test]
+fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descriptor() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    let held = File::create(here).unwrap();
+    chown(there, Some(1000), None).unwrap();
+    let changed = as_user(1000, || held.set_permissions(Permissions::from_mode(0o600)));
+    known_bug::always("stale-owner-and-acl", || {
+        changed.map_err(|error| format!("fchmod: {error}"))
     });
 }

@@ -1,0 +1,18 @@
+# The kernel checked a call by the mode from before a `chmod`
+
+Rank 3. Breaks P50. Fixed.
+
+**How it showed.** Beside a starved thread and a paused daemon, 5 to 10% of opens went by the old mode. A stranger opened a FIFO
+of mode 0700.
+
+**Cause.** The kernel discards the attributes in a reply if it has taken another since it made the request, even an older one. It
+then checks by what it holds.
+
+**Fix.** When the daemon finds that an inode's owner or mode has changed, checks of that inode wait while it makes a `stat` of its
+own, by file handle, until it sees that the kernel holds the new ones. From then on it is the older replies that are discarded.
+
+**Test.** `a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it`. It has the reply discarded by
+another thread's question about an ACL, as no test can hold a reply up for sure.
+
+**Cost.** About five more messages to the daemon for the first check after another client's `chmod` or `chown`. It takes
+`CAP_DAC_READ_SEARCH`, kernel stacks, and a mount point that the daemon can open. Without them the race is as before.
