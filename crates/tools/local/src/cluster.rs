@@ -11,7 +11,7 @@ use nix::sys::signal::Signal;
 use serde::Deserialize;
 
 use crate::error::At;
-use crate::plan::Plan;
+use crate::plan::{self, Plan};
 use crate::process::{Daemon, State};
 use crate::{Error, Node, Place, Role, Shape, folder};
 
@@ -42,7 +42,11 @@ struct Health {
 impl Cluster {
     /// The cluster in `dir`, whose nodes are run by the `shoal` at `program`.
     pub fn open(program: &Path, dir: &Path) -> Result<Self, Error> {
-        folder::check(dir)?;
+        // A folder that was named by mistake is left as it is.
+        if !dir.join(plan::FILE).try_exists().at(dir)? {
+            return Err(Error::NoCluster(dir.into()));
+        }
+        folder::claim(dir)?;
         let plan = Plan::load(dir)?;
         let dir = dir.canonicalize().at(dir)?;
         Ok(Self { program: program.into(), nodes: plan.nodes(&dir), dir, plan })
@@ -50,10 +54,10 @@ impl Cluster {
 
     /// Makes a cluster in `dir`, or gives the one that is there this shape. Starts nothing.
     pub fn create(program: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
-        if let Err(Error::NoCluster(_)) = folder::check(dir) {
+        if let Err(Error::NoCluster(_)) = folder::claim(dir) {
             folder::make(dir)?;
         }
-        folder::check(dir)?;
+        folder::claim(dir)?;
         let dir = &dir.canonicalize().at(dir)?;
         let mut plan = match Self::open(program, dir) {
             Ok(old) => {

@@ -1,8 +1,8 @@
 //! The cluster's folder. What is in it says which files we write and which processes we kill, so it
 //! must be nobody else's to change.
 
-use std::fs::{self, DirBuilder, Metadata};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::fs::{self, DirBuilder, DirEntry, Metadata, Permissions};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{self, Path};
 
 use nix::unistd::geteuid;
@@ -12,41 +12,62 @@ use crate::error::At;
 
 /// What we trust in the folder.
 const PARTS: [&str; 7] = ["plan.toml", "client.toml", "config", "data", "log", "mnt", "run"];
+/// These must stay open, whatever is in them.
+const EVERYBODYS: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
 /// Makes a directory that others may pass through and not change, whatever the umask.
 pub fn make(dir: &Path) -> Result<(), Error> {
     DirBuilder::new().recursive(true).mode(0o755).create(dir).at(dir)
 }
 
-/// Refuses a folder that a stranger could have prepared. It fails with `NoCluster` if there is none yet.
-pub fn check(dir: &Path) -> Result<(), Error> {
-    let is_strangers = |it: &Metadata| ![0, geteuid().as_raw()].contains(&it.uid());
-    let is_open = |it: &Metadata| it.mode() & 0o022 != 0;
-    let refuse = |path: &Path| Err(Error::Foreign(path.into()));
-
+/// Refuses a folder that a stranger could have prepared, and sees to it that none can from now on.
+/// It fails with `NoCluster` if there is none yet.
+pub fn claim(dir: &Path) -> Result<(), Error> {
     // A stranger's may come and go between our looks. Our own stays.
     let found = dir.metadata();
-    if found.as_ref().is_ok_and(|it| is_strangers(it) || is_open(it)) {
-        return refuse(dir);
-    }
     let ways = [Some(path::absolute(dir).at(dir)?), dir.canonicalize().ok()];
     for step in ways.iter().flatten().flat_map(|way| way.ancestors()) {
         // In a place such as /tmp, a name belongs to whoever came first.
-        let is_public =
-            step.parent().and_then(|it| it.metadata().ok()).is_some_and(|it| is_open(&it));
-        if is_public && fs::symlink_metadata(step).is_ok_and(|it| is_strangers(&it)) {
-            return refuse(step);
-        }
-    }
-    if found.is_err() {
-        return Err(Error::NoCluster(dir.into()));
-    }
-    for part in PARTS.map(|part| dir.join(part)) {
-        if fs::symlink_metadata(&part).is_ok_and(|it| is_strangers(&it))
-            || part.metadata().is_ok_and(|it| is_strangers(&it) || is_open(&it))
+        if let Some(place) = step.parent().and_then(|it| it.metadata().ok()).filter(is_open)
+            && fs::symlink_metadata(step)
+                .is_ok_and(|it| is_strangers(&it) && it.uid() != place.uid())
         {
-            return refuse(&part);
+            return Err(Error::Foreign(step.into()));
         }
+    }
+    close(dir, &found.map_err(|_| Error::NoCluster(dir.into()))?)?;
+    for part in PARTS.map(|part| dir.join(part)) {
+        if fs::symlink_metadata(&part).is_ok_and(|it| is_strangers(&it)) {
+            return Err(Error::Foreign(part));
+        }
+        part.metadata().map_or(Ok(()), |found| close(&part, &found))?;
     }
     Ok(())
+}
+
+/// A directory of ours that others may write to will do if they have not, and cannot any more.
+fn close(path: &Path, found: &Metadata) -> Result<(), Error> {
+    let is_all_ours = || {
+        let is_foreign = |it: DirEntry| it.metadata().is_ok_and(|it| is_strangers(&it));
+        fs::read_dir(path).is_ok_and(|entries| !entries.flatten().any(is_foreign))
+    };
+    let is_everybodys = || {
+        let is_it = |it: Metadata| (it.dev(), it.ino()) == (found.dev(), found.ino());
+        EVERYBODYS.iter().any(|place| fs::metadata(place).is_ok_and(is_it))
+    };
+    let shut = || fs::set_permissions(path, Permissions::from_mode(found.mode() & !0o022)).is_ok();
+    // The first look leaves a folder as it is if it is refused. Only the second is proof.
+    let can_close = || !is_everybodys() && is_all_ours() && shut() && is_all_ours();
+    match !is_strangers(found) && (!is_open(found) || can_close()) {
+        true => Ok(()),
+        false => Err(Error::Foreign(path.into())),
+    }
+}
+
+fn is_strangers(found: &Metadata) -> bool {
+    ![0, geteuid().as_raw()].contains(&found.uid())
+}
+
+fn is_open(found: &Metadata) -> bool {
+    found.mode() & 0o022 != 0
 }

@@ -10,7 +10,7 @@ use shoal_proto::{NodeId, map};
 
 use crate::{Error, folder};
 
-const FILE: &str = "plan.toml";
+pub const FILE: &str = "plan.toml";
 const SERVER_KEY: &str = "config/server.key";
 const CLIENT_KEY: &str = "config/client.key";
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 
@@ -125,22 +126,54 @@ fn a_port_in_use_or_a_bad_config_is_named_and_harms_nothing() {
 fn a_folder_that_a_stranger_could_have_prepared_is_refused() {
     let public = tempfile::tempdir().unwrap();
     let path = |name: &str| public.path().join(name);
-    for dir in ["theirs", "open", "ours", "planted/run"] {
+    for dir in ["theirs", "open/note", "ours", "planted/run", "logs/log/meta0.log", "plan"] {
         fs::create_dir_all(path(dir)).unwrap();
     }
     symlink("ours", path("link")).unwrap();
-    for name in ["theirs", "link", "planted/run"] {
+    fs::write(path("plan/plan.toml"), "").unwrap();
+    for name in ["theirs", "link", "planted/run", "open/note", "logs/log/meta0.log"] {
         lchown(path(name), Some(1000), None).unwrap();
     }
-    for name in ["", "open"] {
+    for name in ["", "open", "logs/log", "plan/plan.toml"] {
         fs::set_permissions(path(name), fs::Permissions::from_mode(0o1777)).unwrap();
     }
-    for name in ["theirs", "theirs/new", "open", "link", "link/new", "planted"] {
+    for name in ["theirs", "theirs/new", "open", "link", "link/new", "planted", "logs", "plan"] {
         let shape = shoal_testkit::Shape::SMALLEST;
         let made = shoal_local::Cluster::create("shoal".as_ref(), &path(name), shape);
         assert!(made.is_err_and(|it| it.to_string().contains("another user's")), "{name}");
     }
     assert_eq!(fs::read_dir(path("ours")).unwrap().count(), 0);
+}
+
+#[test]
+fn an_open_folder_with_nothing_of_a_strangers_in_it_is_closed_and_used() {
+    let (scratch, program) = (tempfile::tempdir().unwrap(), Path::new("shoal"));
+    let create = |dir: &Path| {
+        shoal_local::Cluster::create(program, dir, shoal_testkit::Shape::SMALLEST).unwrap()
+    };
+    let chmod = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
+    let is_open = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o022 != 0;
+    for mode in [0o775, 0o777, 0o1777] {
+        let dir = scratch.path().join(mode.to_string());
+        let opened = [dir.join("data"), dir.clone()];
+        let open_up = || opened.iter().for_each(|it| chmod(it, mode).unwrap());
+        fs::create_dir_all(&opened[0]).unwrap();
+        open_up();
+        assert!(shoal_local::Cluster::open(program, &dir).is_err() && is_open(&dir));
+        create(&dir);
+        assert!(!opened.iter().any(|it| is_open(it)));
+        open_up();
+        shoal_local::Cluster::open(program, &dir).unwrap();
+        assert!(!opened.iter().any(|it| is_open(it)));
+    }
+
+    // A user's home, made under umask 002, and reached through a symlink.
+    let [home, work, link] = ["home", "home/work", "link"].map(|it| scratch.path().join(it));
+    fs::create_dir_all(&work).and(symlink(&work, &link)).unwrap();
+    for dir in [&home, &work] {
+        lchown(dir, Some(1000), None).and(chmod(dir, 0o775)).unwrap();
+    }
+    create(&link.join("cluster"));
 }
 
 #[test]
