@@ -80,7 +80,7 @@ impl Volume {
     /// inode, so if the directory has been entered under another number, that takes this one's place.
     pub async fn enter_directory(&self, walker: &Walker, inode: INodeNo) -> Result<(), Errno> {
         let Some(entered) = self.inodes.lock().enter(inode) else { return Ok(()) };
-        if walker.trail.retry.is_none()
+        if !walker.trail.is_second_try()
             && self.is_by_name(walker, inode).await
             && Box::pin(self.bring(walker, entered, async || Ok(false))).await?
         {

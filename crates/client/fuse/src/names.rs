@@ -106,7 +106,7 @@ impl Volume {
             (Err(Errno::NotFound), Some(Retry::Create(.., met))) if purpose == Purpose::Create => {
                 Ok((met.entry(), Some(*met)))
             }
-            (Ok((_, None)), _) if matches!(trail.retry, Some(Retry::Plain)) => {
+            (Ok((_, None)), _) if trail.is_second_try() => {
                 let attr = Box::pin(self.client().stat_at(caller, dir, name)).await?;
                 Ok((attr.entry(), Some(attr)))
             }

@@ -46,7 +46,7 @@ impl Volume {
     /// time that is `ESTALE`. On its second try, a call's lookups note all that it may ask.
     pub async fn had_a_name(&self, walker: &Walker, inode: INodeNo) -> Result<bool, Errno> {
         match self.is_by_name(walker, inode).await {
-            true if walker.trail.retry.is_none() => {
+            true if !walker.trail.is_second_try() => {
                 Err(self.walks.retry(walker.thread, Retry::Plain))
             }
             is_by_name => Ok(is_by_name),

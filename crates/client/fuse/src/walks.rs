@@ -95,6 +95,11 @@ impl Walks {
 }
 
 impl Trail {
+    /// Another kind of [`Retry`] is left from an earlier call, whose second try ended in a lookup.
+    pub fn is_second_try(&self) -> bool {
+        matches!(self.retry, Some(Retry::Plain))
+    }
+
     pub fn is_displacing(&self, name: &Name) -> bool {
         matches!(&self.retry, Some(Retry::Displace(displaced)) if displaced == name)
     }
