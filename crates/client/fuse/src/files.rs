@@ -314,7 +314,10 @@ impl OpenFile {
     /// Reads into the page cache. The kernel holds those pages meanwhile, so this never waits for it.
     pub async fn fetch_pages(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let version = self.file.committed_version();
-        self.cached(|cached| cached.fill(Freshness::Version(version)));
+        self.cached(|cached| {
+            cached.fill(Freshness::Version(version));
+            self.mapping.originals.get().inspect(|it| it.expect(offset..offset + len as u64));
+        });
         let bytes = self.file.read(offset, len).await?;
         self.mapping.first_fetch.get_or_init(|| self.file.session());
         if bytes.len() < len {

@@ -30,6 +30,7 @@ use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
 use crate::mappings::Mapping;
+use crate::originals::{Fetched, Originals};
 use crate::volume::Volume;
 
 const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
@@ -113,11 +114,20 @@ impl PageCache {
         }
         let _turn = mapping.dropping.lock().await;
         if is_stale() {
-            self.with(mapping.inode, Cached::begin_drop);
+            self.begin_drop(mapping);
             self.invalidate(mapping.inode, WHOLE_FILE).await?;
             self.with(mapping.inode, Cached::end_drop);
         }
         Ok(())
+    }
+
+    /// For one who holds [`Mapping::dropping`]. Tells where the pages are, unless they are void or have no originals.
+    fn begin_drop(&self, mapping: &Mapping) -> Option<Fetched> {
+        self.with(mapping.inode, |cached| {
+            let is_void = cached.is_stale(Freshness::Version(0));
+            cached.begin_drop();
+            mapping.originals.get().map(Originals::take_fetched).filter(|_| !is_void)
+        })?
     }
 }
 
@@ -274,7 +284,42 @@ impl Volume {
             return Ok(());
         }
         let wanted = Freshness::Version(self.client().own_since(attr).await);
-        self.page_cache().drop_stale(mapping, wanted).await
+        match mapping.originals.get() {
+            Some(originals) => Box::pin(self.drop_changed_pages(mapping, originals, wanted)).await,
+            None => self.page_cache().drop_stale(mapping, wanted).await,
+        }
+    }
+
+    /// As [`PageCache::drop_stale`], but spares the pages that a `read` is likely to be filling: those that are
+    /// fetched from now on, and the latest if they are still right.
+    async fn drop_changed_pages(
+        &self,
+        mapping: &Mapping,
+        originals: &Originals,
+        wanted: Freshness,
+    ) -> Result<(), Errno> {
+        let (page_cache, inode) = (self.page_cache(), mapping.inode);
+        let _turn = mapping.dropping.lock().await;
+        if !page_cache.is_stale(inode, wanted) {
+            return Ok(());
+        }
+        let everything = || Fetched { all: [WHOLE_FILE].into(), ..Fetched::default() };
+        let Fetched { mut all, latest } = page_cache.begin_drop(mapping).unwrap_or_else(everything);
+        let storer =
+            mapping.openers.lock().iter().rfind(|it| it.1.stores_since.is_some()).map(|it| *it.0);
+        for range in latest.into_iter().rev() {
+            let Some(open) = storer.and_then(|it| self.files.get(it).ok()) else { break };
+            page_cache.with(inode, |cached| cached.fill(wanted));
+            let read = open.file.read(range.start, (range.end - range.start) as usize);
+            let Ok(bytes) = read.await else { break };
+            originals.keep_unchanged(range, &bytes).into_iter().for_each(|kept| all.remove(kept));
+        }
+        for range in all {
+            let dropped = page_cache.invalidate(inode, range).await;
+            dropped.inspect_err(|_| _ = page_cache.with(inode, Cached::void))?;
+        }
+        page_cache.with(inode, Cached::end_drop);
+        Ok(())
     }
 
     /// For a `stat` that passes the kernel by.

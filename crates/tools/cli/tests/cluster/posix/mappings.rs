@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -63,10 +63,10 @@ fn an_unlock_writes_a_mappings_stores_back() {
 }
 
 /// Does `meanwhile` to a file while a read into its mapping waits, and tells whether that read was kept.
-fn read_into_mapping(meanwhile: impl FnOnce(&File, &Path) + Send) -> Result<(), String> {
-    let cluster = cluster!(mounts: 2);
+fn read_into_mapping(meanwhile: impl FnOnce(&File, [PathBuf; 2]) + Send) -> Result<(), String> {
+    let cluster = cluster!(mounts: 3);
     let [here, there] = on_both(&cluster, "output");
-    let input = there.with_file_name("input");
+    let input = cluster.mount(2).join("input");
     fs::write(&input, [7; PAGE]).unwrap();
     with_own_descriptors(|| {
         let (input, output) = (open(&input), open(&here));
@@ -78,12 +78,12 @@ fn read_into_mapping(meanwhile: impl FnOnce(&File, &Path) + Send) -> Result<(), 
         output.set_permissions(output.metadata().unwrap().permissions()).unwrap();
         mapping[0] = 2;
         mapping.flush().unwrap();
-        cluster.pause("mount1");
+        cluster.pause("mount2");
         thread::scope(|threads| {
             threads.spawn(|| input.read_exact_at(&mut mapping[..PAGE], 0).unwrap());
             thread::sleep(Duration::from_millis(300));
-            let done = threads.spawn(|| meanwhile(&output, &here)).join();
-            cluster.resume("mount1");
+            let done = threads.spawn(|| meanwhile(&output, [here, there.clone()])).join();
+            cluster.resume("mount2");
             done.unwrap();
         });
         mapping.flush().unwrap();
@@ -95,11 +95,42 @@ fn read_into_mapping(meanwhile: impl FnOnce(&File, &Path) + Send) -> Result<(), 
 #[test]
 fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
     if can_map_shared() {
-        let look = |output: &File, path: &Path| {
-            path.metadata().and(File::open(path)).and(output.sync_all()).unwrap();
+        let look = |output: &File, [path, _]: [PathBuf; 2]| {
+            path.metadata().and(File::open(&path)).and(output.sync_all()).unwrap();
             output.lock().and_then(|()| output.unlock()).unwrap();
         };
         read_into_mapping(look).unwrap();
+    }
+}
+
+#[test]
+fn another_mounts_write_to_other_pages_drops_none_that_a_read_is_filling() {
+    if can_map_shared() {
+        let write = |output: &File, [_, there]: [PathBuf; 2]| {
+            open(&there).write_all_at(b"?", PAGE as u64).unwrap();
+            output.metadata().unwrap();
+        };
+        read_into_mapping(write).unwrap();
+    }
+}
+
+#[test]
+fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_however_old() {
+    const LEN: usize = 48 << 20;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [file, writer] = on_both(&cluster, "file").map(|path| open(&path));
+    file.set_len(LEN as u64).unwrap();
+    let (mapping, mut due) = (map(&file), vec![0; LEN]);
+    for round in 1..5 {
+        assert!(mapping[..] == due, "in round {round}");
+        for offset in (usize::from(round) * PAGE..LEN).step_by(3 << 20) {
+            writer.write_all_at(&[round], offset as u64).unwrap();
+            due[offset] = round;
+        }
+        file.metadata().unwrap();
     }
 }
 
