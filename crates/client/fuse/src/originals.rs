@@ -85,8 +85,18 @@ impl Originals {
         std::mem::take(&mut self.fetched.lock())
     }
 
-    /// Returns the pages of `range` whose originals are what the `file` now has there. They count as fetched anew.
-    pub fn keep_unchanged(&self, range: Range<u64>, file: &[u8]) -> RangeSet<u64> {
+    /// Takes the pages that have been fetched or kept since [`Self::take_fetched`] out of `old`.
+    pub fn spare(&self, old: &mut RangeSet<u64>) {
+        self.fetched.lock().all.iter().for_each(|range| old.remove(range.clone()));
+    }
+
+    /// The latest fetches that are in `old`, as they were under way when that was taken.
+    pub fn latest_within(&self, old: &RangeSet<u64>) -> VecDeque<Range<u64>> {
+        self.fetched.lock().latest.iter().filter(|it| old.overlaps(it)).cloned().collect()
+    }
+
+    /// The pages of `range` whose originals are what the `file` now has there count as fetched anew.
+    pub fn keep_unchanged(&self, range: Range<u64>, file: &[u8]) {
         let is_unchanged = |page: &Range<u64>| {
             let now = digest(&lay(page_at(file, (page.start - range.start) as usize), &ZEROS));
             now == *self.digests.lock().get(&page.start).unwrap_or(&DIGEST_OF_ZEROS)
@@ -100,7 +110,6 @@ impl Originals {
             }
             all.insert(range.clone());
         }
-        kept
     }
 
     /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
@@ -167,6 +176,7 @@ impl Stores<'_> {
 
 /// A store may leave a byte as it was, and is then not seen. Tells whether one may have met a byte that
 /// another client has changed, so that to keep that byte would undo a part of the store.
+/// A page with no change tells nothing: it may be written back between a store's fault and the store.
 fn is_unclear(ours: &[u8], theirs: &[u8], original: &[u8]) -> bool {
     let is_stored = |at: usize| ours[at] != original[at];
     let is_changed = |at: usize| theirs[at] != original[at];
@@ -175,8 +185,7 @@ fn is_unclear(ours: &[u8], theirs: &[u8], original: &[u8]) -> bool {
         |at: usize| (at - at % WORD_BYTES..ours.len()).take(WORD_BYTES).any(is_stored);
     let any = |test: &dyn Fn(usize) -> bool| (0..ours.len()).any(test);
     any(&is_kept)
-        && (!any(&is_stored)
-            || any(&|at| is_stored(at) && is_changed(at) && ours[at] != theirs[at])
+        && (any(&|at| is_stored(at) && is_changed(at) && ours[at] != theirs[at])
             || any(&|at| is_kept(at) && is_stored_beside(at)))
 }
 
@@ -230,9 +239,10 @@ mod tests {
             fetched(b"........").write_back(0, ours).merge(b"...bb...", is_shared)
         };
         assert_eq!(merge(b"..aaaa..", true).unwrap(), b"..aaaa..");
-        for ours in [b"...a....", b"..a.....", b"........"] {
+        for ours in [b"...a....", b"..a....."] {
             assert_eq!(merge(ours, true), Err(Errno::Io));
         }
+        assert_eq!(merge(b"........", true).unwrap(), b"...bb...");
         assert_eq!(merge(b"...a....", false).unwrap(), b"...ab...");
     }
 

@@ -10,6 +10,7 @@
 //! Both wait for other requests to be answered. So they are never done for a shard's callback, nor for a
 //! request that holds a page: a fetch or a write-back.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -307,13 +308,20 @@ impl Volume {
         let Fetched { mut all, latest } = page_cache.begin_drop(mapping).unwrap_or_else(everything);
         let storer =
             mapping.openers.lock().iter().rfind(|it| it.1.stores_since.is_some()).map(|it| *it.0);
-        for range in latest.into_iter().rev() {
-            let Some(open) = storer.and_then(|it| self.files.get(it).ok()) else { break };
-            page_cache.with(inode, |cached| cached.fill(wanted));
-            let read = open.file.read(range.start, (range.end - range.start) as usize);
-            let Ok(bytes) = read.await else { break };
-            originals.keep_unchanged(range, &bytes).into_iter().for_each(|kept| all.remove(kept));
+        if let Some(open) = storer.and_then(|it| self.files.get(it).ok()) {
+            let compare = async |ranges: VecDeque<Range<u64>>| {
+                for range in ranges.into_iter().rev() {
+                    page_cache.with(inode, |cached| cached.fill(wanted));
+                    let read = open.file.read(range.start, (range.end - range.start) as usize);
+                    let Ok(bytes) = read.await else { break };
+                    originals.keep_unchanged(range, &bytes);
+                }
+            };
+            compare(latest).await;
+            originals.spare(&mut all);
+            compare(originals.latest_within(&all)).await;
         }
+        originals.spare(&mut all);
         for range in all {
             let dropped = page_cache.invalidate(inode, range).await;
             dropped.inspect_err(|_| _ = page_cache.with(inode, Cached::void))?;

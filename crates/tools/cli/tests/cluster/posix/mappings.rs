@@ -160,8 +160,8 @@ fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_o
         is_right.then_some(()).ok_or(format!("a synced store of {number} over 1 made {found}"))
     };
     with_own_descriptors(|| {
-        [0, 2, 256].into_iter().try_for_each(store).unwrap();
-        known_bug::always("store-equal-to-an-old-page", || store(1 << 32));
+        [2, 256].into_iter().try_for_each(store).unwrap();
+        known_bug::always("store-equal-to-an-old-page", || store(0).and(store(1 << 32)));
     });
 }
 
@@ -181,6 +181,30 @@ fn mappings_on_two_mounts_may_store_into_different_bytes_of_one_page() {
         first.flush().and_then(|()| second.flush()).unwrap();
         assert!(fs::read(&paths[0]).unwrap() == [[b'a'; SLICE], [b'b'; SLICE]].concat());
     }
+}
+
+/// A neighbour's `msync` may write a page back between a store's fault and the store.
+#[test]
+fn threads_on_two_mounts_that_store_into_one_page_lose_nothing_and_get_no_error() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "cells");
+    fs::write(&paths[0], [0; PAGE]).unwrap();
+    thread::scope(|threads| {
+        for (cell, path) in paths.iter().cycle().take(6).enumerate() {
+            threads.spawn(move || {
+                let mut mapping = map(&open(path));
+                // Every other store changes nothing.
+                for count in 0..=100 {
+                    mapping[8 * cell] = count / 2;
+                    mapping.flush().unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(fs::read(&paths[0]).unwrap()[..48], [50, 0, 0, 0, 0, 0, 0, 0].repeat(6));
 }
 
 #[test]
