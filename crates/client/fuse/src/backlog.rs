@@ -16,18 +16,20 @@ use shoal_proto::Errno;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use crate::convert::IO_BYTES;
 use crate::users::User;
 
 /// As long as a call that no server answers. Otherwise, in an outage, each roomful of writes would
 /// add its own wait to that of the next.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(120);
-const BLOCK_BYTES: u64 = 4096;
+/// No write is larger.
+const SLOT_BYTES: u64 = IO_BYTES as u64;
 
-/// A file without a name, on the local disk.
+/// A sparse file without a name, on the local disk. It has a slot for each write that is in it at once.
 pub struct Overflow {
     file: File,
-    /// How many writes are in it, and where the next goes.
-    state: Mutex<(usize, u64)>,
+    /// Where the free slots begin, and where the last slot ends.
+    slots: Mutex<(Vec<u64>, u64)>,
 }
 
 /// The bytes of one write.
@@ -52,14 +54,14 @@ impl Overflow {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let open = |dir| rustix::fs::open(dir, flags, Mode::RUSR | Mode::WUSR);
         let file = open("/var/tmp".into()).or_else(|_| open(std::env::temp_dir()))?;
-        Ok(Self { file: file.into(), state: Mutex::default() })
+        Ok(Self { file: file.into(), slots: Mutex::default() })
     }
 
     fn put(self: &Arc<Self>, bytes: &[u8], _charge: Charge) -> Option<Spilled> {
-        let mut state = self.state.lock();
-        let (count, offset) = *state;
-        *state = (count + 1, offset + span(bytes.len()));
-        drop(state);
+        let offset = {
+            let (free, end) = &mut *self.slots.lock();
+            free.pop().unwrap_or_else(|| std::mem::replace(end, *end + SLOT_BYTES))
+        };
         let spilled = Spilled { overflow: self.clone(), offset, len: bytes.len(), _charge };
         self.file.write_all_at(bytes, offset).ok().and(Some(spilled))
     }
@@ -67,16 +69,11 @@ impl Overflow {
 
 impl Drop for Spilled {
     fn drop(&mut self) {
-        let Overflow { file, state } = &*self.overflow;
+        let Overflow { file, slots } = &*self.overflow;
         let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _used_again_in_the_end = fallocate(file, hole, self.offset, span(self.len));
-        let mut state = state.lock();
-        *state = if state.0 == 1 { (0, 0) } else { (state.0 - 1, state.1) };
+        let _used_again_in_the_end = fallocate(file, hole, self.offset, SLOT_BYTES);
+        slots.lock().0.push(self.offset);
     }
-}
-
-fn span(len: usize) -> u64 {
-    (len as u64).next_multiple_of(BLOCK_BYTES)
 }
 
 impl Payload {
@@ -110,5 +107,32 @@ impl Payload {
         let mut bytes = vec![0; spilled.len];
         spilled.overflow.file.read_exact_at(&mut bytes, spilled.offset).map_err(|_| Errno::Io)?;
         Ok((bytes.into(), room))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use shoal_client::Budget;
+
+    use super::*;
+    use crate::users::Users;
+
+    #[tokio::test]
+    async fn a_backlog_that_never_empties_keeps_its_bytes_in_a_file_of_its_own_length() {
+        let (overflow, user) = (Arc::new(Overflow::new().unwrap()), Users::new(true, 0).get(0));
+        let bytes = |number: u8| vec![number; IO_BYTES as usize >> (number % 3)];
+        let mut waiting = VecDeque::new();
+        for number in 0..30 {
+            let charge = Budget::unlimited().charge(0).unwrap();
+            waiting.push_back((number, overflow.put(&bytes(number), charge).unwrap()));
+            if waiting.len() == 3 {
+                let (number, oldest) = waiting.pop_front().unwrap();
+                let (loaded, _) = Payload::OnDisk(user.clone(), oldest).load().await.unwrap();
+                assert!(loaded == bytes(number));
+            }
+        }
+        assert!(overflow.file.metadata().unwrap().len() <= 3 * u64::from(IO_BYTES));
     }
 }
