@@ -246,3 +246,23 @@ fn a_client_that_one_shard_has_evicted_frees_its_locks_as_it_wakes() {
         );
     });
 }
+
+#[test]
+fn another_clients_look_waits_for_the_rest_of_a_long_write_but_not_for_good() {
+    for (pause, size) in [(500, 2), (12_000, 1)] {
+        tell(|cluster, writer, looker| {
+            let file = writer.run(cluster, async |client| open(client, "/file").await);
+            let _written = writer.begin(async move |_| {
+                let whole = file.begin_long_write(0..2).await.unwrap();
+                file.write(0, b"x").await.unwrap();
+                sleep(Duration::from_millis(pause)).await;
+                file.write(1, b"x").await.unwrap();
+                drop(whole);
+            });
+            cluster.world.run_for(100);
+            let seen =
+                looker.run(cluster, async |it| it.paths(&Caller::root()).stat("/file").await);
+            assert_eq!(seen.unwrap().size, size);
+        });
+    }
+}

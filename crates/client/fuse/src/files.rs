@@ -22,6 +22,7 @@ use crate::page_cache::PageCache;
 use crate::removed::Walker;
 use crate::volume::Volume;
 use crate::walks::Retry;
+use crate::write_calls::WriteCalls;
 use crate::{convert, descriptors, inodes};
 
 pub struct OpenFile {
@@ -32,6 +33,7 @@ pub struct OpenFile {
     pub locker: AtomicU32,
     /// A `close` of it has reported that writes are lost.
     pub has_told: AtomicBool,
+    pub calls: WriteCalls,
     mapping: Arc<Mapping>,
     page_cache: Arc<PageCache>,
     is_writable: bool,
@@ -225,6 +227,7 @@ impl Volume {
             opener,
             locker: AtomicU32::new(0),
             has_told: AtomicBool::new(false),
+            calls: WriteCalls::default(),
             mapping: mapping.clone(),
             page_cache,
             is_writable: rights.contains(Rights::WRITE),
@@ -304,6 +307,11 @@ impl OpenFile {
             drop(self.mapping.turn.write().await);
         }
         Ok(())
+    }
+
+    /// The size that the kernel most likely holds.
+    pub fn kernel_size(&self) -> Option<u64> {
+        self.cached(|cached| cached.last_size())
     }
 
     pub fn may_have_stores(&self) -> bool {

@@ -405,13 +405,11 @@ impl Filesystem for Kernel {
     ) {
         self.note_author(request, handle, origin.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
         let (volume, thread) = (&self.bytes.volume, request.pid());
+        let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
         let payload = match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
             // Other writes may be waiting for these pages, and the kernel sends only so many at once.
             true => Ok(Payload::InMemory(Bytes::copy_from_slice(bytes), Vec::new())),
-            false => {
-                let user = volume.users.get(request.uid().unwrap_or(Caller::NOBODY));
-                Payload::take(user, volume.overflow.get(), bytes)
-            }
+            false => Payload::take(user.clone(), volume.overflow.get(), bytes),
         };
         self.bytes.serve(reply, |volume| async move {
             let (bytes, _room) = payload?.load().await?;
@@ -422,7 +420,10 @@ impl Filesystem for Kernel {
                     Err(Errno::Io)
                 }
                 true => open.write_back(offset, &bytes).await,
-                false => volume.unless_fenced(thread, open.write(offset, &bytes, flags.0)).await,
+                false => {
+                    let write = open.write_for((user, thread), offset, &bytes, flags.0);
+                    volume.unless_fenced(thread, write).await
+                }
             }
         });
     }

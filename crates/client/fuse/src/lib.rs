@@ -10,7 +10,7 @@
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `descriptors` finds the way to an inode of the kernel's. `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
-//! `prefetch` makes lookups before the kernel
+//! `write_calls` tells which requests are one write. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
@@ -45,6 +45,7 @@ mod users;
 mod volume;
 mod walks;
 mod watchdog;
+mod write_calls;
 mod xattrs;
 
 use std::io;

@@ -7,21 +7,18 @@ use std::time::Duration;
 
 use fuser::RequestId;
 use parking_lot::Mutex;
-use procfs::process::{Process, Syscall};
 use shoal_proto::lock::{FileLock, HeldLock, LockFamily, LockMode};
 use shoal_proto::{Errno, HashMap};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::files::OpenFile;
+use crate::threads::blocked_call;
 
 /// How long an open file's lock is waited for, before it is said to stand in the way. The kernel tells
 /// a daemon of a file's last `close` only after that call has returned, so the holder may already believe
 /// the lock gone. HDF5 closes, signals its reader, and the reader's open fails if the lock is not free.
 const CLOSING_GRACE: Duration = Duration::from_millis(250);
-/// How often, and how far apart, we look for a thread to have gone to sleep in its call.
-const SLEEP_POLLS: usize = 1000;
-const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 /// The last byte of a lock that has no end.
 pub const END: u64 = i64::MAX as u64;
 
@@ -110,20 +107,9 @@ impl OpenFile {
 /// Whether `thread` is in `F_OFD_SETLK` or `F_OFD_SETLKW`, which the kernel passes on just as it does
 /// `F_SETLK` and `F_SETLKW`.
 async fn is_locking_open_file(thread: u32) -> bool {
-    let call = tokio::task::spawn_blocking(move || {
-        let process = Process::new(thread as i32)?;
-        // Its call shows only once it has gone to sleep, which it does straight after asking us.
-        for _ in 0..SLEEP_POLLS {
-            match process.syscall()? {
-                Syscall::Running => std::thread::sleep(SLEEP_POLL_PERIOD),
-                call => return Ok(call),
-            }
-        }
-        process.syscall()
-    });
     matches!(
-        call.await,
-        Ok(Ok(Syscall::Blocked { syscall_number: libc::SYS_fcntl, argument_registers: [_, command, ..], .. }))
+        tokio::task::spawn_blocking(move || blocked_call(thread)).await,
+        Ok(Some((libc::SYS_fcntl, [_, command, ..])))
             if matches!(command as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
     )
 }

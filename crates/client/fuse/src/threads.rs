@@ -22,6 +22,9 @@ use crate::walks::NOTICE_PERIOD;
 const QUICK_LOOKS: usize = 4;
 const SLOW_LOOKS: usize = 50;
 const SLOW_PERIOD: Duration = Duration::from_millis(1);
+/// How often, and how far apart, we look for a thread to have gone to sleep in its call.
+const SLEEP_POLLS: usize = 50_000;
+const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,6 +210,21 @@ pub fn first_argument(thread: u32) -> Option<u64> {
         Syscall::Blocked { argument_registers: [first, ..], .. } => Some(first),
         _ => None,
     }
+}
+
+/// The number and the arguments of the system call in which `thread` waits for us. This may block.
+pub fn blocked_call(thread: u32) -> Option<(i64, [u64; 6])> {
+    let process = Process::new(thread as i32).ok()?;
+    // Its call shows only once it has gone to sleep, which it does straight after asking us.
+    for _ in 0..SLEEP_POLLS {
+        match process.syscall().ok()? {
+            Syscall::Blocked { syscall_number, argument_registers, .. } => {
+                return Some((syscall_number, argument_registers));
+            }
+            _ => std::thread::sleep(SLEEP_POLL_PERIOD),
+        }
+    }
+    None
 }
 
 /// Where the call that `process` is blocked in has its path, and what it is for.

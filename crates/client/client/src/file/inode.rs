@@ -1,6 +1,6 @@
 //! What all of a session's handles on one file share: its bytes, and its write lock.
 //!
-//! Locks are taken in this order: the `gate`, the turn of `data`, the table of open files, `writing`,
+//! Locks are taken in this order: the `gate`, the turn of `data`, the table of open files, `long_writes`, `writing`,
 //! and the state of `data`. Nothing that waits for another client is done with any of them held.
 
 use std::ops::Range;
@@ -22,6 +22,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::held::HeldLocks;
+use super::long_write::LongWrites;
 use super::loss::{Loss, LossHistory};
 use super::permit::Permit;
 use super::write_lock::HeldBytes;
@@ -36,6 +37,9 @@ pub struct OpenInode {
     pub data: FileData,
     pub locks: HeldLocks,
     pub losses: Arc<LossHistory>,
+    pub long_writes: LongWrites,
+    /// The version at the first open.
+    first_version: u64,
     session: Session,
     /// Counts the writes that the end of the session has taken.
     ending: Once,
@@ -134,6 +138,8 @@ impl OpenInode {
             data: FileData::new(&session_state.data, attr, None),
             locks: HeldLocks::default(),
             losses,
+            long_writes: LongWrites::default(),
+            first_version: attr.version,
             session: session_state.session.clone(),
             ending: Once::new(),
             gate: Semaphore::new(ALONE as usize),
@@ -145,6 +151,16 @@ impl OpenInode {
     /// That of a handle that is open to write, if there is one.
     pub fn writer(&self) -> Option<Permit> {
         self.writing.lock().permit.clone()
+    }
+
+    pub(super) fn own_end(&self) -> Option<u64> {
+        let is_own = self.writing.lock().held.covers(&WHOLE_FILE)
+            && *self.data.versions().start() <= self.first_version;
+        is_own.then(|| self.data.size())
+    }
+
+    pub(super) fn is_requesting(&self) -> bool {
+        !self.writing.lock().requests.is_empty()
     }
 
     pub(super) fn token(&self) -> FencingToken {
@@ -328,6 +344,7 @@ impl OpenInode {
             writing.requests.start
         };
         let _requesting = Requesting(self);
+        self.long_writes.changed.notify_waiters();
         tokio::task::yield_now().await;
         let Some((run, generation)) = self.writing.lock().begin_request(&bytes) else {
             self.await_answers(|it| it.requests.start == ended).await;
@@ -497,7 +514,12 @@ impl OpenInode {
         session_state: &SessionState,
         WriteLock { file, bytes, stamp }: WriteLock,
     ) -> Vec<Releases> {
-        let _gate = self.enter(ALONE).await;
+        let (mut _gate, mut _between) = (self.enter(ALONE).await, None);
+        if self.has_long_writes() && self.data.clean_around(&bytes).is_none() {
+            drop(_gate);
+            _between = Some(self.between_long_writes().await);
+            _gate = self.enter(ALONE).await;
+        }
         let free = match self.data.clean_around(&bytes) {
             Some(clean) => Some(clean),
             None => self.commit().await.ok().map(|()| WHOLE_FILE),

@@ -7,6 +7,7 @@ mod inode;
 mod keeper;
 mod latest;
 mod lock;
+mod long_write;
 mod loss;
 mod open;
 mod pattern;
@@ -31,6 +32,7 @@ use crate::session_state::SessionState;
 use crate::{Budget, Client};
 use eviction::Standing;
 use inode::Span;
+pub use long_write::LongWrite;
 pub use loss::Losses;
 pub use open::{Create, OpenFlags, Opening};
 use pattern::Pattern;
@@ -147,6 +149,11 @@ impl File {
             }
             false => Cow::Borrowed(permit),
         }
+    }
+
+    /// The size, if this client has all of the file's write lock, and no other has changed it while it was open.
+    pub fn own_end(&self) -> Option<u64> {
+        self.present()?.1.own_end()
     }
 
     pub async fn stat(&self) -> Result<Attr, Errno> {

@@ -16,6 +16,7 @@ pub mod readers;
 mod stopping;
 pub mod suites;
 pub mod users;
+mod whole_writes;
 
 use std::ffi::OsStr;
 use std::io;

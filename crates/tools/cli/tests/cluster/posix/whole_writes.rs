@@ -1,0 +1,94 @@
+//! A write is one step, though the kernel cuts its call into requests and leaves its flags out.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use shoal_testkit::cluster;
+
+use super::locks::open;
+use super::{on_both, with_own_descriptors};
+
+const MIB: usize = 1 << 20;
+
+/// Runs `work` for each of two letters at once, with descriptors that no other test's child can flush.
+fn race(work: impl Fn(usize, u8, &Barrier) + Sync) {
+    let barrier = Barrier::new(2);
+    thread::scope(|threads| {
+        for (side, letter) in b"ab".iter().enumerate() {
+            let (work, barrier) = (&work, &barrier);
+            threads.spawn(move || with_own_descriptors(|| work(side, *letter, barrier)));
+        }
+    });
+}
+
+#[test]
+fn a_stat_from_elsewhere_has_no_part_of_a_large_write_committed() {
+    const BYTES: usize = 16 * MIB;
+    let cluster = cluster!(mounts: 2);
+    let ([here, there], parts) = (on_both(&cluster, "file"), AtomicUsize::new(0));
+    race(|side, letter, barrier| {
+        let file = (side == 0).then(|| open(here.clone()));
+        for round in 1..=8 {
+            barrier.wait();
+            if let Some(file) = &file {
+                file.write_all_at(&vec![letter; BYTES], ((round - 1) * BYTES) as u64).unwrap();
+            }
+            let sizes = std::iter::repeat_with(|| there.metadata().unwrap().len() as usize);
+            let sizes = sizes.take_while(|size| side == 1 && *size < round * BYTES);
+            parts.fetch_add(sizes.filter(|size| size % BYTES != 0).count(), Relaxed);
+        }
+    });
+    assert_eq!(parts.into_inner(), 0);
+}
+
+#[test]
+fn two_large_writes_of_one_mount_to_the_same_bytes_do_not_mix() {
+    const BYTES: usize = 4 * MIB;
+    let cluster = cluster!(mounts: 1);
+    let path = cluster.mount(0).join("file");
+    open(path.clone()).set_len(20 * BYTES as u64).unwrap();
+    race(|_, letter, barrier| {
+        let (file, bytes) = (open(path.clone()), vec![letter; BYTES]);
+        for record in 0..20 {
+            barrier.wait();
+            file.write_all_at(&bytes, (record * BYTES) as u64).unwrap();
+        }
+    });
+    assert!(fs::read(path).unwrap().chunks(BYTES).all(|record| record == vec![record[0]; BYTES]));
+}
+
+#[test]
+fn appends_by_flag_from_two_mounts_overwrite_nothing() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    let files = paths.clone().map(open);
+    for (file, line) in files.iter().zip([b"a\n", b"b\n"]).cycle().take(40) {
+        let line = [IoSlice::new(line)];
+        // SAFETY: an `IoSlice` is an `iovec`.
+        let written = unsafe {
+            libc::pwritev2(file.as_raw_fd(), line.as_ptr().cast(), 1, 0, libc::RWF_APPEND)
+        };
+        assert_eq!(written, 2);
+    }
+    assert_eq!(fs::read_to_string(&paths[0]).unwrap(), "a\nb\n".repeat(20));
+}
+
+#[test]
+fn an_append_of_more_pieces_than_fit_in_a_request_is_not_torn() {
+    let cluster = cluster!(mounts: 2);
+    let paths = on_both(&cluster, "log");
+    File::create(&paths[0]).unwrap();
+    race(|side, letter, barrier| {
+        let mut file = File::options().append(true).open(&paths[side]).unwrap();
+        for _ in 0..100 {
+            barrier.wait();
+            assert_eq!(file.write_vectored(&[IoSlice::new(&[letter; 4]); 1000]).unwrap(), 4000);
+        }
+    });
+    assert!(fs::read(&paths[0]).unwrap().chunks(4000).all(|line| line == [line[0]; 4000]));
+}
