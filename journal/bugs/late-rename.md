@@ -8,8 +8,8 @@ written and synced since.
 **Cause.** The client gave the change up, and its coordinator went on.
 
 **Fix.** At its limit the client sends a change of nothing in the same slot, and fails the call only once that is logged. The shard then
-refuses the first. Changes that no program can see, such as compactions, are still given up. A change that ends with `EIO` for an eviction
-is another matter: a shard that has not heard of that may still apply it, unless a lock guards it ([eviction.md](../eviction.md)).
+refuses the first. Changes that no program can see, such as compactions, are still given up. For one that ends with `EIO`, see
+[rename-lands-after-eviction](rename-lands-after-eviction.md).
 
 **Test.** `a_rename_that_has_timed_out_does_not_land_later`, `a_change_gives_up_only_once_its_shard_has_taken_a_later_one_in_its_slot`.
 

@@ -7,9 +7,10 @@ use futures_util::FutureExt;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
-use shoal_proto::meta::{RenameMode, SetAttr};
+use shoal_proto::meta::{Query, RenameMode, SetAttr};
 use shoal_proto::quota::{Account, SetLimit};
-use shoal_proto::{Caller, Errno};
+use shoal_proto::{Caller, Errno, FileId, Name, NodeId, ShardId};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -19,6 +20,7 @@ use crate::eviction::{
 };
 use crate::patience::committed_size;
 use crate::user::User;
+use crate::world::Host;
 
 const FCNTL: FileLock = FileLock { family: LockFamily::Fcntl, ..FLOCK };
 const UNLOCK: FileLock = FileLock { mode: LockMode::Unlocked, ..FCNTL };
@@ -203,27 +205,91 @@ fn a_handle_keeps_its_rights_across_an_eviction_whatever_the_mode_has_become() {
     });
 }
 
+/// Begins a rename in the root, of a file whose shard has stopped. Returns the servers that are paused.
+fn begin_stuck_rename(
+    cluster: &mut Cluster,
+    renamer: &User,
+    other: &User,
+) -> (oneshot::Receiver<Result<(), Errno>>, Vec<Host>) {
+    let (shard, down) = majority_of_another_shard(cluster, other);
+    other.run(cluster, async move |client| {
+        let far = format!("{}/new", directory_on(client, shard).await);
+        drop([open(client, &far).await, open(client, "/result").await]);
+        client.paths(&Caller::root()).rename(far, "/new", RenameMode::Replace).await.unwrap();
+    });
+    down.iter().for_each(|host| cluster.world.set_paused(*host, true));
+    let renamed = renamer.begin(async |client| {
+        client.paths(&Caller::root()).rename("/new", "/result", RenameMode::Replace).await
+    });
+    (renamed, down)
+}
+
+async fn is_renamed(client: &Client) -> bool {
+    client.lookup(&Caller::root(), FileId::ROOT, &Name::new("new").unwrap()).await.is_err()
+}
+
+#[test]
+fn a_rename_that_an_eviction_has_failed_does_not_land_later() {
+    tell(|cluster, victim, other| {
+        let (_, down) = majority_of_another_shard(cluster, other);
+        let (unflushed, path) = victim.run(cluster, async move |client| {
+            let is_up = |node: &&NodeId| !down.contains(&Host(node.0 as usize));
+            let works = |nodes: &Vec<NodeId>| nodes.iter().filter(is_up).count() >= 2;
+            let shard = client.map().shards.iter().rposition(works).unwrap();
+            assert_ne!(shard, 0, "the story needs another seed");
+            let mut dirs = (0..).map(|number| format!("/logs{number}"));
+            let path = loop {
+                let dir = dirs.next().unwrap();
+                let made = client.paths(&Caller::root()).mkdir(&dir, 0o755).await.unwrap();
+                if made.file.shard() == ShardId(shard as u16) {
+                    break format!("{dir}/log");
+                }
+            };
+            (open(client, &path).await, path)
+        });
+        let rival = other.run(cluster, async move |client| open(client, &path).await);
+        let (session, _unflushed) = victim.run(cluster, async move |client| {
+            unflushed.append(b"x").await.unwrap();
+            // This is how it will learn of its eviction, while the rename keeps it busy.
+            let (session, shard) = (client.session(), unflushed.id().shard());
+            tokio::spawn(async move {
+                sleep(Duration::from_secs(30)).await;
+                session.query(shard, Caller::root(), Vec::new(), Query::Garbage).await
+            });
+            (client.session(), unflushed)
+        });
+        let (mut renamed, down) = begin_stuck_rename(cluster, victim, other);
+        cluster.world.run_for(8000);
+
+        // Only the shard of that file evicts it.
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        managers.iter().for_each(|host| cluster.kill(*host));
+        let _appended = other.begin(async move |_| rival.append(b"y").await);
+        pause(cluster, victim, 40_000);
+        cluster.world.run_for(5000);
+        assert!(session.is_ended());
+        let early = renamed.try_recv().is_ok() && !other.run(cluster, is_renamed);
+
+        down.iter().for_each(|host| cluster.world.set_paused(*host, false));
+        cluster.world.run_for(15_000);
+        managers.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_for(60_000);
+        assert!(!(early && other.run(cluster, is_renamed)));
+        assert_eq!(renamed.try_recv(), Ok(Err(Errno::Io)));
+    });
+}
+
 #[test]
 fn a_rename_that_has_timed_out_does_not_land_later() {
     tell(|cluster, renamer, other| {
-        let (shard, down) = majority_of_another_shard(cluster, other);
-        other.run(cluster, async move |client| {
-            let far = format!("{}/new", directory_on(client, shard).await);
-            drop([open(client, &far).await, open(client, "/result").await]);
-            client.paths(&Caller::root()).rename(far, "/new", RenameMode::Replace).await.unwrap();
-        });
-        down.iter().for_each(|host| cluster.world.set_paused(*host, true));
-        let mut renamed = renamer.begin(async |client| {
-            client.paths(&Caller::root()).rename("/new", "/result", RenameMode::Replace).await
-        });
+        let (mut renamed, down) = begin_stuck_rename(cluster, renamer, other);
         let mut result = None;
         cluster.world.run_until(150_000, || result.insert(renamed.try_recv()).is_ok());
         assert_eq!(result, Some(Ok(Err(Errno::TimedOut))));
 
         down.iter().for_each(|host| cluster.world.set_paused(*host, false));
         cluster.world.run_for(30_000);
-        other
-            .run(cluster, async |client| client.paths(&Caller::root()).stat("/new").await.unwrap());
+        assert!(!other.run(cluster, is_renamed));
     });
 }
 

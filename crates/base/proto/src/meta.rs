@@ -212,6 +212,9 @@ pub enum Query {
     /// A stripe's attributes in a snapshot of all. Without a `cut`, to the home, which takes one.
     /// Answer: `Stripe`, or `ESTALE` if the snapshot is lost. From level 3.
     Stripe { dir: FileId, cut: Option<CutId> },
+    /// From level 3 on. Turned away until the shard has logged the end of this session, after which none
+    /// of its changes applies. Answer: `Done`.
+    AwaitEnd(SessionId),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -603,7 +606,7 @@ impl Body {
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",
-                Query::Renew { .. } | Query::Hold { .. } => "renew",
+                Query::Renew { .. } | Query::Hold { .. } | Query::AwaitEnd(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",
             },

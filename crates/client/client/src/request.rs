@@ -3,8 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Answer, Change, Intent, Query, Refusal};
-use shoal_proto::{Caller, Errno, FileId, Name, ShardId};
+use shoal_proto::timeouts::RETRY_PERIOD;
+use shoal_proto::{Caller, Errno, FileId, Name, SessionId, ShardId};
 use tokio::time::sleep;
 
 use crate::Client;
@@ -74,7 +76,23 @@ impl Client {
         caller: &Caller,
         change: &Change,
     ) -> Result<Answer, Refusal> {
-        self.session_state().await?.change(shard, caller, change).await
+        let session_state = self.session_state().await?;
+        let result = session_state.change(shard, caller, change).await;
+        if matches!(result, Err(Refusal::Evicted)) {
+            Box::pin(self.await_end(shard, session_state.session.id())).await;
+        }
+        result
+    }
+
+    /// A change must not land after it has failed, and a shard that has not heard of an eviction would go on
+    /// with it. Commits need no such wait: until then their write lock holds everybody else up.
+    async fn await_end(&self, shard: ShardId, session: SessionId) {
+        while self.map().level.require(Level::SAFEGUARDS).is_ok()
+            && !*self.0.is_closed.lock().await
+            && self.query(shard, &Caller::root(), Query::AwaitEnd(session)).await.is_err()
+        {
+            sleep(RETRY_PERIOD).await;
+        }
     }
 
     /// Runs `send` on the shard that holds `name`.

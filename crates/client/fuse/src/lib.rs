@@ -197,16 +197,16 @@ impl Mount {
             });
             end.send(session.run())
         })?;
-        let served = tokio::select! {
+        let (is_connected, served) = tokio::select! {
             biased;
-            ended = ended => ended.map_err(io::Error::other).flatten(),
+            ended = ended => (false, ended.map_err(io::Error::other).flatten()),
             moved = stop => {
                 // First, as the next daemon may start as soon as the place is free.
                 volume.lock_records.end();
-                shoal_mounts::detach(&moved.unwrap_or(mountpoint))
+                (true, shoal_mounts::detach(&moved.unwrap_or(mountpoint)))
             }
         };
         volume.lock_records.end();
-        volume.save_all().await.and(served)
+        volume.save_all(is_connected).await.and(served)
     }
 }

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_proto::timeouts::{CALL_TIMEOUT, FAILOVER_LIMIT};
 use shoal_proto::{Errno, FileId};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::files::OpenFile;
 use crate::volume::Volume;
 
 /// Beyond these, only the log names them.
 const MOST_NAMED: usize = 100;
+/// How long the kernel may take to give up the device, once an `umount` has ended the connection.
+const DEVICE_LINGERS: Duration = Duration::from_secs(1);
 
 /// The files that have lost writes of which no `close` has told.
 #[derive(Default)]
@@ -44,19 +48,27 @@ impl Volume {
     }
 
     /// Commits what has been written or stored so far. Every later write fails.
-    pub async fn save_all(&self) -> io::Result<()> {
+    pub async fn save_all(&self, is_connected: bool) -> io::Result<()> {
         let (client, handles) = (self.client(), self.files.all());
-        // The kernel may be gone, and then has no pages.
-        let stores = join_all(handles.iter().map(|(_, open)| open.collect_stores()));
-        let has_stores = timeout(FAILOVER_LIMIT / 4, stores).await.is_ok();
+        let mapped = Vec::from_iter(handles.iter().filter(|(_, open)| open.may_have_stores()));
+        let has_stores = if mapped.is_empty() {
+            true
+        } else if is_connected {
+            let stores = try_join_all(mapped.iter().map(|(_, open)| open.collect_stores()));
+            matches!(timeout(FAILOVER_LIMIT / 4, stores).await, Ok(Ok(_)))
+        } else {
+            // An `umount` has written all pages back, and may have overtaken their releases. After an
+            // abort they stay, and keep the device.
+            sleep(DEVICE_LINGERS).await;
+            let (major, minor) = self.page_cache().device;
+            !Path::new(&format!("/sys/class/bdi/{major}:{minor}")).exists()
+        };
+        if !has_stores {
+            mapped.iter().for_each(|(_, open)| self.unsaved.note(open.file.id()));
+        }
         client.refuse_writes();
         client.sync_all(FAILOVER_LIMIT).await.into_iter().for_each(|it| self.unsaved.note(it));
-        for (_, open) in handles {
-            match !has_stores && open.may_have_stores() {
-                true => self.unsaved.note(open.file.id()),
-                false => self.unsaved.check(&open),
-            }
-        }
+        handles.iter().for_each(|(_, open)| self.unsaved.check(open));
         let files = Vec::from_iter(self.unsaved.0.lock().iter().map(|file| file.0));
         match files[..] {
             [] => Ok(()),

@@ -204,6 +204,8 @@ impl Turn<'_, '_> {
             Query::Flush { ref capability, ref bytes } => {
                 Answer::Node(self.flushed(id, reader, capability, within_file(bytes)?)?)
             }
+            Query::AwaitEnd(session) if self.namespace.fences().has_ended(session) => Answer::Done,
+            Query::AwaitEnd(_) => return Err(Unanswered::Refused(Refusal::Overloaded)),
             Query::IsSilent(session) => {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }

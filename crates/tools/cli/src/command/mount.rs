@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::FutureExt;
+use nix::sys::signal::{SigHandler, Signal};
 use shoal_client::Client;
 use shoal_config::ClientConfig;
 use shoal_fuse::{Mount, MountOption, Options, Runtimes};
@@ -143,10 +144,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn serve(args: &Args, config: &ClientConfig, runtimes: Runtimes) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    // SAFETY: ignoring a signal runs no handler.
+    let before = unsafe { nix::sys::signal::signal(Signal::SIGHUP, SigHandler::SigIgn) }?;
+    // Under `nohup` it stays ignored.
+    let is_ignored = matches!(before, SigHandler::SigIgn);
+    let mut hangup = signal(SignalKind::hangup())?;
     let mut stop = async || {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            _ = hangup.recv(), if !is_ignored => {}
         }
     };
     let is_patient = args.options.contains(&Setting::Background);

@@ -23,7 +23,10 @@ fn watched_daemon(cluster: &TestCluster, options: &str) -> Child {
     cluster.kill("mount0");
     run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
     let bare = cluster.mount(0).metadata().unwrap().dev();
-    let mut mount = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
+    let shoal = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
+    // The tests may be run under `nohup`.
+    let mut mount = Command::new("env");
+    mount.arg("--default-signal=HUP").arg(shoal.get_program()).args(shoal.get_args());
     let daemon = mount.arg(cluster.mount(0)).stderr(Stdio::piped()).spawn().unwrap();
     eventually("it is mounted", Duration::from_secs(60), || {
         cluster.mount(0).metadata().is_ok_and(|it| it.dev() != bare)
@@ -31,8 +34,8 @@ fn watched_daemon(cluster: &TestCluster, options: &str) -> Child {
     daemon
 }
 
-fn terminate(daemon: &Child) {
-    kill(Pid::from_raw(daemon.id() as i32), Signal::SIGTERM).unwrap();
+fn tell(daemon: &Child, signal: Signal) {
+    kill(Pid::from_raw(daemon.id() as i32), signal).unwrap();
 }
 
 /// Keeps a file open out of the reach of the programs that start `meanwhile`, which would flush it.
@@ -86,14 +89,14 @@ fn a_mount_that_is_told_to_stop_saves_its_open_files_and_their_mappings() {
     if !super::can_map_shared() {
         return;
     }
-    for options in ["rw", "subdir=/"] {
+    for (options, signal) in [("rw", Signal::SIGTERM), ("subdir=/", Signal::SIGHUP)] {
         let cluster = cluster!(mounts: 2);
         let mut daemon = watched_daemon(&cluster, options);
         let [written, mapped] = ["written", "mapped"].map(|name| on_both(&cluster, name));
         with_own_descriptors(|| {
             let (mut file, _mapping) = (open(written[0].clone()), fill(open(mapped[0].clone())));
             file.write_all(b"unflushed").unwrap();
-            terminate(&daemon);
+            tell(&daemon, signal);
             assert!(daemon.wait().unwrap().success());
         });
         assert_eq!(fs::read(&written[1]).unwrap(), b"unflushed");
@@ -114,12 +117,26 @@ fn a_mount_that_cannot_save_a_file_as_it_stops_fails_and_names_it() {
     };
     while_open(write, || {
         run(&mut limit);
-        terminate(&daemon);
+        tell(&daemon, Signal::SIGTERM);
         assert!(!daemon.wait().unwrap().success());
     });
     let mut said = String::new();
     daemon.stderr.unwrap().read_to_string(&mut said).unwrap();
     assert!(said.contains(&format!("inodes [{}]", there.metadata().unwrap().ino())), "{said}");
+}
+
+#[test]
+fn a_mount_that_is_aborted_under_a_mapping_fails() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let mut daemon = watched_daemon(&cluster, "rw");
+    with_own_descriptors(|| {
+        let _mapping = fill(open(cluster.mount(0).join("file")));
+        let _is_busy = Command::new("umount").arg("-f").arg(cluster.mount(0)).output().unwrap();
+        assert!(!daemon.wait().unwrap().success());
+    });
 }
 
 /// What is left of a write to a file that stays open, if its daemon is killed after `sync -f`.

@@ -3,12 +3,13 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
-use shoal_testkit::cluster;
+use shoal_proto::{Caller, FileId};
+use shoal_testkit::{cluster, known_bug};
 
 use super::locks::open;
 use super::{on_both, with_own_descriptors};
@@ -91,4 +92,44 @@ fn an_append_of_more_pieces_than_fit_in_a_request_is_not_torn() {
         }
     });
     assert!(fs::read(&paths[0]).unwrap().chunks(4000).all(|line| line == [line[0]; 4000]));
+}
+
+#[test]
+fn an_asynchronous_append_by_flag_overwrites_nothing() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    let (file, mut context) = (open(here.clone()), 0u64);
+    fs::write(there, "a").unwrap();
+    // SAFETY: all zeros are a valid request. It lasts until its context has ended.
+    unsafe {
+        let mut write = std::mem::zeroed::<libc::iocb>();
+        // `IOCB_CMD_PWRITE`.
+        (write.aio_lio_opcode, write.aio_fildes) = (1, file.as_raw_fd() as u32);
+        (write.aio_buf, write.aio_nbytes) = (c"b".as_ptr() as u64, 1);
+        write.aio_rw_flags = libc::RWF_APPEND;
+        assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut write].as_ptr()), 1);
+        assert_eq!(libc::syscall(libc::SYS_io_destroy, context), 0);
+    }
+    let log = fs::read_to_string(here).unwrap();
+    known_bug::always("append-by-flag", || (log == "ab").then_some(()).ok_or(format!("{log:?}")));
+}
+
+#[test]
+fn another_threads_close_commits_no_part_of_a_large_write() {
+    const BYTES: usize = 64 * MIB;
+    let (cluster, runtime) = (cluster!(mounts: 1), tokio::runtime::Runtime::new().unwrap());
+    let (client, file) = (runtime.block_on(cluster.client()), open(cluster.mount(0).join("file")));
+    let (root, id) = (Caller::root(), FileId(file.metadata().unwrap().ino()));
+    let first = thread::scope(|threads| {
+        threads.spawn(|| file.write_all_at(&vec![7; BYTES], 0).unwrap());
+        let committed = std::iter::repeat_with(|| {
+            drop(file.try_clone());
+            runtime.block_on(client.committed(&root, id)).unwrap().size
+        });
+        { committed }.find(|size| *size > 0).unwrap()
+    });
+    known_bug::sometimes("large-write-in-part", || {
+        (first == BYTES as u64).then_some(()).ok_or(format!("{first} bytes were committed"))
+    });
 }
