@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_client::Client;
+use shoal_proto::data::Object;
 use shoal_proto::meta::{self, Query, Row, Table};
 use shoal_proto::object::Depth;
 use shoal_proto::{Caller, Entry, FileId, HashMap, Kind, ShardId, manager};
@@ -121,12 +122,22 @@ pub async fn sparse_packs(client: &Client) -> Result<(), String> {
             }
         }
     }
-    let mut in_use = HashMap::<_, u64>::default();
+    let mut in_use = HashMap::<_, Vec<u64>>::default();
     for share in shares {
-        *in_use.entry(share.stored()).or_default() += sizes.get(&share.id.file).unwrap_or(&0);
+        in_use.entry(share.stored()).or_default().extend(sizes.get(&share.id.file));
     }
-    match in_use.into_iter().find(|(pack, bytes)| 2 * bytes < pack.len.into()) {
-        Some((pack, bytes)) => Err(format!("only {bytes} bytes are in use of {pack:?}")),
+    // Files that are too few for a code would be copies, up to three of each, and a disk holds
+    // whole pages. A pack is right to stay if that takes no less room than it does.
+    let pages = |bytes: u64| (bytes + 256).div_ceil(4096);
+    let is_wasteful = |(pack, sizes): &(Object, Vec<u64>)| {
+        let bytes: u64 = sizes.iter().sum();
+        let copies: u64 = sizes.iter().map(|size| 3 * pages(*size)).sum();
+        let stored =
+            u64::from(pack.fragment_bytes()).div_ceil(4096) * u64::from(pack.placement.fragments());
+        2 * bytes < pack.len.into() && (bytes >= 32 << 10 || copies < stored)
+    };
+    match in_use.into_iter().find(is_wasteful) {
+        Some((pack, sizes)) => Err(format!("only {sizes:?} bytes are in use of {pack:?}")),
         None => Ok(()),
     }
 }

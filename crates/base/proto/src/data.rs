@@ -57,6 +57,11 @@ pub struct ObjectId {
     pub serial: u64,
 }
 
+impl ObjectId {
+    /// From this serial on, objects are written only to free more than they take.
+    pub const FIRST_FREEING_SERIAL: u64 = 1 << 48;
+}
+
 /// A list of object servers in the cluster map. Repair changes the list, and so no inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlacementGroupId(pub u32);

@@ -151,6 +151,28 @@ impl Batch {
             && dirty.min_size() <= SEGMENT_BYTES
     }
 
+    /// The size of its share, if it could have one in a pack.
+    pub fn share_bytes(&self) -> Option<usize> {
+        let logged = self.0.state.lock().dirty.logged_bytes();
+        (logged > self.0.data.inline_bytes() && self.may_join_a_pack()).then_some(logged)
+    }
+
+    /// Stores the logs, which must fit in a pack, as one. If that fails, so do the batches.
+    pub async fn pack_together(data: &Data, batches: &[&Self]) {
+        let seal = |Self(batch): &Self| {
+            let (chunk, bytes) = batch.state.lock().dirty.seal()?;
+            Some(((batch.clone(), chunk), (batch.capability, bytes)))
+        };
+        let (chunks, files): (Vec<_>, _) = batches.iter().copied().filter_map(seal).unzip();
+        for ((batch, chunk), stored) in chunks.into_iter().zip(data.pack(files).await) {
+            let state = &mut *batch.state.lock();
+            match stored {
+                Some(stored) => state.dirty.stored(chunk, stored),
+                None => state.failed = Some(Errno::Io),
+            }
+        }
+    }
+
     /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
     async fn offer_to_a_pack(&self, logged: usize) {
         let Shared { data, capability, state, .. } = &*self.0;

@@ -1,6 +1,7 @@
 //! One client's view of one file's bytes: what is committed, under what it has written since.
 
 mod commit;
+mod evacuate;
 mod read;
 mod seek;
 

@@ -109,6 +109,10 @@ impl Objects {
     }
 
     /// Above the serial of every object that has been begun.
+    pub fn skip_to_serial(&self, serial: u64) {
+        self.next_serial.fetch_max(serial, Relaxed);
+    }
+
     pub fn next_serial(&self) -> u64 {
         self.next_serial.load(Relaxed)
     }

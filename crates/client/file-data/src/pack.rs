@@ -111,6 +111,18 @@ impl Data {
         }
         (outcome.await.ok(), None)
     }
+
+    /// Stores the bytes of different files as one pack, and says where each lies if that succeeds.
+    pub(crate) async fn pack(&self, files: Vec<(Capability, Bytes)>) -> Vec<Option<Stored>> {
+        let share = |(capability, bytes)| {
+            let (stored, outcome) = oneshot::channel();
+            let (called, loan) = (Instant::now(), oneshot::channel().0);
+            (Share { capability, bytes, called, loan, stored }, outcome)
+        };
+        let (shares, outcomes): (_, Vec<_>) = files.into_iter().map(share).unzip();
+        store(self.0.objects.clone(), shares).await;
+        outcomes.into_iter().map(|mut outcome| outcome.try_recv().ok()).collect()
+    }
 }
 
 /// Tells each share where it lies, or else drops them all. Trouble does not break a pack up: its files

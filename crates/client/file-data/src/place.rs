@@ -211,6 +211,13 @@ fn first_group(session: SessionId, groups: usize) -> usize {
     ((u128::from(session.0.wrapping_mul(GOLDEN_RATIO)) * groups as u128) >> 64) as usize
 }
 
+/// How many data fragments an object gets while all servers are fit, and how many in all.
+pub fn usual_code(map: &ClusterMap, len: usize) -> (usize, usize) {
+    let needed =
+        data_fragments(len, DEFAULT_STRIPE_BYTES as usize).min(widest(map, Layout::default()));
+    (needed, needed + parity(map))
+}
+
 /// How many an object should have, if the cluster and the layout allow.
 fn data_fragments(len: usize, stripe: usize) -> usize {
     let enough = if len < LEAST_CODED_BYTES { 1 } else { ENOUGH_DATA_FRAGMENTS };

@@ -4,15 +4,20 @@
 //! found one member live, since that one's sweep will bring the pack into doubt again.
 //!
 //! The holder of the first fragment is the pack's *keeper*, and asks about all members. When most of
-//! the bytes are dead it has the rest written again elsewhere, as any client would compact a file.
+//! the bytes are dead it has the rest written again elsewhere, as any client would compact a file,
+//! if that takes less room than the pack does.
 
-use futures_util::future::join_all;
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use shoal_file_data::{Data, FileData, Link, SegmentPage, Settings};
 use shoal_proto::data::{Member, ObjectId, Verdict};
 use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
+use shoal_proto::timeouts::READER_GRACE;
 use shoal_proto::{Caller, Capability, Errno, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
@@ -20,6 +25,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::collect::{TIMEOUT, judge};
 use crate::server::Server;
+use crate::store::stored_bytes;
 
 const READS_AT_ONCE: usize = 4;
 const EVACUATIONS_AT_ONCE: usize = 16;
@@ -28,6 +34,8 @@ pub struct Packs<'a> {
     server: &'a Server,
     session: &'a Session,
     data: Data,
+    /// For each pack that is being emptied: what that takes, and when the pack should be gone.
+    advances: Mutex<BTreeMap<ObjectId, (u64, Instant)>>,
 }
 
 /// A fragment of a pack, and what the pack's manifest lists.
@@ -67,20 +75,20 @@ impl Pack {
         self.shares().any(|share| matches!(said.get(&share), None | Some(Verdict::Pending)))
     }
 
-    /// The live shares, if most of the pack is dead.
-    fn survivors(&self, said: &Verdicts) -> Vec<ObjectId> {
+    /// The live members, if most of the pack is dead.
+    fn survivors(&self, said: &Verdicts) -> Vec<&Member> {
         let is = |verdict, share| said.get(&share) == Some(&verdict);
         let dead = self.members.iter().filter(|member| is(Verdict::Dead, self.share(member)));
         let dead_bytes: u64 = dead.map(|member| u64::from(member.len)).sum();
         let is_sparse = 2 * dead_bytes > self.part.object.len.into();
-        self.shares().filter(|&share| is_sparse && is(Verdict::Live, share)).collect()
+        self.members.iter().filter(|it| is_sparse && is(Verdict::Live, self.share(it))).collect()
     }
 }
 
 impl<'a> Packs<'a> {
     pub fn new(server: &'a Server, session: &'a Session) -> Self {
-        let data = Data::new(session.clone(), Settings::default(), Handle::current());
-        Self { server, session, data }
+        let data = Data::new(session.clone(), Settings::default(), Handle::current()).for_freeing();
+        Self { server, session, data, advances: Mutex::default() }
     }
 
     /// Every one of `fragments` that is here, with a verdict. A keeper's is `Live` only once there is
@@ -103,7 +111,7 @@ impl<'a> Packs<'a> {
         let settle = async |pack: Pack| {
             let mut verdict = pack.verdict(&said);
             if pack.is_kept_here() && verdict == Some(Verdict::Live) {
-                let is_done = self.evacuate(pack.survivors(&said), deadline).await;
+                let is_done = self.evacuate(&pack, &pack.survivors(&said), deadline).await;
                 verdict = verdict.filter(|_| is_done && !pack.is_undecided(&said));
             }
             (pack.part.into(), verdict)
@@ -147,27 +155,49 @@ impl<'a> Packs<'a> {
         fetched.inspect_err(|error| tracing::debug!(?pack, %error, "no manifest for now")).ok()
     }
 
-    /// Whether the files no longer need these shares, or soon will not.
-    async fn evacuate(&self, shares: Vec<ObjectId>, deadline: Instant) -> bool {
-        if Instant::now() > deadline {
-            return shares.is_empty();
+    /// Whether the files no longer need the pack, or soon will not, or are best left in it.
+    async fn evacuate(&self, pack: &Pack, survivors: &[&Member], deadline: Instant) -> bool {
+        let lens = Vec::from_iter(survivors.iter().map(|member| member.len as usize));
+        let (id, cost) = (pack.part.object.id, self.data.cost_of_moving(&lens));
+        if survivors.is_empty() || cost >= stored_bytes(&pack.part) {
+            return true;
         }
-        let moved = join_all(shares.into_iter().map(async |share| {
-            let moved = self.move_out(share).await;
-            moved.inspect_err(|errno| tracing::debug!(?share, %errno, "a share stays for now"))
-        }));
-        moved.await.iter().all(Result::is_ok)
+        if Instant::now() > deadline || !self.advance(id, cost) {
+            return false;
+        }
+        let moved = self.move_out(id, survivors).await;
+        moved.inspect_err(|errno| tracing::debug!(?id, %errno, "a pack stays for now")).is_ok()
     }
 
-    /// The server seals its own capability. Were it to open the file, it would be at the mercy of the
-    /// file's mode wherever root is squashed.
-    async fn move_out(&self, share: ObjectId) -> Result<(), Errno> {
-        let capability = self.server.key.issue(self.session.id(), share.file, Rights::WRITE);
-        let link = Survivor { session: self.session, capability };
-        let attr = link.segments(0, 0).await?.attr;
-        // A file without a name goes by itself.
-        if attr.links > 0 {
-            FileData::new(&self.data, &attr, None).move_out_of(&link, share).await?;
+    /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
+    /// Says whether there is room for one more. Every server is a keeper, so each goes by its own disk.
+    fn advance(&self, pack: ObjectId, bytes: u64) -> bool {
+        let free_bytes =
+            |is_freeing| self.server.store.space_for(is_freeing).map_or(0, |it| it.free_bytes);
+        let room = free_bytes(true).saturating_sub(free_bytes(false) / 4 * 3);
+        let (mut advances, now) = (self.advances.lock(), Instant::now());
+        advances.retain(|id, (_, until)| now < *until && *id != pack);
+        let has_room =
+            advances.is_empty() || advances.values().map(|it| it.0).sum::<u64>() + bytes <= room;
+        if has_room {
+            advances.insert(pack, (bytes, now + READER_GRACE));
+        }
+        has_room
+    }
+
+    /// The server seals its own capabilities. Were it to open the files, it would be at the mercy of
+    /// their modes wherever root is squashed.
+    async fn move_out(&self, pack: ObjectId, members: &[&Member]) -> Result<(), Errno> {
+        let files = try_join_all(members.iter().map(async |member| {
+            let capability = self.server.key.issue(self.session.id(), member.file, Rights::WRITE);
+            let link = Survivor { session: self.session, capability };
+            let attr = link.segments(0, 0).await?.attr;
+            // A file without a name goes by itself.
+            Ok::<_, Errno>((attr.links > 0).then(|| (FileData::new(&self.data, &attr, None), link)))
+        }));
+        let files = Vec::from_iter(files.await?.into_iter().flatten());
+        self.data.evacuate(pack, &files).await?;
+        if !files.is_empty() {
             mark!("a file was moved out of a sparse pack");
         }
         Ok(())

@@ -35,6 +35,11 @@ use writer::{BATCHES_AT_ONCE, Put};
 
 use crate::disk::{Disk, on_disk};
 
+/// What the disks hold for all the fragments of this part's object.
+pub fn stored_bytes(part: &Part) -> u64 {
+    Record::bytes(part) * u64::from(part.object.placement.fragments())
+}
+
 /// Fixed: what is stored changes by [levels](shoal_proto::level).
 pub const FORMAT: u32 = 3;
 /// Begins the name of an empty file. No flipped byte can reach a name.
@@ -91,7 +96,17 @@ impl Store {
         };
         let mut unlisted = stream::iter(unlisted).map(read).buffered(BATCHES_AT_ONCE);
         while let Some((log_file, records)) = unlisted.try_next().await? {
-            store.recover(log_file, records).await?;
+            match store.recover(log_file, records).await {
+                // The table was damaged, and is gone.
+                Err(_)
+                    if !is_rebuilding
+                        && store.has_lost_its_index.notified().now_or_never().is_some() =>
+                {
+                    drop(unlisted);
+                    return Box::pin(Self::open(store.disk, capacity_bytes)).await;
+                }
+                recovered => recovered?,
+            }
             if is_rebuilding {
                 store.compact_if_due().await;
             }
@@ -144,11 +159,18 @@ impl Store {
     /// What puts may use. A little of the disk is left: for punching holes, for its other users, and
     /// for the index's next table.
     pub fn space(&self) -> io::Result<Space> {
+        self.space_for(false)
+    }
+
+    /// Puts that free more than they take may use half of that little, or as much beyond the capacity.
+    pub fn space_for(&self, is_freeing: bool) -> io::Result<Space> {
         let disk = self.disk.space()?;
-        let reserve = (disk.total_bytes / 50).min(1 << 30) + self.table_bytes();
         let capacity = self.capacity_bytes.unwrap_or(u64::MAX);
         let total_bytes = disk.total_bytes.min(capacity);
-        let unused = capacity.saturating_sub(self.index().bytes());
+        let little = |bytes: u64| (bytes / 50).min(1 << 30);
+        let leeway = if is_freeing { little(total_bytes) / 2 } else { 0 };
+        let reserve = little(disk.total_bytes) - leeway + self.table_bytes();
+        let unused = capacity.saturating_add(leeway).saturating_sub(self.index().bytes());
         Ok(Space { total_bytes, free_bytes: unused.min(disk.free_bytes.saturating_sub(reserve)) })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_proto::data::{Extent, ObjectId};
+use shoal_proto::data::Extent;
 use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::{Attr, Errno};
 
@@ -71,15 +71,8 @@ impl FileData {
         attr
     }
 
-    /// Writes the file's share of a pack again elsewhere, so that the pack can be deleted. It does
-    /// nothing if the file no longer refers to it, and fails with `EAGAIN` if a writer comes between.
-    pub async fn move_out_of(&self, link: &impl Link, pack: ObjectId) -> Result<(), Errno> {
-        let _turn = self.turn.write().await;
-        self.compact(link, &Scattered { segment: 0, thin: vec![pack] }, u64::MAX).await
-    }
-
     /// Commits a batch, or else gives up its objects so that their space comes back.
-    async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
+    pub(super) async fn send(&self, link: &impl Link, batch: &Batch) -> Result<Committed, Errno> {
         let (has_objects, result) = match batch.finish().await {
             Ok(mut commit) => {
                 let before = self.versions();

@@ -141,7 +141,14 @@ impl Objects {
 
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {
         let (health, now) = (self.health.lock(), Instant::now());
-        let if_short = if wish.was_refused { Condition::Full } else { Condition::Doubtful };
+        let if_short = match wish.was_refused {
+            true => Condition::Full,
+            // Going around them would take a narrower code, and so more room.
+            false if self.next_serial() >= ObjectId::FIRST_FREEING_SERIAL => {
+                Condition::Fit { load: 0 }
+            }
+            false => Condition::Doubtful,
+        };
         let choose = |if_avoided| {
             place::choose(map, wish, |server| {
                 let condition = match health.condition(map, server, now) {

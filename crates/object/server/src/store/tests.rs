@@ -358,9 +358,8 @@ async fn a_flipped_bit_anywhere_in_the_index_loses_nothing() {
         page[20] ^= 1;
         file.write(offset, &[page.into()]).unwrap();
 
-        if let Ok((store, writer)) = Store::open(Arc::new(disk.clone()), None).await
-            && store.list(keys_of(PlacementGroupId(0), None), 5000).await.is_err()
-        {
+        let (store, writer) = Store::open(Arc::new(disk.clone()), None).await.unwrap();
+        if store.list(keys_of(PlacementGroupId(0), None), 5000).await.is_err() {
             writer.run(&store, || 0).await;
             restarts += 1;
         }

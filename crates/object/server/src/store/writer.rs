@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use shoal_proto::data::Fragment;
+use shoal_proto::data::{Fragment, ObjectId};
 use shoal_proto::object::{Part, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -173,8 +173,10 @@ impl Appender<'_> {
     /// Answers the puts that need no write or have no room, and reserves room for the rest.
     async fn admit(&self, Batch { puts, .. }: Batch) -> Batch {
         // A disk that cannot tell is not full: the write will find out what it is.
-        let free_bytes = self.store.space().map_or(u64::MAX, |space| space.free_bytes);
-        let room = free_bytes.saturating_sub(self.reserved_bytes.load(Relaxed));
+        let [room, room_for_freeing] = [false, true].map(|is_freeing| {
+            let free_bytes = self.store.space_for(is_freeing).map_or(u64::MAX, |it| it.free_bytes);
+            free_bytes.saturating_sub(self.reserved_bytes.load(Relaxed))
+        });
         let wanted_bytes = puts.iter().map(|put| Record::bytes(&put.part)).sum();
         self.reserved_bytes.fetch_add(wanted_bytes, Relaxed);
 
@@ -186,6 +188,8 @@ impl Appender<'_> {
                 Ok((index, stored)) => answer_without_writing(index, stored, put.part),
                 Err(refusal) => Some(Err(*refusal)),
             };
+            let is_freeing = put.part.object.id.serial >= ObjectId::FIRST_FREEING_SERIAL;
+            let room = if is_freeing { room_for_freeing } else { room };
             match known {
                 Some(result) => put.answer(result),
                 None if admitted.bytes + Record::bytes(&put.part) > room => {

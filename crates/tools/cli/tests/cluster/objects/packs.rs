@@ -15,8 +15,12 @@ const FILE_BYTES: u64 = 50_000;
 
 /// Writes the files, and closes them while the session has to ask for credit.
 fn write_together(cluster: &TestCluster) {
+    write_together_of(cluster, FILE_BYTES);
+}
+
+fn write_together_of(cluster: &TestCluster, bytes: u64) {
     let user = User::of(cluster);
-    let files = Vec::from_iter((0..FILES).map(|it| user.begin(it, it, FILE_BYTES).unwrap()));
+    let files = Vec::from_iter((0..FILES).map(|it| user.begin(it, it, bytes).unwrap()));
     // So that no grant comes before the last file has queued.
     let metadata_servers = cluster.names(Role::Meta);
     metadata_servers.iter().for_each(|server| cluster.pause(server));
@@ -84,4 +88,21 @@ fn a_pack_s_space_comes_back_when_most_of_its_files_are_deleted_and_the_rest_sta
     assert_eq!((stat().modified, stat().changed), (written.modified, written.changed));
     (0..3).for_each(|it| User::of(&cluster).check(it, it, FILE_BYTES).unwrap());
     assert_whole_once_healthy(&cluster);
+}
+
+/// By itself each of these would be three copies of three pages, and eight more than the whole pack.
+#[test]
+fn the_small_files_that_are_left_in_a_pack_take_less_room_than_it_did_even_on_full_disks() {
+    const BYTES: u64 = 9 << 10;
+    let cluster = cluster!(object: 7);
+    write_together_of(&cluster, BYTES);
+    let (user, before) = (User::of(&cluster), all_used_bytes(&cluster));
+    (FILES..FILES + 10).for_each(|number| user.write(number, number, 8 * MIB).unwrap());
+    let full = all_used_bytes(&cluster);
+    reconfigure(&cluster, |config| {
+        config.capacity_bytes = Some(used_bytes(&cluster, &config.name) - 2 * BYTES);
+    });
+    (8..FILES).for_each(|number| user.unlink(number));
+    eventually("room", 2 * READER_GRACE + TIMEOUT, || all_used_bytes(&cluster) < full - before / 3);
+    (0..8).for_each(|it| User::of(&cluster).check(it, it, BYTES).unwrap());
 }
