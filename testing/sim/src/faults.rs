@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
+use shoal_raft::memory::Snapshots;
 
 use crate::cluster::Cluster;
 use crate::history::{Event, History};
@@ -44,6 +45,11 @@ pub enum Fault {
     Drain,
     /// A manager's or metadata server's table is damaged, and its log is not.
     LostTable,
+    /// The disks of some metadata servers are full for a while.
+    FullDisks,
+    /// One is so full that it has no room for a snapshot. Afterwards it has room for one table of
+    /// each group, and never for two.
+    CrampedDisk,
     /// This and the rest last for as long as the run's work, and are drawn by `partial`.
     LastingCut,
     LargePacketLoss,
@@ -90,6 +96,8 @@ enum Undo {
     Resume(Host),
     Join(Host, Host),
     SpeedUp(Host),
+    Free(Host),
+    AllowOneCopy(Host),
 }
 
 pub struct Nemesis {
@@ -117,6 +125,10 @@ impl Nemesis {
         Self { repertoire, is_patient, undos: Vec::new(), old_drives, damaged: Vec::new(), blows }
     }
 
+    pub fn add_full_disks(&mut self) {
+        self.repertoire.extend([Fault::FullDisks, Fault::CrampedDisk, Fault::CrampedDisk]);
+    }
+
     pub fn counts(&self) -> BTreeMap<Fault, u64> {
         let mut counts = BTreeMap::new();
         self.blows.iter().for_each(|blow| *counts.entry(blow.fault).or_default() += 1);
@@ -135,6 +147,10 @@ impl Nemesis {
                     Undo::Start(host) => cluster.start(host),
                     Undo::Resume(host) => cluster.world.set_paused(host, false),
                     Undo::Join(from, to) => cluster.world.network.set_cut(from, to, false),
+                    Undo::Free(host) => cluster.servers[&host].drive.set_full(false),
+                    Undo::AllowOneCopy(host) => {
+                        cluster.servers[&host].drive.set_room_for(Snapshots::OneCopy)
+                    }
                     Undo::SpeedUp(host) => {
                         cluster.servers[&host].drive.set_sync_time(cluster.sync_time)
                     }
@@ -159,7 +175,9 @@ impl Nemesis {
         let needs_disk = matches!(fault, Fault::SlowDisk | Fault::OldDisk | Fault::EmptyDisk);
         let victims = match rng.u8(..8) {
             _ if fault == Fault::FlippedBit => cluster.hosts_of(Some(Role::Object)),
-            _ if fault == Fault::Island => cluster.hosts_of(Some(Role::Meta)),
+            _ if matches!(fault, Fault::Island | Fault::FullDisks | Fault::CrampedDisk) => {
+                cluster.hosts_of(Some(Role::Meta))
+            }
             0 => cluster.hosts_of(Some(Role::Manager)),
             _ if fault == Fault::LostTable => cluster.hosts_of(Some(Role::Meta)),
             1 => cluster.hosts_of(Some(Role::Object)),
@@ -220,6 +238,19 @@ impl Nemesis {
                     return;
                 }
             }
+            Fault::FullDisks => {
+                let others = cluster.hosts_of(Some(Role::Meta)).into_iter().filter(|_| rng.bool());
+                others.chain([victim]).for_each(|host| self.fill(cluster, host, until));
+            }
+            // It may drop its tables, which counts as damage.
+            Fault::CrampedDisk if self.damaged.contains(&Role::Meta) => return,
+            Fault::CrampedDisk => {
+                self.damaged.push(Role::Meta);
+                let until = until + rng.u64(..40_000);
+                self.fill(cluster, victim, until);
+                cluster.servers[&victim].drive.set_room_for(Snapshots::None);
+                self.undos.push((rng.u64(now..until), Undo::AllowOneCopy(victim)));
+            }
             Fault::Growth | Fault::Drain => {
                 self.repertoire.retain(|other| *other != fault);
                 let role = if rng.bool() { Role::Meta } else { Role::Object };
@@ -267,7 +298,14 @@ impl Nemesis {
         let old = self.old_drives.get(&victim).filter(|_| fault == Fault::OldDisk);
         cluster.servers.get_mut(&victim).expect("it is a server").drive =
             old.map_or_else(Drive::empty, Drive::clone);
+        cluster.servers[&victim].drive.set_full(false);
         true
+    }
+
+    fn fill(&mut self, cluster: &Cluster, host: Host, until: Millis) {
+        cluster.servers[&host].drive.set_full(true);
+        cluster.workload.full_until.set(cluster.workload.full_until.get().max(Some(until)));
+        self.undos.push((until, Undo::Free(host)));
     }
 
     fn stop(&mut self, cluster: &mut Cluster, host: Host, until: Millis) {

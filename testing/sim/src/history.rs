@@ -144,6 +144,8 @@ pub struct Call {
     pub ended: Option<Millis>,
     /// Absent if it may or may not have taken effect, then or later.
     pub outcome: Option<Outcome>,
+    /// It needed room, and was refused while disks were full. It must have changed nothing.
+    pub met_full_disks: bool,
 }
 
 impl Call {
@@ -154,7 +156,7 @@ impl Call {
 
 impl fmt::Display for Call {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { host, op, began, ended, outcome } = self;
+        let Self { host, op, began, ended, outcome, .. } = self;
         write!(f, "{began}..{} ms, host {}: {op:?} -> {outcome:?}", ended.unwrap_or(0), host.0)
     }
 }
@@ -178,7 +180,14 @@ pub struct History {
 impl History {
     pub fn begin(&mut self, now: Millis, host: Host, op: Op) -> usize {
         let id = self.calls.len();
-        self.calls.push(Call { host, op, began: now, ended: None, outcome: None });
+        self.calls.push(Call {
+            host,
+            op,
+            began: now,
+            ended: None,
+            outcome: None,
+            met_full_disks: false,
+        });
         self.events.push(Event::Begin(id));
         self.open.push(id);
         id

@@ -79,6 +79,8 @@ pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
 /// In these the job has many ranks on each client, so that they share packs, and deletes most of what
 /// it wrote. Faults come a second time, while the object servers empty those packs.
 pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
+/// In these, metadata servers' disks are nearly full too.
+pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
 pub const FIRST_PARTIAL_SEED: u64 = 10_000_000;
 
@@ -203,6 +205,9 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
+        if FULL_DISK_SEEDS.contains(&seed) {
+            nemesis.add_full_disks();
+        }
         nemesis.run(&mut cluster, STORM);
         if is_patient && PACK_SEEDS.contains(&seed) {
             let first_sweep = boot + READER_GRACE.as_millis() as Millis;

@@ -92,7 +92,11 @@ impl Search<'_> {
             for other in &self.running - &explanation.placed {
                 let call = &self.history.calls[other];
                 let rule = explanation.model.rule(&call.op);
-                match call.outcome.as_ref().filter(|outcome| rule.allows(outcome)) {
+                match call
+                    .outcome
+                    .as_ref()
+                    .filter(|outcome| call.met_full_disks || rule.allows(outcome))
+                {
                     Some(Ok(seen)) if matches!(rule, Rule::Changes) => changes.push((other, seen)),
                     // Placing a call that changes nothing rules nothing out.
                     Some(_) => _ = explanation.placed.insert(other),

@@ -13,7 +13,7 @@ use shoal_meta::ServerDisk;
 use shoal_proto::manager::Space;
 use shoal_proto::map::Role;
 use shoal_raft::disk::Disk;
-use shoal_raft::memory::MemoryDisk;
+use shoal_raft::memory::{MemoryDisk, Snapshots};
 use shoal_raft::{FloodLimits, GroupId, Limits, Platform, Work};
 use shoal_rpc::{Endpoint, Env};
 use shoal_session::Edition;
@@ -148,6 +148,14 @@ impl Drive {
     /// Flips a bit of some fragment.
     pub fn rot(&self, rng: &mut Rng) {
         self.fragments.flip(rng.u64(..1 << 32));
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.replicas.set_full(is_full);
+    }
+
+    pub fn set_room_for(&self, snapshots: Snapshots) {
+        self.replicas.set_room_for(snapshots);
     }
 
     pub fn lose_tables(&self) {

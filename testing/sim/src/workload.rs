@@ -30,6 +30,8 @@ pub struct Workload {
     pub history: Rc<RefCell<History>>,
     /// The start and the end of the run's one long fault, if it has had it.
     pub long_outage: Rc<Cell<Option<(Millis, Millis)>>>,
+    /// When the last disk that has been full has room again.
+    pub full_until: Rc<Cell<Option<Millis>>>,
     known: Rc<RefCell<Known>>,
     pace: Rc<Cell<Pace>>,
     stopwatch: Rc<dyn Fn() -> Millis>,
@@ -79,6 +81,7 @@ impl Workload {
         Self {
             history: Rc::default(),
             long_outage: Rc::default(),
+            full_until: Rc::default(),
             known: Rc::default(),
             pace: Rc::new(Pace::Busy.into()),
             stopwatch: Rc::new(stopwatch),
@@ -195,6 +198,11 @@ impl Workload {
         performer.met.iter().for_each(|entry| self.known.borrow_mut().note(*entry));
         let began = self.history.borrow().calls[id].began;
         let is_excused = outcome.as_ref().is_err_and(|errno| self.excuses(*errno, &session, began));
+        // A leader hears that there is room again with the next echo, or once it misses one.
+        let was_full = self.full_until.get().is_some_and(|until| began < until + 5000);
+        let needs_room = matches!(op, Op::Create { .. } | Op::Link { .. } | Op::Write { .. });
+        self.history.borrow_mut().calls[id].met_full_disks =
+            was_full && needs_room && outcome == Err(Errno::NoSpace);
         let outcome = (!is_excused).then_some(outcome);
         self.history.borrow_mut().end(self.now(), id, outcome);
         id

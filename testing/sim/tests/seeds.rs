@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use parking_lot::Mutex;
 use shoal_sim::{
     FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, Summary,
+    FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -18,6 +18,8 @@ static JOB: LazyLock<Summary> = LazyLock::new(|| pass(JOB_SEEDS.start..JOB_SEEDS
 static PACKS: LazyLock<Summary> = LazyLock::new(|| pass(PACK_SEEDS.start..PACK_SEEDS.start + 40));
 static SHARED_FILES: LazyLock<Summary> =
     LazyLock::new(|| pass(SHARED_FILE_SEEDS.start..SHARED_FILE_SEEDS.start + 60));
+static FULL_DISKS: LazyLock<Summary> =
+    LazyLock::new(|| pass(FULL_DISK_SEEDS.start..FULL_DISK_SEEDS.start + 40));
 
 fn pass(seeds: std::ops::Range<u64>) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
@@ -50,6 +52,13 @@ fn every_promise_is_kept_when_tables_are_lost_too() {
 fn every_promise_is_kept_in_bursts_and_when_locks_are_scarce() {
     let total = &*STRAINED;
     assert!(total.changes > 1000, "it did too little: {total:?}");
+}
+
+#[test]
+fn every_promise_is_kept_when_metadata_disks_are_nearly_full() {
+    let total = &*FULL_DISKS;
+    assert!(total.faults[&Fault::FullDisks] >= 10, "{total:?}");
+    assert!(total.faults[&Fault::CrampedDisk] >= 10, "{total:?}");
 }
 
 #[test]
@@ -91,7 +100,7 @@ fn an_unlock_makes_writes_as_safe_as_a_sync_does() {
 #[test]
 fn these_seeds_reach_every_mark() {
     let mut total = Summary::default();
-    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES]
+    [&PLAIN, &LOST_TABLES, &STRAINED, &JOB, &PACKS, &SHARED_FILES, &FULL_DISKS]
         .into_iter()
         .for_each(|family| total.add(family));
     assert_eq!(total.unreached_marks(), []);

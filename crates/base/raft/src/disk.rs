@@ -4,8 +4,8 @@
 //! the log's effects: after a crash it is somewhat behind, and the log brings it up to date. A
 //! leader's may be ahead, with entries that its followers have synced: the log then starts from it.
 //!
-//! No call here can fail. A disk that finds its log or its table damaged must restart the node
-//! without that part.
+//! No call here can fail. A disk that cannot read its log or its table must restart the node, and
+//! without that part if the damage lasts.
 
 use std::ops::Range;
 use std::task::Waker;
@@ -35,7 +35,11 @@ pub trait Disk: Send + Sync {
 
     fn table(&self, group: GroupId) -> Box<dyn Table>;
 
+    /// Once its tables have taken all that it has let in, it will have room only for deleting.
     fn is_short_of_space(&self) -> bool;
+
+    /// It has used up most of even that.
+    fn is_full(&self) -> bool;
 
     /// The log is taking a surge, with room to spare, so work that nobody waits for should follow later.
     fn is_in_surge(&self) -> bool;
@@ -47,6 +51,28 @@ pub trait Disk: Send + Sync {
     fn has_replaced_damage(&self) -> bool {
         false
     }
+
+    /// Says whether a group could do without what was emptied so.
+    fn note_need(&self, _group: GroupId, _need: Need) {}
+}
+
+/// What a replica lacks, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Nothing,
+    /// Another member is sending it.
+    Offered,
+    Unmet,
+}
+
+/// Whether a table can take a piece of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Staging {
+    Now,
+    /// It is another group's turn, or room is being freed.
+    Later,
+    /// Not unless rows are dropped.
+    NoRoom,
 }
 
 /// One group's Raft log.
@@ -110,6 +136,13 @@ pub trait Table: Store + Send {
 
     /// It holds so many unsaved writes that it should be given no more.
     fn is_backlogged(&self) -> bool;
+
+    /// Says how much of the log waits to be applied, so that room is kept for it.
+    fn expect(&mut self, _bytes: usize) {}
+
+    /// Comes before [`Self::stage`]. Only rows that are due here, as a voter's only copy, may leave
+    /// the disk short of space.
+    fn ask_to_stage(&mut self, is_due: bool) -> Staging;
 
     /// Adds rows to a second set, which nobody reads.
     fn stage(&mut self, rows: &[Row]);

@@ -11,7 +11,9 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use shoal_state_machine::{MemoryStore, Read, Store, Visitor};
 
 use crate::GroupId;
-use crate::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Row, Table};
+use crate::disk::{
+    Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Row, Staging, Table,
+};
 
 /// Clones share their contents; [`Self::after_power_loss`] makes a copy.
 #[derive(Clone, Default)]
@@ -21,8 +23,20 @@ pub struct MemoryDisk(Arc<Mutex<Contents>>);
 struct Contents {
     groups: BTreeMap<GroupId, Group>,
     is_short_of_space: bool,
+    is_full: bool,
+    snapshots: Snapshots,
     is_in_surge: bool,
     syncer: Option<Waker>,
+}
+
+/// Which snapshots a disk has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Snapshots {
+    #[default]
+    Any,
+    /// None beside a table that it would replace.
+    OneCopy,
+    None,
 }
 
 #[derive(Clone, Default)]
@@ -101,7 +115,8 @@ impl MemoryDisk {
             }
             group.saving = group.durable.clone();
         }
-        Self(Arc::new(Mutex::new(Contents { groups, ..Contents::default() })))
+        let Contents { is_full, snapshots, .. } = *self.0.lock();
+        Self(Arc::new(Mutex::new(Contents { groups, is_full, snapshots, ..Contents::default() })))
     }
 
     /// Empties every table and keeps the logs, as a server does when its table is damaged.
@@ -113,6 +128,14 @@ impl MemoryDisk {
 
     pub fn set_short_of_space(&self, is_short: bool) {
         self.0.lock().is_short_of_space = is_short;
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().is_full = is_full;
+    }
+
+    pub fn set_room_for(&self, snapshots: Snapshots) {
+        self.0.lock().snapshots = snapshots;
     }
 
     pub fn set_in_surge(&self, is_in_surge: bool) {
@@ -161,7 +184,11 @@ impl Disk for MemoryDisk {
     }
 
     fn is_short_of_space(&self) -> bool {
-        self.0.lock().is_short_of_space
+        self.is_full() || self.0.lock().is_short_of_space
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.lock().is_full
     }
 }
 
@@ -250,6 +277,14 @@ impl Table for MemoryTable {
 
     fn is_backlogged(&self) -> bool {
         false
+    }
+
+    fn ask_to_stage(&mut self, _: bool) -> Staging {
+        match self.disk.0.lock().snapshots {
+            Snapshots::Any => Staging::Now,
+            Snapshots::OneCopy if self.applied.is_empty() => Staging::Now,
+            _ => Staging::NoRoom,
+        }
     }
 
     fn stage(&mut self, rows: &[Row]) {

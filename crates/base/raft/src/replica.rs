@@ -178,7 +178,7 @@ impl<M: Machine> Replica<M> {
             now,
             wall,
             is_confirmed: self.office.is_some() && self.consensus.is_confirmed(now),
-            is_short_of_space: self.consensus.is_short_of_space(),
+            is_short_of_space: self.consensus.is_short_of_space(now),
             store: self.consensus.store(),
             proposals: &mut self.proposals,
             outputs: &mut self.outputs,

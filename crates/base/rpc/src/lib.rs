@@ -41,3 +41,4 @@ pub use listener::{Incoming, ListenError, Listener};
 pub use memory::MemoryNet;
 pub use outbox::{Outbox, Unsent};
 pub use pledge::Pledge;
+pub use system::reserved_files;

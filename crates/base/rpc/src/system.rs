@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{Accept, BoxFuture, Clock, Env, Net, Stream, heartbeat_thread};
 
-/// Files left for a store, a log and the like, out of what the process may open.
+/// The fewest files left for a store, a log and the like, out of what the process may open.
 const RESERVED_FILES: u64 = 700;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -22,10 +22,16 @@ impl Env {
     /// Connections are made from `source`, if there is one.
     pub fn system(source: Option<IpAddr>) -> Self {
         let files = allowed_files();
-        let connection_limit = (files - RESERVED_FILES.min(files / 2)) as usize;
+        let connection_limit = (files - reserved_files()) as usize;
         let (net, seed) = (Tcp { source, connection_limit }, shoal_config::random_bytes());
         Self::with_secret_seed(Arc::new(KernelClock), Arc::new(net), heartbeat_thread::handle, seed)
     }
+}
+
+/// How many of the files that the process may open are kept from the connections that it accepts.
+pub fn reserved_files() -> u64 {
+    let files = allowed_files();
+    RESERVED_FILES.min(files / 2).max(files / 32)
 }
 
 /// The usual soft limit of 1,024 is there for the sake of `select`, so take up the hard one.

@@ -18,6 +18,7 @@ impl Consensus {
             return;
         }
         self.everyone_has = everyone_has;
+        self.intake.note(now, &heartbeat);
         self.lag.note(now, &heartbeat, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.
@@ -44,6 +45,7 @@ impl Consensus {
         if self.hear_leader(now, from, append.term, 0)
             && self.agrees_with(now, append.positions())
             && !self.raft.store().is_backlogged()
+            && self.has_room_for_entries(now)
         {
             self.step(now, from, append.unpack());
         }
@@ -64,6 +66,13 @@ impl Consensus {
         let offer = snapshot(&piece.snapshot);
         let log = &self.raft.raft_log;
         if position.index > log.committed && !log.match_term(position.index, position.term) {
+            if !self.make_room_for(now, &piece.snapshot) {
+                // Lest the leader keep rows for a snapshot that has been given up.
+                if self.incoming.is_none() && !piece.from.is_empty() {
+                    self.ask_for_piece(from, position, Bytes::new());
+                }
+                return;
+            }
             let table = self.table.as_mut();
             let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else {
                 return self.ask_for_piece(from, position, Bytes::new());

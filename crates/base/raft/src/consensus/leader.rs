@@ -44,6 +44,7 @@ struct Follower {
     is_stood_down: bool,
     has_leader_stood_down: bool,
     caught_up_since: Option<Time>,
+    behind_since: Option<Time>,
     snapshot: Option<Outgoing>,
     /// Where its last snapshot left it, and until when the log is kept from there.
     pin: Option<(u64, Time)>,
@@ -52,6 +53,11 @@ struct Follower {
 impl Follower {
     fn is_answering(&self, now: Time) -> bool {
         self.confirmed.is_some_and(|sent| now < sent + timing::LEASE)
+    }
+
+    fn is_away(&self, now: Time) -> bool {
+        !self.is_answering(now)
+            && self.behind_since.is_some_and(|since| now >= since + timing::ABDICATION)
     }
 }
 
@@ -76,6 +82,7 @@ impl Leadership {
             *follower = Follower {
                 confirmed: follower.confirmed,
                 heard: follower.heard,
+                pin: follower.pin,
                 ..Follower::default()
             };
         }
@@ -117,6 +124,7 @@ impl Leadership {
             let is_caught_up = follower.is_answering(now) && follower.applied >= Some(expected);
             follower.caught_up_since =
                 follower.caught_up_since.or(Some(now)).filter(|_| is_caught_up);
+            follower.behind_since = follower.behind_since.or(Some(now)).filter(|_| !is_caught_up);
         }
     }
 }
@@ -138,16 +146,21 @@ impl Consensus {
         confirmed.is_some_and(|sent| now < sent + timing::LEASE)
     }
 
-    /// Whether so many voters' disks are nearly full that the rest are no majority. One full disk
-    /// of three is a failed member, not a full file system.
-    pub fn is_short_of_space(&self) -> bool {
+    /// Whether so many voters' disks are nearly full that those of the rest who keep up are no
+    /// majority. One full disk of three is a failed member, not a full file system.
+    pub fn is_short_of_space(&self, now: Time) -> bool {
         let Some(leadership) = &self.leadership else { return self.disk.is_short_of_space() };
-        let is_short = |node: &&NodeId| match leadership.followers.get(node) {
-            Some(follower) => follower.is_short_of_space,
+        let is_short = |node: &NodeId| match leadership.followers.get(node) {
+            Some(follower) => follower.is_short_of_space && !follower.is_away(now),
             None => self.disk.is_short_of_space(),
         };
+        let is_of_use = |node: &&NodeId| {
+            let is_absent = |it: &Follower| it.is_away(now) || it.snapshot.is_some();
+            !is_short(node) && !leadership.followers.get(node).is_some_and(is_absent)
+        };
         let voters = &self.applied.membership.voters;
-        voters.len() - voters.iter().filter(is_short).count() < quorum(voters.len())
+        voters.iter().any(is_short)
+            && voters.iter().filter(is_of_use).count() < quorum(voters.len())
     }
 
     /// Has a leader hand over as soon as a fit member answers.
@@ -195,6 +208,13 @@ impl Consensus {
             (now < until).then(|| index.max(self.matched(*node)))
         });
         pins.min()
+    }
+
+    /// A borrower whose table this log no longer led on from would have to be sent another.
+    pub(super) fn pin_log_for(&mut self, now: Time, node: NodeId, table: Position) {
+        if let Some(follower) = self.follower(node, self.raft.term) {
+            follower.pin = Some((table.index, now + timing::CATCH_UP));
+        }
     }
 
     fn matched(&self, node: NodeId) -> u64 {
@@ -250,9 +270,19 @@ impl Consensus {
         self.send_snapshots(now);
     }
 
+    /// Whether no log is kept for a member. That log would take room that this disk lacks, or it
+    /// leads to the deletions only through what the member has no room for. A snapshot does neither.
+    fn is_left_behind(&self, now: Time, node: NodeId) -> bool {
+        self.leadership.as_ref().and_then(|it| it.followers.get(&node)).is_some_and(|follower| {
+            follower.behind_since.is_some_and(|since| now >= since + timing::STRAGGLING)
+                && (follower.is_short_of_space || self.disk.is_short_of_space())
+        })
+    }
+
     fn send_heartbeats(&mut self, now: Time) {
         let members: Vec<_> = self.applied.membership.members().collect();
-        self.everyone_has = members.iter().map(|node| self.matched(*node)).min().unwrap_or(0);
+        let awaited = members.iter().filter(|node| !self.is_left_behind(now, **node));
+        self.everyone_has = awaited.map(|node| self.matched(*node)).min().unwrap_or(0);
         for node in members {
             if node != self.me {
                 let (leader_has, quorum_has) = (self.last().index, self.raft.raft_log.committed);
@@ -272,14 +302,16 @@ impl Consensus {
             let progress = self.raft.prs().get(raft_id(node));
             let is_behind = progress.is_some_and(|progress| progress.next_idx <= base);
             let is_away = follower.confirmed.is_none_or(|sent| now >= sent + timing::CATCH_UP);
-            follower.snapshot.take_if(|it| !is_behind || is_away || it.position().index < base);
+            follower.snapshot.take_if(|it| {
+                !is_behind || is_away || it.position().index < base || it.is_spurned(now)
+            });
             if !is_behind || !follower.is_answering(now) {
                 continue;
             }
             let outgoing = follower.snapshot.get_or_insert_with(|| {
                 tracing::info!(group = %self.group, to = %node, "sending a snapshot");
                 follower.pin = Some((self.applied.position.index, now + timing::CATCH_UP));
-                Outgoing::new(self.applied.clone(), self.table.whole_snapshot())
+                Outgoing::new(now, self.applied.clone(), self.table.whole_snapshot())
             });
             if let Some(piece) = outgoing.poll_piece(now, leadership.term, self.limits.piece_bytes)
             {
@@ -316,7 +348,7 @@ impl Consensus {
             return;
         };
         let membership = &self.applied.membership;
-        let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space();
+        let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space(now);
         let step = if let Some(successor) = self.relief(now, leadership) {
             Some(Step::HandOver(successor))
         } else if is_filling || self.is_stalled(now) {

@@ -199,6 +199,11 @@ impl CachedLog {
         self.cached_bytes < WAITING_BYTES && self.last_reshaping <= applied
     }
 
+    /// About how much of it is still to be applied.
+    pub fn unapplied_bytes(&self) -> usize {
+        self.cached_bytes.saturating_sub(CACHED_BYTES)
+    }
+
     /// So much waits for the disk that a follower should take no more.
     pub fn is_backlogged(&self) -> bool {
         self.cached_bytes > BACKLOG_BYTES && !self.unsynced.is_empty()

@@ -14,6 +14,7 @@ mod rejoin;
 mod reshape;
 mod salvage;
 mod snapshot;
+mod space;
 mod standing;
 pub mod timing;
 mod yielding;
@@ -36,8 +37,9 @@ use self::rejoin::Inquiry;
 use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
+use self::space::Intake;
 use self::yielding::Yielding;
-use crate::disk::{Applied, Digest, Disk, Entry, Membership, Position, Table};
+use crate::disk::{Applied, Digest, Disk, Entry, Membership, Need, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
 use crate::{FloodLimits, GroupId, Placement, Setup, Status, Wait};
 
@@ -115,6 +117,7 @@ pub struct Consensus {
     next_housekeeping: Time,
     /// Since when the table has taken no entries.
     backlogged_since: Option<Time>,
+    intake: Intake,
     lag: Lag,
     yielding: Yielding,
     consistency: Consistency,
@@ -122,7 +125,10 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn open(now: Time, setup: &Setup, seed: u64) -> Self {
-        let table = setup.disk.table(setup.group);
+        setup.disk.note_need(setup.group, Need::Unmet);
+        let mut table = setup.disk.table(setup.group);
+        // No snapshot is taken up again after a start.
+        table.unstage();
         let applied = table.recover();
         let (log, orphan) =
             CachedLog::open(setup.disk.log(setup.group, setup.waker.clone()), &applied);
@@ -168,6 +174,7 @@ impl Consensus {
             horizon: Horizon::new(setup.limits.spare_log_bytes),
             next_housekeeping: now,
             backlogged_since: None,
+            intake: Intake::default(),
             lag: Lag::default(),
             yielding: Yielding::default(),
             consistency: Consistency::new(now),
@@ -176,8 +183,10 @@ impl Consensus {
 
     /// Starts again from the disk, and keeps only what it has been told.
     pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
+        let leader = self.intake.dropped_for;
         let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
         *self = Self { placement, hearsay, ..Self::open(now, setup, seed) };
+        self.salvage.iter_mut().for_each(|salvage| salvage.prefer(leader));
     }
 
     pub fn place(&mut self, placement: Placement) {
@@ -266,9 +275,11 @@ impl Consensus {
             return;
         }
         if self.salvage.is_some() {
+            self.disk.note_need(self.group, self.need(now));
             return self.tick_salvage(now);
         }
         self.report_applied();
+        self.table.expect(self.raft.store().unapplied_bytes());
         self.backlogged_since =
             self.backlogged_since.or(Some(now)).filter(|_| self.table.is_backlogged());
         self.tick_standing(now);
@@ -278,6 +289,7 @@ impl Consensus {
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + timing::HOUSEKEEPING;
             self.loans.retain(|_, loan| now < loan.until);
+            self.disk.note_need(self.group, self.need(now));
             self.compact(now);
         }
         self.tick_consistency(now);
@@ -285,7 +297,9 @@ impl Consensus {
 
     fn compact(&mut self, now: Time) {
         let durable = self.table.checkpoint().index.min(self.raft.raft_log.applied);
-        let unneeded = self.everyone_has.max(self.horizon.index());
+        // A full disk keeps no log for others: its table may have no other room to grow in.
+        let unneeded =
+            if self.disk.is_full() { durable } else { self.everyone_has.max(self.horizon.index()) };
         let index = durable.min(unneeded).min(self.pinned(now).unwrap_or(u64::MAX));
         self.raft.mut_store().compact(index);
         let committed = self.raft.raft_log.committed;
@@ -490,7 +504,7 @@ impl Consensus {
         }
         let wait = match self.verdict() {
             Some(Err(wait)) if self.is_in_doubt() => Some(wait),
-            _ if self.is_stalled(now) => Some(Wait::Disk),
+            _ if self.is_stalled(now) || self.lacks_room(now) => Some(Wait::Disk),
             verdict => verdict.map(|_| Wait::CatchingUp),
         };
         Some(Status {

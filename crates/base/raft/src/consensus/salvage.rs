@@ -36,6 +36,11 @@ impl Salvage {
         let patient_until = now + timing::LENDER_SILENCE;
         Self { log, lender: None, patient_until, refusals: BTreeSet::new() }
     }
+
+    /// Has it ask this member first.
+    pub fn prefer(&mut self, lender: Option<NodeId>) {
+        self.lender = lender;
+    }
 }
 
 impl Consensus {
@@ -73,15 +78,25 @@ impl Consensus {
         }
         // A repeated request gets the same loan. With a new one, two requests on their way would
         // each make the borrower begin again, for as long as the group is busy.
-        self.loans
-            .retain(|node, loan| *node != borrower || leads_into(loan.table.position(), base));
-        let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
-            table: Outgoing::new(self.applied.clone(), self.table.whole_snapshot()),
-            until: now,
+        // But one that this log no longer leads on from is only for finishing.
+        let own_base = self.raft.store().base();
+        self.loans.retain(|node, loan| {
+            let lent = loan.table.position();
+            *node != borrower
+                || leads_into(lent, base) && (lent == snapshot || lent.index >= own_base.index)
         });
-        loan.until = now + timing::LENDER_SILENCE;
-        let from = if loan.table.position() == snapshot { from } else { Bytes::new() };
+        let loan = self.loans.entry(borrower).or_insert_with(|| Loan {
+            table: Outgoing::new(now, self.applied.clone(), self.table.whole_snapshot()),
+            until: now + timing::LENDER_SILENCE,
+        });
+        // A loan keeps deleted rows on the disk, so one that is not taken up lapses.
+        let is_begun = loan.table.position() == snapshot;
+        if is_begun {
+            loan.until = now + timing::LENDER_SILENCE;
+        }
+        let from = if is_begun { from } else { Bytes::new() };
         let piece = loan.table.piece(from, self.raft.term, self.limits.piece_bytes);
+        self.pin_log_for(now, borrower, piece.snapshot.position);
         self.outbox.send(borrower, Body::Loan(piece));
     }
 
@@ -94,6 +109,12 @@ impl Consensus {
             return;
         }
         salvage.refusals.remove(&lender);
+        let has_room = self.make_room_for(now, &piece.snapshot);
+        let Some(salvage) = &mut self.salvage else { return };
+        if !has_room {
+            (salvage.lender, salvage.patient_until) = (Some(lender), now + timing::LENDER_SILENCE);
+            return;
+        }
         let table = self.table.as_mut();
         let Some(incoming) = Incoming::resume(&mut self.incoming, &piece, table) else { return };
         if !incoming.accept(piece, table) {

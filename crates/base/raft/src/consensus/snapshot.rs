@@ -18,15 +18,21 @@ pub struct Outgoing {
     rows: Box<dyn Read + Send>,
     wanted: Bytes,
     due: Time,
+    taken: Time,
 }
 
 impl Outgoing {
-    pub fn new(snapshot: Applied, rows: Box<dyn Read + Send>) -> Self {
-        Self { snapshot, rows, wanted: Bytes::new(), due: Time::default() }
+    pub fn new(now: Time, snapshot: Applied, rows: Box<dyn Read + Send>) -> Self {
+        Self { snapshot, rows, wanted: Bytes::new(), due: Time::default(), taken: now }
     }
 
     pub fn position(&self) -> Position {
         self.snapshot.position
+    }
+
+    /// It has not been taken up, and meanwhile keeps deleted rows on the disk.
+    pub fn is_spurned(&self, now: Time) -> bool {
+        self.wanted.is_empty() && now >= self.taken + timing::LENDER_SILENCE
     }
 
     /// Says whether this is news. Answering repeats too would double the traffic with each.

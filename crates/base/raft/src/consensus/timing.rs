@@ -53,6 +53,12 @@ pub const STALL: Duration = millis(3000);
 pub const PIECE_RETRY: Duration = millis(1000);
 /// How long the borrower of a table and its lender wait for each other.
 pub const LENDER_SILENCE: Duration = millis(10_000);
+/// How long a full disk takes entries, once its group has stood still for want of it.
+pub const NEEDED: Duration = millis(10_000);
+/// How long a replica waits to try again for a table that did not fit.
+pub const NO_ROOM: Duration = millis(15_000);
+/// While space is short, the log is kept for so long for a member that is behind.
+pub const STRAGGLING: Duration = millis(30_000);
 /// How long the log is kept for a follower that has been sent a snapshot, however much it grows.
 pub const CATCH_UP: Duration = millis(60_000);
 

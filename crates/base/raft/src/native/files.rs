@@ -3,12 +3,13 @@
 //! Only the newest few stay in the kernel's cache, so that a surge is written through the same
 //! pages again and again. And space is zeroed just before it is used: see [`Cursor::clear_way`].
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -17,7 +18,7 @@ use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::folder::restart;
+use super::folder::{Folder, Part, restart};
 use super::surge::Surge;
 
 /// The file being written and those just before it, which a slow follower may still need.
@@ -28,24 +29,45 @@ static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
 /// How much is zeroed at a time, outside a surge.
 const STRETCH_BYTES: u64 = 2 << 20;
 
+/// The extensions of the engine's two queues of files: what was moved out of old files, and the rest.
+pub const MOVED: &str = "rewrite";
+pub const APPENDED: &str = "raftlog";
+
+thread_local! {
+    /// The engine does not tell where an entry lies. This is where its last read on this thread went:
+    /// the number of an appended file, or 0 for a file of moved entries, which are older than all.
+    pub static LAST_READ: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// A file's number, if it is of this queue.
+pub fn number(path: &Path, queue: &str) -> Option<u64> {
+    path.file_stem().filter(|_| path.extension() == Some(queue.as_ref()))?.to_str()?.parse().ok()
+}
+
 pub struct LogFiles {
+    folder: Arc<Folder>,
     surge: Arc<Surge>,
     cached: Mutex<VecDeque<Weak<LogFile>>>,
 }
 
-pub struct LogFile(File);
+pub struct LogFile {
+    file: File,
+    path: PathBuf,
+    permission: Permission,
+}
 
 /// A file, and a position in it.
 pub struct Cursor {
     file: Arc<LogFile>,
     position: u64,
     zeroed_until: u64,
+    folder: Arc<Folder>,
     surge: Arc<Surge>,
 }
 
 impl LogFiles {
-    pub fn new(surge: Arc<Surge>) -> Self {
-        Self { surge, cached: Mutex::default() }
+    pub fn new(folder: Arc<Folder>, surge: Arc<Surge>) -> Self {
+        Self { folder, surge, cached: Mutex::default() }
     }
 }
 
@@ -55,15 +77,17 @@ impl FileSystem for LogFiles {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        File::options().read(true).write(true).create(true).truncate(false).open(path).map(LogFile)
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        // The engine opens the folder next, and panics if there is no descriptor for that.
+        file.try_clone()?;
+        Ok(LogFile { file, path: path.as_ref().into(), permission: Permission::ReadWrite })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        File::options()
-            .read(true)
-            .write(permission == Permission::ReadWrite)
-            .open(path)
-            .map(LogFile)
+        let is_writable = permission == Permission::ReadWrite;
+        let file = File::options().read(true).write(is_writable).open(&path)?;
+        Ok(LogFile { file, path: path.as_ref().into(), permission })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -75,7 +99,8 @@ impl FileSystem for LogFiles {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, position: 0, zeroed_until: 0, surge: self.surge.clone() })
+        let (folder, surge) = (self.folder.clone(), self.surge.clone());
+        Ok(Cursor { file, position: 0, zeroed_until: 0, folder, surge })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
@@ -85,7 +110,7 @@ impl FileSystem for LogFiles {
             && let Some(old) = cached.pop_front().and_then(|old| old.upgrade())
         {
             // It is only advice, and never drops a page that the disk lacks.
-            let _ = posix_fadvise(&old.0, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+            let _ = posix_fadvise(&old.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
         }
         self.new_reader(file)
     }
@@ -93,24 +118,28 @@ impl FileSystem for LogFiles {
 
 impl Handle for LogFile {
     fn truncate(&self, len: usize) -> io::Result<()> {
-        self.0.set_len(len as u64)
+        // The engine would cut a damaged last batch off any file. Only the newest can be torn.
+        if self.permission == Permission::ReadOnly {
+            let reason = format!("the end of {} is damaged", self.path.display());
+            return Err(io::Error::new(ErrorKind::InvalidData, reason));
+        }
+        self.file.set_len(len as u64)
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.0.metadata()?.len() as usize)
+        Ok(self.file.metadata()?.len() as usize)
     }
 
     fn sync(&self) -> io::Result<()> {
         // The kernel may have dropped the pages, so a second try could succeed and save nothing.
-        self.0.sync_data().or_else(|error| restart(error))
+        self.file.sync_data().or_else(|error| restart(error))
     }
 }
 
 impl Cursor {
-    /// Zeroes the page in which a write will `end`, or the kernel would first read a used file's
-    /// old bytes from the disk. Outside a surge it zeroes well beyond: syncing into a block that was
-    /// only allocated makes the file system sync its own records too, which doubles the time of a
-    /// small write.
+    /// Zeroes the page in which a write will `end`, and outside a surge well beyond: syncing into a
+    /// block that was only allocated makes the file system sync its own records too, which doubles
+    /// the time of a small write.
     ///
     /// Invariant: it touches nothing before the position, and never lengthens the file. The engine
     /// would not know to cut those zeros off, and would later take them for damage.
@@ -125,7 +154,7 @@ impl Cursor {
         // later sync would then count as dirty, and walk.
         for page in (from - from % PAGE_BYTES..until).step_by(PAGE_BYTES as usize) {
             let (start, end) = (page.max(from), until.min(page + PAGE_BYTES));
-            self.file.0.write_all_at(&ZEROS[..end.saturating_sub(start) as usize], start)?;
+            self.file.file.write_all_at(&ZEROS[..end.saturating_sub(start) as usize], start)?;
         }
         self.zeroed_until = until;
         Ok(())
@@ -134,9 +163,9 @@ impl Cursor {
     /// Writes the first of `bytes`. If more are left, the disk starts on these meanwhile.
     fn write_piece(&self, bytes: &[u8]) -> io::Result<usize> {
         let room = (PIECE_BYTES - self.position % PIECE_BYTES) as usize;
-        let count = self.file.0.write_at(&bytes[..bytes.len().min(room)], self.position)?;
+        let count = self.file.file.write_at(&bytes[..bytes.len().min(room)], self.position)?;
         if bytes.len() - count >= PIECE_BYTES as usize {
-            let (file, from) = (self.file.0.as_raw_fd(), self.position as i64);
+            let (file, from) = (self.file.file.as_raw_fd(), self.position as i64);
             // SAFETY: it takes no pointer. If the disk fails, the sync that follows will say so.
             unsafe { libc::sync_file_range(file, from, count as i64, libc::SYNC_FILE_RANGE_WRITE) };
         }
@@ -145,8 +174,17 @@ impl Cursor {
 }
 
 impl Read for Cursor {
+    /// It does not fail. At a start the engine would take that for a torn end, and cut the log there.
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.0.read_at(bytes, self.position)?;
+        let LogFile { file, path, .. } = &*self.file;
+        LAST_READ.set(number(path, APPENDED).or(Some(0)));
+        let count = file.read_at(bytes, self.position).unwrap_or_else(|error| {
+            let reason = format!("{}: {error}", path.display());
+            match error.raw_os_error() {
+                Some(libc::EIO) => self.folder.suspect(Part::Log, reason),
+                _ => restart(reason),
+            }
+        });
         self.position += count as u64;
         Ok(count)
     }
@@ -154,14 +192,8 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = self
-            .clear_way(self.position + bytes.len() as u64)
-            .and_then(|()| self.write_piece(bytes))
-            .map_err(|error| match error.kind() {
-                // At this word the engine turns to a used file, if it has one.
-                ErrorKind::StorageFull => io::Error::new(error.kind(), "nospace"),
-                _ => error,
-            })?;
+        self.clear_way(self.position + bytes.len() as u64)?;
+        let count = self.write_piece(bytes)?;
         self.position += count as u64;
         Ok(count)
     }
@@ -191,7 +223,7 @@ impl WriteExt for Cursor {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        match fallocate(&self.file.0, FallocateFlags::empty(), offset as i64, size as i64) {
+        match fallocate(&self.file.file, FallocateFlags::empty(), offset as i64, size as i64) {
             Err(Errno::EOPNOTSUPP) => Ok(()),
             outcome => Ok(outcome?),
         }
@@ -209,7 +241,9 @@ mod tests {
         let (used, surge) = (tempfile::NamedTempFile::new().unwrap(), Surge::new(0));
         fs::write(&used, vec![2; USED_BYTES]).unwrap();
         surge.note(Instant::now() + std::time::Duration::from_secs(3600), surge_bytes);
-        let files = LogFiles::new(surge.into());
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path(), "ours", shoal_proto::NodeId(1)).unwrap();
+        let files = LogFiles::new(folder.into(), surge.into());
         let file = files.open(&used, Permission::ReadWrite).unwrap();
         let mut cursor = files.new_writer(file.into()).unwrap();
         writes.iter().for_each(|&len| cursor.write_all(&vec![1; len]).unwrap());

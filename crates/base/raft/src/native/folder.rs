@@ -1,5 +1,9 @@
-//! The data folder: what it holds, and what happens when it fills up or is damaged.
+//! The data folder: what it holds, and what happens when a part of it is damaged.
+//!
+//! One fault can strike every member of a group at once, and pass. So a part is set aside only if it
+//! fails again after a restart, and is then kept until the groups can do without it.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -7,25 +11,32 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use nix::fcntl::{FallocateFlags, fallocate};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use parking_lot::Mutex;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_proto::NodeId;
-use shoal_proto::manager::Space;
+
+use super::room::Room;
+use crate::GroupId;
+use crate::disk::Need;
 
 /// Fixed: what is stored changes by [levels](shoal_proto::level).
 const FORMAT: u32 = 7;
 
-/// Space that is given back when the disk fills, so that deleting can still be logged.
-const RESERVE: &str = "reserve";
-const MOST_RESERVED_BYTES: u64 = 128 << 20;
 /// Written to find out whether a disk that has failed works again.
 const TRIAL: &str = "trial";
-/// Holds the last damaged log and table, for whoever wants to know what happened.
+/// Holds the last damaged log and table, and these empty files.
 const DAMAGED: &str = "damaged";
+/// Every group has been whole since, so they are only for whoever wants to know what happened.
+const REPLACED: &str = "replaced";
+/// The disk would not read them, which may pass.
+const UNREADABLE: &str = "unreadable";
+/// The next start is to put them back.
+const RESTORE: &str = "restore";
+/// How long a start waits for a file that the disk would not read.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What can be damaged, and is then given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,21 +70,26 @@ pub enum OpenError {
 pub struct Folder {
     /// Claimed for as long as anything in it is open.
     dir: DataDir,
-    is_short_of_space: AtomicBool,
+    pub room: Room,
+    needs: Mutex<BTreeMap<GroupId, Need>>,
 }
 
 impl Folder {
     pub fn open(path: &Path, cluster: &str, server: NodeId) -> Result<Self, OpenError> {
         let dir = DataDir::claim(path, &Stamp { cluster: cluster.into(), server, format: FORMAT })?;
-        let folder = Self { dir, is_short_of_space: false.into() };
-        folder.await_repair();
-        folder.check_space();
+        await_repair(path);
+        let folder = Self { dir, room: Room::new(path), needs: Mutex::default() };
         if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
             folder.set_aside(Part::Log, "it does not say whose it is")?;
+        }
+        if folder.damaged(RESTORE).exists() {
+            folder.restore()?;
         }
         for part in Part::ALL {
             if let Ok(reason) = fs::read(folder.sentence(part)) {
                 folder.set_aside(part, &String::from_utf8_lossy(&reason))?;
+            } else if let Ok(reason) = fs::read(folder.suspicion(part)) {
+                folder.prepare_second_reading(part, &String::from_utf8_lossy(&reason));
             }
         }
         Ok(folder)
@@ -83,28 +99,76 @@ impl Folder {
         self.dir.path().join(part.name())
     }
 
+    /// A file whose presence says that the part has failed once, lately.
+    fn suspicion(&self, part: Part) -> PathBuf {
+        self.path(part).with_extension("suspected")
+    }
+
     /// A file whose presence tells the next start not to trust the part.
     fn sentence(&self, part: Part) -> PathBuf {
         self.path(part).with_extension("condemned")
     }
 
-    fn aside(&self, part: Part) -> PathBuf {
-        self.dir.path().join(DAMAGED).join(part.name())
+    fn damaged(&self, name: &str) -> PathBuf {
+        self.dir.path().join(DAMAGED).join(name)
+    }
+
+    /// Restarts, to read the part again, or to come back without it if this was the second reading.
+    pub fn suspect(&self, part: Part, reason: impl Display) -> ! {
+        // Another thread that meets the same fault is no second reading.
+        static FIRST: Mutex<()> = Mutex::new(());
+        let _first = FIRST.lock();
+        let is_again = self.suspicion(part).exists();
+        let note = if is_again { self.sentence(part) } else { self.suspicion(part) };
+        let _ = fs::write(note, reason.to_string());
+        restart(reason)
+    }
+
+    /// Forgets earlier faults, once the server has run for long without one.
+    pub fn lift_suspicions(&self) {
+        Part::ALL.into_iter().for_each(|part| _ = fs::remove_file(self.suspicion(part)));
+    }
+
+    /// Makes the next reads come from the disk, and waits a while for any file that `reason` names.
+    pub fn prepare_second_reading(&self, part: Part, reason: &str) {
+        let deadline = Instant::now() + UNREADABLE_TIMEOUT;
+        for path in files_in(&self.path(part)) {
+            let is_named =
+                path.file_name().is_some_and(|it| reason.contains(&*it.to_string_lossy()));
+            let _ = open_uncached(&path);
+            while is_named && !is_readable(&path) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        }
     }
 
     /// Leaves the part empty, which every replica knows how to come back from.
     pub fn set_aside(&self, part: Part, reason: &str) -> io::Result<()> {
+        if self.damaged(REPLACED).exists() {
+            self.free_what_is_aside();
+            fs::remove_file(self.damaged(REPLACED))?;
+        }
+        fs::create_dir_all(self.dir.path().join(DAMAGED))?;
         // A table without its log is an earlier state, which a lone replica would take for current.
         if part == Part::Log {
             self.set_aside(Part::Table, "its log is damaged")?;
         }
-        let aside = self.aside(part);
+        let mut aside = self.damaged(part.name());
+        if aside.exists() {
+            // The first is still needed.
+            aside.set_extension("later");
+        }
         tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
-        fs::create_dir_all(self.dir.path().join(DAMAGED))?;
         if self.path(part).exists() {
             unless_missing(fs::remove_dir_all(&aside))?;
             fs::rename(self.path(part), aside)?;
         }
+        if is_unreadable(reason) {
+            File::create(self.damaged(UNREADABLE))?;
+        } else {
+            unless_missing(fs::remove_file(self.damaged(UNREADABLE)))?;
+        }
+        unless_missing(fs::remove_file(self.suspicion(part)))?;
         unless_missing(fs::remove_file(self.sentence(part)))?;
         self.dir.sync()
     }
@@ -113,64 +177,97 @@ impl Folder {
         self.dir.path().join(DAMAGED).exists()
     }
 
-    /// Restarts, to come back without the part.
-    pub fn condemn(&self, part: Part, reason: impl Display) -> ! {
-        let _ = fs::write(self.sentence(part), reason.to_string());
-        restart(reason)
+    pub fn note_need(&self, group: GroupId, need: Need) {
+        self.needs.lock().insert(group, need);
     }
 
-    /// Returns once the disk does not fail a synced write. A server that has restarted for such a
-    /// failure is as good as dead meanwhile, and needs no operator afterwards.
-    fn await_repair(&self) {
-        let try_write = || {
-            let file = File::create(self.dir.path().join(TRIAL))?;
-            file.write_all_at(&[0], 0).and_then(|()| file.sync_all())
-        };
-        while let Some(error) = try_write().err().filter(|it| it.raw_os_error() == Some(libc::EIO))
+    /// The greatest of the groups' needs, if what is aside has yet to be replaced.
+    pub fn need(&self) -> Option<Need> {
+        let is_open = self.has_replaced_damage() && !self.damaged(REPLACED).exists();
+        is_open.then(|| self.needs.lock().values().copied().max().unwrap_or(Need::Unmet))
+    }
+
+    /// Frees what is aside if its room is wanted, and no group may need it.
+    pub fn review_what_is_aside(&self) {
+        let need = self.need();
+        if need == Some(Need::Nothing) {
+            let _ = File::create(self.damaged(REPLACED));
+        }
+        if need != Some(Need::Unmet) && self.room.is_wanted() {
+            self.free_what_is_aside();
+        }
+    }
+
+    fn free_what_is_aside(&self) {
+        for path in files_in(&self.dir.path().join(DAMAGED)).filter(|path| path.is_dir()) {
+            let _ = fs::remove_dir_all(path);
+        }
+    }
+
+    /// Restarts with what is aside, if the disk would not read it and now does. An earlier table
+    /// goes with any log, but an earlier log is put back only in place of an empty one.
+    pub fn restore_if_readable(&self, is_log_empty: impl Fn() -> bool) {
+        let [log, table] = Part::ALL.map(|part| self.damaged(part.name()));
+        if self.damaged(UNREADABLE).exists()
+            && table.exists()
+            && files_in(&log).chain(files_in(&table)).all(|path| is_readable(&path))
+            && self.need() == Some(Need::Unmet)
+            && (!log.exists() || is_log_empty())
+            && File::create(self.damaged(RESTORE)).is_ok()
         {
-            tracing::error!(%error, "the disk fails writes; waiting for it");
-            std::thread::sleep(Duration::from_secs(1));
-        }
-        let _ = fs::remove_file(self.dir.path().join(TRIAL));
-    }
-
-    /// Waits a moment for a disk that has refused a write, having freed what can be freed.
-    pub fn wait_for_space(&self, error: impl Display) {
-        tracing::warn!(%error, "the disk has refused a write; trying again");
-        self.check_space();
-        std::thread::sleep(Duration::from_millis(250));
-    }
-
-    pub fn is_short_of_space(&self) -> bool {
-        self.is_short_of_space.load(Relaxed)
-    }
-
-    /// Zeros, if the disk will not tell.
-    pub fn space(&self) -> Space {
-        self.dir.space().unwrap_or_default()
-    }
-
-    /// Spends the reserve when less than its size is free, and saves it up again when there is
-    /// plenty. Space is short for as long as there is no reserve.
-    pub fn check_space(&self) {
-        let Space { total_bytes: total, free_bytes: free } = self.space();
-        let (path, size) = (self.dir.path().join(RESERVE), MOST_RESERVED_BYTES.min(total / 8));
-        let has_reserve = fs::metadata(&path).is_ok_and(|file| file.len() >= size);
-        let is_short = free < if has_reserve { size } else { size * 5 / 2 };
-        if is_short {
-            let _ = fs::remove_file(&path);
-            for part in Part::ALL {
-                let _ = fs::remove_dir_all(self.aside(part));
-            }
-        } else if !has_reserve && let Ok(file) = File::create(&path) {
-            // Where this is not supported, the warning still comes that much before the end.
-            let _ = fallocate(&file, FallocateFlags::empty(), 0, size as i64)
-                .or_else(|_| nix::unistd::ftruncate(&file, size as i64));
-        }
-        if self.is_short_of_space.swap(is_short, Relaxed) != is_short {
-            tracing::warn!(free, is_short, "the disk's free space has crossed the reserve");
+            restart("what was set aside can be read again");
         }
     }
+
+    fn restore(&self) -> io::Result<()> {
+        for part in Part::ALL.into_iter().filter(|part| self.damaged(part.name()).exists()) {
+            tracing::warn!(?part, "putting back what was set aside");
+            unless_missing(fs::remove_dir_all(self.path(part)))?;
+            fs::rename(self.damaged(part.name()), self.path(part))?;
+        }
+        self.dir.sync()?;
+        fs::remove_dir_all(self.dir.path().join(DAMAGED))
+    }
+}
+
+/// Whether an error's text is that of `EIO`. RocksDB gives only the text.
+pub fn is_unreadable(error: &str) -> bool {
+    error.contains("Input/output error")
+}
+
+fn files_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn open_uncached(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    Ok(file)
+}
+
+fn is_readable(path: &Path) -> bool {
+    let read = |file: File| {
+        let (mut buffer, mut offset) = (vec![0; 1 << 20], 0);
+        while let count @ 1.. = file.read_at(&mut buffer, offset)? {
+            offset += count as u64;
+        }
+        Ok(())
+    };
+    open_uncached(path).and_then(read).is_ok()
+}
+
+/// Returns once the disk does not fail a synced write. A server that has restarted for such a
+/// failure is as good as dead meanwhile, and needs no operator afterwards.
+fn await_repair(dir: &Path) {
+    let try_write = || {
+        let file = File::create(dir.join(TRIAL))?;
+        file.write_all_at(&[0], 0).and_then(|()| file.sync_all())
+    };
+    while let Some(error) = try_write().err().filter(|it| it.raw_os_error() == Some(libc::EIO)) {
+        tracing::error!(%error, "the disk fails writes; waiting for it");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let _ = fs::remove_file(dir.join(TRIAL));
 }
 
 /// Starts this program again, in this process. Whoever was using the disk cannot be told that it

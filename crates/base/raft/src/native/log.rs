@@ -1,20 +1,22 @@
 //! All groups' logs in one raft-engine, so that one sync serves whatever any of them has waiting.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::task::Waker;
 use std::time::Instant;
 
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use shoal_proto::codec;
 
-use super::files::LogFiles;
+use super::files::{APPENDED, LAST_READ, LogFiles, MOVED, number};
 use super::folder::{Folder, OpenError, Part, restart};
 use super::surge::Surge;
 
@@ -24,6 +26,8 @@ use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
 const HEAD_KEY: &[u8] = b"head";
 /// Old files are freed once the log is this large, or takes an eighth of the disk.
 const MOST_LOG_BYTES: u64 = 256 << 20;
+/// A sync takes no more writes once it has this much. The engine refuses a batch of 2 GiB.
+const MOST_BATCH_BYTES: usize = 256 << 20;
 
 pub struct SharedLog {
     files: Arc<Files>,
@@ -32,7 +36,11 @@ pub struct SharedLog {
 }
 
 struct Files {
-    engine: Engine<LogFiles>,
+    /// Absent only while it is opened again.
+    engine: RwLock<Option<Engine<LogFiles>>>,
+    purging: Mutex<()>,
+    /// Entries have been dropped since dead files were last looked for.
+    is_cut: AtomicBool,
     bytes_written: AtomicU64,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
@@ -57,26 +65,15 @@ impl MessageExt for ByIndex {
 
 impl SharedLog {
     pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
-        let log_bytes = (folder.space().total_bytes / 8).clamp(1 << 20, MOST_LOG_BYTES);
-        let config = Config {
-            dir: folder.path(Part::Log).to_string_lossy().into_owned(),
-            target_file_size: ReadableSize(log_bytes / 8),
-            purge_threshold: ReadableSize(log_bytes),
-            // Entries are soon dropped, so compressing them would only delay the sync.
-            batch_compression_threshold: ReadableSize(0),
-            ..Config::default()
-        };
-        drop_unborn_files(&folder.path(Part::Log))?;
-        let engine = Engine::open_with_file_system(config, Arc::new(LogFiles::new(surge.clone())))
-            .map_err(|error| match error {
-                Error::Io(error)
-                    if error.raw_os_error().is_some() || error.kind() == ErrorKind::StorageFull =>
-                {
-                    OpenError::Io(error)
-                }
-                other => OpenError::Damaged(other.to_string()),
-            })?;
-        let files = Arc::new(Files { engine, bytes_written: 0.into(), surge, folder });
+        let engine = RwLock::new(Some(open_engine(&folder, &surge)?));
+        let files = Arc::new(Files {
+            engine,
+            purging: Mutex::default(),
+            is_cut: true.into(),
+            bytes_written: 0.into(),
+            surge,
+            folder,
+        });
         let (queue, writes) = mpsc::channel();
         let syncer = files.clone();
         super::spawn("log".into(), move || syncer.serve(&writes));
@@ -84,7 +81,7 @@ impl SharedLog {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.files.engine.raft_groups().into_iter().map(|group| GroupId(group as u32))
+        self.files.engine().raft_groups().into_iter().map(|group| GroupId(group as u32))
     }
 
     pub fn group(self: &Arc<Self>, group: GroupId, waker: Waker) -> impl Log + use<> {
@@ -96,37 +93,166 @@ impl SharedLog {
         self.files.bytes_written.load(Relaxed)
     }
 
-    /// Frees old files, moving the little that they still hold.
+    pub fn is_empty(&self) -> bool {
+        let engine = self.files.engine();
+        engine.raft_groups().into_iter().all(|group| {
+            let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode::<LogHead>(&bytes));
+            engine.last_index(group).is_none()
+                && head.is_none_or(|head| head.is_ok_and(|head| head.base.index == 0))
+        })
+    }
+
+    /// Frees old files, moving the little that they still hold, if they are many or room is wanted.
     pub fn purge(&self) {
-        if let Err(error) = self.files.engine.purge_expired_files() {
-            self.files.recover_from(&error);
-        }
+        let files = &*self.files;
+        let (_purging, bytes) = (files.purging.lock(), files.engine().get_used_size() as u64);
+        // The engine frees nothing until it has moved all that it means to, which may be most of the log.
+        let outcome = if !files.folder.room.can_lend(bytes) {
+            files.drop_dead_files()
+        } else if bytes > log_bytes(&files.folder) || files.folder.room.is_wanted() {
+            files.engine().purge_expired_files().map(drop)
+        } else {
+            Ok(())
+        };
+        outcome.unwrap_or_else(|error| files.recover_from(&error));
     }
 }
 
-/// When a full disk has no room for a new file's header, the engine leaves that file empty and goes
-/// on in the one before. But it forgives a torn end only in the last file of each queue.
-fn drop_unborn_files(dir: &Path) -> io::Result<()> {
-    fs::create_dir_all(dir)?;
+fn log_bytes(folder: &Folder) -> u64 {
+    (folder.room.total_bytes() / 8).clamp(1 << 20, MOST_LOG_BYTES)
+}
+
+fn open_engine(folder: &Arc<Folder>, surge: &Arc<Surge>) -> Result<Engine<LogFiles>, OpenError> {
+    let file_bytes = ReadableSize(log_bytes(folder) / 8);
+    let config = Config {
+        dir: folder.path(Part::Log).to_string_lossy().into_owned(),
+        target_file_size: file_bytes,
+        // We choose when to purge.
+        purge_threshold: file_bytes,
+        // A file that waits to be used again holds room that the table may need, and one that is
+        // used again shows a slow reader other entries than it came for.
+        enable_log_recycle: false,
+        // Entries are soon dropped, so compressing them would only delay the sync.
+        batch_compression_threshold: ReadableSize(0),
+        ..Config::default()
+    };
+    drop_stray_files(&folder.path(Part::Log))?;
+    let files = Arc::new(LogFiles::new(folder.clone(), surge.clone()));
+    Engine::open_with_file_system(config, files).map_err(|error| match error {
+        Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
+        other => OpenError::Damaged(other.to_string()),
+    })
+}
+
+fn files_of(dir: &Path, queue: &str) -> io::Result<BTreeMap<u64, PathBuf>> {
     let paths: Vec<_> = fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
-    for queue in ["raftlog", "rewrite"] {
-        let last = paths.iter().filter(|path| path.extension() == Some(queue.as_ref())).max();
-        if let Some(last) = last
-            && fs::metadata(last)?.len() == 0
-        {
-            fs::remove_file(last)?;
+    Ok(paths.into_iter().filter_map(|path| Some((number(&path, queue)?, path))).collect())
+}
+
+/// Whether any of a group's entries have been moved, and the file of the first that has not.
+fn locate(engine: &Engine<LogFiles>, group: u64) -> Result<(bool, Option<u64>), Error> {
+    let Some((first, last)) = engine.first_index(group).zip(engine.last_index(group)) else {
+        return Ok((false, None));
+    };
+    let (mut unknown, mut file) = (first..last + 1, None);
+    // Those that have been moved come first, and mostly there are none.
+    let mut index = first;
+    while !unknown.is_empty() {
+        // If this reads nothing, the entry is in the batch that this thread read last.
+        engine.get_entry::<ByIndex>(group, index)?;
+        match LAST_READ.get().ok_or(Error::EntryNotFound)? {
+            0 => unknown.start = index + 1,
+            number => (unknown.end, file) = (index, Some(number)),
         }
+        index = unknown.start.midpoint(unknown.end);
+    }
+    Ok((unknown.start > first, file))
+}
+
+/// Deletes two kinds of file, in each of the engine's queues.
+///
+/// When a full disk has no room for a new file's header, the engine leaves that file empty and goes
+/// on in the one before. But it forgives a torn end only in the last. And it passes over all files
+/// before a gap in their numbers, and would never delete them.
+fn drop_stray_files(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    for queue in [APPENDED, MOVED] {
+        let mut files = files_of(dir, queue)?;
+        if let Some(last) = files.last_entry()
+            && fs::metadata(last.get())?.len() == 0
+        {
+            fs::remove_file(last.remove())?;
+        }
+        let is_first = |number: &&u64| !files.contains_key(&number.wrapping_sub(1));
+        let first = files.keys().rev().find(is_first).copied().unwrap_or_default();
+        files.range(..first).try_for_each(|(_, path)| fs::remove_file(path))?;
     }
     Ok(())
 }
 
 impl Files {
+    fn engine(&self) -> MappedRwLockReadGuard<'_, Engine<LogFiles>> {
+        RwLockReadGuard::map(self.engine.read(), |it| it.as_ref().expect("it is open"))
+    }
+
+    /// Deletes the oldest files if no entry in them is live, which takes next to no room.
+    fn drop_dead_files(&self) -> Result<(), Error> {
+        if !self.is_cut.load(Relaxed) {
+            return Ok(());
+        }
+        let mut slot = self.engine.write();
+        let engine = slot.as_ref().expect("it is open");
+        let (mut oldest, mut has_moved, mut batch) = (u64::MAX, false, LogBatch::default());
+        for group in engine.raft_groups() {
+            let (is_moved, file) = locate(engine, group)?;
+            has_moved |= is_moved;
+            // A head is written with every entry. With no entry to go by, the head may be in any
+            // file, and so may the word that earlier entries are dropped. Both are said again.
+            if let Some(file) = file {
+                oldest = oldest.min(file);
+            } else if let Some(head) = engine.get(group, HEAD_KEY) {
+                let first = engine.first_index(group);
+                batch.add_command(
+                    group,
+                    first.map_or(Command::Clean, |index| Command::Compact { index }),
+                );
+                batch.put(group, HEAD_KEY.into(), head)?;
+            }
+        }
+        let mut dead = Vec::new();
+        for (queue, until) in [(MOVED, if has_moved { 0 } else { u64::MAX }), (APPENDED, oldest)] {
+            let mut files = files_of(&self.folder.path(Part::Log), queue)?;
+            // The last is being written, or is empty and the one before it is.
+            while files
+                .pop_last()
+                .is_some_and(|(_, last)| last.metadata().is_ok_and(|it| it.len() == 0))
+            {
+            }
+            dead.extend(files.range(..until).map(|(_, path)| path.clone()));
+        }
+        if !dead.is_empty() {
+            engine.write(&mut batch, true)?;
+            drop(slot.take());
+            let reopened = dead.iter().try_for_each(fs::remove_file).map_err(OpenError::from);
+            let reopened = reopened.and_then(|()| open_engine(&self.folder, &self.surge));
+            *slot = Some(reopened.unwrap_or_else(|error| restart(error)));
+        }
+        self.is_cut.store(false, Relaxed);
+        Ok(())
+    }
+
     /// Whatever arrives during one sync goes with the next.
     fn serve(&self, queue: &Receiver<(Arc<Writer>, LogWrite)>) {
         let (mut writes, mut batch) = (Vec::new(), LogBatch::default());
         while let Ok(first) = queue.recv() {
-            writes.push(first);
-            writes.extend(queue.try_iter());
+            let mut bytes = 0;
+            for write in std::iter::once(first).chain(queue.try_iter()) {
+                bytes += write.1.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+                writes.push(write);
+                if bytes >= MOST_BATCH_BYTES {
+                    break;
+                }
+            }
             let began = Instant::now();
             while let Err(error) = self.sync(&writes, &mut batch) {
                 self.recover_from(&error);
@@ -151,7 +277,9 @@ impl Files {
             batch.add_entries::<ByIndex>(writer.group, entries)?;
             batch.put(writer.group, HEAD_KEY.into(), codec::encode(head))?;
         }
-        let bytes = self.engine.write(batch, true)?;
+        let bytes = self.engine().write(batch, true)?;
+        self.is_cut.fetch_or(writes.iter().any(|it| it.1.discard != Discard::Nothing), Relaxed);
+        self.folder.room.spend(bytes as u64);
         self.bytes_written.fetch_add(bytes as u64, Relaxed);
         self.surge.note(Instant::now(), bytes);
         Ok(())
@@ -159,8 +287,8 @@ impl Files {
 
     fn recover_from(&self, error: &Error) {
         match error {
-            Error::Io(_) | Error::TryAgain(_) => self.folder.wait_for_space(error),
-            _ => self.folder.condemn(Part::Log, error),
+            Error::Io(_) | Error::TryAgain(_) => self.folder.room.wait(error),
+            _ => self.folder.suspect(Part::Log, error),
         }
     }
 }
@@ -172,9 +300,10 @@ struct GroupLog {
 
 impl Log for GroupLog {
     fn recover(&self) -> (LogHead, Range<u64>) {
-        let (Files { engine, folder, .. }, group) = (&*self.shared.files, self.writer.group);
+        let (files, group) = (&self.shared.files, self.writer.group);
+        let (engine, folder) = (files.engine(), &files.folder);
         let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode(&bytes));
-        let head = head.transpose().unwrap_or_else(|error| folder.condemn(Part::Log, error));
+        let head = head.transpose().unwrap_or_else(|error| folder.suspect(Part::Log, error));
         let entries = engine.first_index(group).zip(engine.last_index(group));
         (head.unwrap_or_default(), entries.map_or(0..0, |(first, last)| first..last + 1))
     }
@@ -182,16 +311,30 @@ impl Log for GroupLog {
     fn read(&self, range: Range<u64>, bytes: usize) -> Vec<Entry> {
         // raft-engine makes room for the whole range, however few entries fit.
         const MOST_ENTRIES: u64 = 4096;
-        let (Files { engine, folder, .. }, group) = (&*self.shared.files, self.writer.group);
-        let (mut entries, end) = (Vec::new(), range.end.min(range.start + MOST_ENTRIES));
-        match engine.fetch_entries_to::<ByIndex>(group, range.start, end, Some(bytes), &mut entries)
-        {
-            Ok(1..) => entries,
-            Err(Error::Io(error)) if error.raw_os_error().is_some() => restart(error),
-            outcome => {
-                folder.condemn(Part::Log, format_args!("entries {range:?} of {group}: {outcome:?}"))
+        let (files, group) = (&self.shared.files, self.writer.group);
+        let end = range.end.min(range.start + MOST_ENTRIES);
+        let fetch = || {
+            let (engine, mut entries) = (files.engine(), Vec::new());
+            match engine.fetch_entries_to::<ByIndex>(
+                group,
+                range.start,
+                end,
+                Some(bytes),
+                &mut entries,
+            )? {
+                0 => Err(Error::EntryNotFound),
+                _ => Ok(entries),
             }
-        }
+        };
+        // The engine finds the entries first, and reads them afterwards. A purge may move them in
+        // between, so only a read with none beside it says anything of the disk.
+        let fetch_alone = |_| {
+            let _purging = files.purging.lock();
+            fetch()
+        };
+        fetch().or_else(fetch_alone).unwrap_or_else(|error| {
+            files.folder.suspect(Part::Log, format_args!("entries {range:?} of {group}: {error}"))
+        })
     }
 
     fn write(&mut self, write: LogWrite) {

@@ -3,6 +3,7 @@
 //! Each group has a thread. One more syncs the shared log, one tidies the disk, and one
 //! reclaims its space.
 
+mod admission;
 mod files;
 mod folder;
 mod headroom;
@@ -10,6 +11,7 @@ mod layer;
 mod log;
 mod overlay;
 mod reclaim;
+mod room;
 mod surge;
 mod table;
 mod tidy;
@@ -33,7 +35,7 @@ use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::surge::Surge;
 use self::table::SharedTable;
-use crate::disk::{Disk, Log, Table};
+use crate::disk::{Disk, Log, Need, Table};
 use crate::{GroupId, Platform, Work};
 
 /// Hundreds of times what RocksDB needs, having no log of its own to replay.
@@ -112,10 +114,12 @@ fn spawn<T: Send + 'static>(
 
 impl NativeDisk {
     fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
-        let surge = Arc::new(Surge::new(folder.space().total_bytes));
+        let surge = Arc::new(Surge::new(folder.room.total_bytes()));
         // The log is first, since it takes the table with it.
         let log =
             open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, surge.clone()))?;
+        // A table cannot be opened on a disk with nothing free.
+        log.purge();
         let table = open_or_replace(&folder, Part::Table, |folder| {
             let _watchdog = condemn_if_spinning(folder.clone());
             SharedTable::open(folder, surge.clone())
@@ -129,7 +133,12 @@ fn open_or_replace<T>(
     part: Part,
     open: impl Fn(Arc<Folder>) -> Result<T, OpenError>,
 ) -> Result<Arc<T>, OpenError> {
-    match open(folder.clone()) {
+    let mut opened = open(folder.clone());
+    if let Err(OpenError::Damaged(reason)) = &opened {
+        folder.prepare_second_reading(part, reason);
+        opened = open(folder.clone());
+    }
+    match opened {
         Err(OpenError::Damaged(reason)) => {
             folder.set_aside(part, &reason)?;
             open(folder.clone()).map(Arc::new)
@@ -149,7 +158,7 @@ fn condemn_if_spinning(folder: Arc<Folder>) -> impl Sized {
     spawn("watchdog".into(), move || {
         while dropped.recv_timeout(WATCHDOG_PERIOD) == Err(RecvTimeoutError::Timeout) {
             if used() > limit {
-                folder.condemn(Part::Table, "RocksDB does not finish opening it");
+                folder.suspect(Part::Table, "RocksDB does not finish opening it");
             }
         }
     });
@@ -171,11 +180,15 @@ impl Disk for NativeDisk {
     }
 
     fn is_short_of_space(&self) -> bool {
-        self.folder.is_short_of_space()
+        self.folder.room.is_short()
+    }
+
+    fn is_full(&self) -> bool {
+        self.folder.room.is_full()
     }
 
     fn is_in_surge(&self) -> bool {
-        self.surge.is_absorbed(Instant::now())
+        !self.is_short_of_space() && self.surge.is_absorbed(Instant::now())
     }
 
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
@@ -184,5 +197,9 @@ impl Disk for NativeDisk {
 
     fn has_replaced_damage(&self) -> bool {
         self.folder.has_replaced_damage()
+    }
+
+    fn note_need(&self, group: GroupId, need: Need) {
+        self.folder.note_need(group, need);
     }
 }

@@ -1,4 +1,4 @@
-//! Gives the space of deleted rows back to the disk.
+//! Gives the space of deleted rows back to the disk, and does its other long chores.
 //!
 //! RocksDB does so only in compactions, and only writes start those. A full disk refuses writes, so
 //! left to itself it would stay full however much was deleted.
@@ -9,19 +9,32 @@ use std::time::{Duration, Instant};
 
 use super::NativeDisk;
 use super::tuning::BlobCollector;
+use crate::consensus::timing;
+use crate::disk::{Disk, Need};
 
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// Runs until the disk is closed, on a thread of its own, since a compaction may take hours.
 pub fn run(disk: &Weak<NativeDisk>) {
     let (mut collector, mut due) = (BlobCollector::default(), Instant::now());
+    let mut restore_due = due + timing::LENDER_SILENCE;
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
         let began = Instant::now();
-        if !disk.folder.is_short_of_space() {
+        if disk.folder.need() != Some(Need::Unmet) {
+            restore_due = began + timing::LENDER_SILENCE;
+        } else if began >= restore_due {
+            disk.folder.restore_if_readable(|| disk.log.is_empty());
+            restore_due = began + timing::LENDER_SILENCE + 5 * began.elapsed();
+        }
+        if !disk.folder.room.is_wanted() {
+            if began >= due && !disk.is_in_surge() && disk.table.merge(&mut collector) {
+                due = began + 2 * began.elapsed();
+            }
             disk.table.steer(&mut collector);
         } else if began >= due && !disk.table.reclaim(&mut collector) {
+            disk.folder.room.note_reclaimed(began);
             // The disk is full of live rows. Finding that out again should not keep it busy.
             due = began + 5 * began.elapsed();
         }

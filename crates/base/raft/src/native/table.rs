@@ -9,11 +9,14 @@
 //! | group, 2 | which side is live, and what has been applied to it |
 
 use std::borrow::Cow;
+use std::fs;
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rocksdb::{
     DB, ErrorKind, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
 };
@@ -21,13 +24,15 @@ use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
 use shoal_state_machine::{Read, Store, Visitor};
 
-use super::folder::{Folder, OpenError, Part, restart};
+use super::admission::{Admission, Verdict};
+use super::files::LAST_READ;
+use super::folder::{Folder, OpenError, Part, is_unreadable, restart};
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
 use super::surge::Surge;
-use super::tuning::{BlobCollector, options};
+use super::tuning::{BlobCollector, options, property};
 use crate::GroupId;
-use crate::disk::{Applied, Position, Row, Table};
+use crate::disk::{Applied, Position, Row, Staging, Table};
 
 /// The most that a group's overlay takes in before it is saved. If twice this arrives
 /// meanwhile, the group stops applying.
@@ -38,10 +43,15 @@ const SURGE_STRETCH: usize = 3;
 const SURGE_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
+const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
+/// What a group may hold in memory when the table has no room for it.
+const STUCK_BYTES: u64 = 1 << 30;
 const RECORD: u8 = 2;
 
 pub struct SharedTable {
     db: DB,
+    /// Held from finding room for a batch until RocksDB counts it.
+    admission: Mutex<Admission>,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
 }
@@ -61,12 +71,12 @@ fn key(group: GroupId, part: u8, rest: &[u8]) -> Key {
 
 impl SharedTable {
     pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
-        match DB::open(&options(folder.space().total_bytes), folder.path(Part::Table)) {
-            Ok(db) => Ok(Self { db, surge, folder }),
-            // A file that the others name and that is not there is damage too.
-            Err(error)
-                if error.kind() == ErrorKind::IOError && !error.as_ref().contains("No such") =>
-            {
+        if folder.room.is_full() {
+            drop_notes(&folder.path(Part::Table));
+        }
+        match DB::open(&options(folder.room.total_bytes()), folder.path(Part::Table)) {
+            Ok(db) => Ok(Self { db, admission: Mutex::default(), surge, folder }),
+            Err(error) if error.kind() == ErrorKind::IOError && !is_damage(&error) => {
                 Err(std::io::Error::other(error).into())
             }
             Err(error) => Err(OpenError::Damaged(error.into_string())),
@@ -98,8 +108,9 @@ impl SharedTable {
         GroupTable {
             view,
             applied: record.applied,
-            overlay_bytes: (self.folder.space().total_bytes / 128).clamp(1 << 18, OVERLAY_BYTES)
+            overlay_bytes: (self.folder.room.total_bytes() / 128).clamp(1 << 18, OVERLAY_BYTES)
                 as usize,
+            owed_bytes: 0,
             unsaved: None,
             saving: None,
         }
@@ -111,13 +122,25 @@ impl SharedTable {
         self.succeeded(self.db.flush_opt(&options));
     }
 
+    pub fn count_unflushed(&self) {
+        let bytes = property(&self.db, "rocksdb.cur-size-all-mem-tables").unwrap_or_default();
+        self.folder.room.note_unflushed(bytes);
+    }
+
     pub fn steer(&self, collector: &mut BlobCollector) {
         self.succeeded(collector.steer(&self.db));
     }
 
+    /// Merges small files, if they are many. Says whether they were.
+    pub fn merge(&self, collector: &mut BlobCollector) -> bool {
+        let outcome = collector.merge(&self.db, self.folder.room.space());
+        let has_merged = outcome == Ok(true);
+        self.succeeded(outcome.map(drop)) && has_merged
+    }
+
     /// Frees some of what has been deleted. Says whether there is more to free.
     pub fn reclaim(&self, collector: &mut BlobCollector) -> bool {
-        let outcome = collector.force(&self.db, self.folder.space());
+        let outcome = collector.force(&self.db, self.folder.room.space());
         let has_more = outcome == Ok(true);
         self.succeeded(outcome.map(drop)) && has_more
     }
@@ -144,7 +167,7 @@ impl SharedTable {
         options.set_read_tier(tier);
         let bytes = self.trust(self.db.get_opt(key(group, RECORD, &[]), &options));
         let record = bytes.map_or(Ok(Record::default()), |bytes| codec::decode(&bytes));
-        record.unwrap_or_else(|error| self.folder.condemn(Part::Table, error))
+        record.unwrap_or_else(|error| self.folder.suspect(Part::Table, error))
     }
 
     /// RocksDB consumes a batch even if it refuses it, so `fill` may be called again.
@@ -155,33 +178,74 @@ impl SharedTable {
             let mut batch = WriteBatch::with_capacity_bytes(bytes);
             fill(&mut batch);
             let result = self.db.write_opt(batch, &options);
+            self.count_unflushed();
             if let Some(error) = result.as_ref().err().filter(|error| is_lasting(error)) {
                 restart(error);
             }
             if self.succeeded(result) {
                 return;
             }
-            self.folder.wait_for_space("the table is stalled");
+            self.folder.room.wait("the table is stalled");
         }
+    }
+
+    /// Says whether there was room for the batch, whose entries were read from `file` of the log.
+    fn save(&self, bytes: usize, file: Option<u64>, fill: impl Fn(&mut WriteBatch)) -> bool {
+        let (room, mut size) = (&self.folder.room, None);
+        while room.is_short() {
+            let size = *size.get_or_insert_with(|| {
+                let mut batch = WriteBatch::default();
+                fill(&mut batch);
+                batch.size_in_bytes()
+            });
+            let mut admission = self.admission.lock();
+            match admission.judge(Instant::now(), room, size as u64, file) {
+                Verdict::Take => {
+                    self.write(size, fill);
+                    return true;
+                }
+                Verdict::Wait => drop(admission),
+                Verdict::Return => return false,
+            }
+            std::thread::sleep(ADMISSION_PERIOD);
+        }
+        self.write(bytes, fill);
+        true
     }
 
     fn succeeded(&self, result: Result<(), rocksdb::Error>) -> bool {
         match result {
             Err(error) if error.kind() == ErrorKind::Corruption => {
-                self.folder.condemn(Part::Table, error)
+                self.folder.suspect(Part::Table, error)
             }
             result => result.inspect_err(|error| tracing::debug!(%error, "table refused")).is_ok(),
         }
     }
 
-    /// Only a failed checksum condemns the disk. Other errors, such as a lack of memory or of
-    /// descriptors, can strike every replica at once.
     fn trust<T>(&self, read: Result<T, rocksdb::Error>) -> T {
-        read.unwrap_or_else(|error| match error.kind() {
-            ErrorKind::Corruption => self.folder.condemn(Part::Table, error),
-            _ => restart(error),
+        read.unwrap_or_else(|error| match is_damage(&error) {
+            true => self.folder.suspect(Part::Table, error),
+            false => restart(error),
         })
     }
+}
+
+/// Deletes what RocksDB has written only for people to read, which is room enough to open it.
+fn drop_notes(dir: &Path) {
+    for file in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let name = file.file_name();
+        if ["LOG", "OPTIONS-"].iter().any(|notes| name.to_string_lossy().starts_with(notes)) {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+}
+
+/// A failed checksum, a bad sector, or a file that the others name and that is not there. Other
+/// errors, such as a lack of memory or of descriptors, say nothing of the disk.
+fn is_damage(error: &rocksdb::Error) -> bool {
+    error.kind() == ErrorKind::Corruption
+        || is_unreadable(error.as_ref())
+        || error.as_ref().contains("No such")
 }
 
 /// RocksDB gets over a full disk by itself. After any other failure to write it refuses all writes
@@ -267,15 +331,17 @@ struct GroupTable {
     view: View,
     applied: Applied,
     overlay_bytes: usize,
+    /// What the disk has been told to keep room for.
+    owed_bytes: u64,
     /// For how many checkpoints something has been applied and not saved, if anything has.
     unsaved: Option<u32>,
     /// There is one at a time, so batches arrive in order.
     saving: Option<Saving>,
 }
 
-/// A thread that gives RocksDB the overlay's oldest layers, and returns them.
+/// A thread that gives RocksDB the overlay's oldest layers, and returns them if there was room.
 struct Saving {
-    thread: JoinHandle<Vec<Arc<Layer>>>,
+    thread: JoinHandle<Option<Vec<Arc<Layer>>>>,
     bytes: usize,
 }
 
@@ -287,25 +353,36 @@ impl GroupTable {
         let (shared, prefix) = (self.view.shared.clone(), self.view.key(&[]));
         let (bytes, layers) = (self.view.overlay.bytes(), self.view.overlay.seal());
         let (record_key, record) = self.record();
+        let file = LAST_READ.take();
         let save = move || {
-            shared.write(bytes, |batch| {
+            let is_short = shared.folder.room.is_short();
+            let is_saved = shared.save(bytes, file, |batch| {
                 batch.put(&record_key, &record);
-                for (key, value) in layers.iter().flat_map(|layer| layer.sorted_writes()) {
-                    let key = Key::from_iter(prefix.iter().chain(key).copied());
-                    match value {
-                        Some(value) => batch.put(key, value),
-                        None => batch.delete(key),
+                for (at, layer) in layers.iter().enumerate() {
+                    let later = if is_short { &layers[at + 1..] } else { &[] };
+                    for (key, value) in layer.sorted_writes() {
+                        if later.iter().any(|layer| layer.get(key).is_some()) {
+                            continue;
+                        }
+                        let key = Key::from_iter(prefix.iter().chain(key).copied());
+                        match value {
+                            Some(value) => batch.put(key, value),
+                            None => batch.delete(key),
+                        }
                     }
                 }
             });
-            layers
+            is_saved.then_some(layers)
         };
         self.saving = Some(Saving { thread: super::spawn("save".into(), save), bytes });
     }
 
     fn finish_saving(&mut self) {
         if let Some(Saving { thread, .. }) = self.saving.take() {
-            self.view.overlay.forget(&thread.join().expect("saving does not panic"));
+            match thread.join().expect("saving does not panic") {
+                Some(saved) => self.view.overlay.forget(&saved),
+                None => _ = self.unsaved.get_or_insert_default(),
+            }
         }
     }
 
@@ -317,9 +394,10 @@ impl GroupTable {
 
     fn is_full(&self) -> bool {
         let View { overlay, shared, .. } = &self.view;
+        let room = &shared.folder.room;
         match overlay.bytes() / self.overlay_bytes {
-            0 => false,
-            1..SURGE_STRETCH => !shared.surge.is_absorbed(Instant::now()),
+            0 => room.is_short() && overlay.bytes() as u64 >= room.step_bytes(),
+            1..SURGE_STRETCH => room.is_short() || !shared.surge.is_absorbed(Instant::now()),
             _ => true,
         }
     }
@@ -333,16 +411,19 @@ impl GroupTable {
         key(self.view.group, (!self.view.side).into(), rest)
     }
 
-    /// Every read pays for a range deletion, so none is written for nothing.
-    fn delete_staged(&self, batch: &mut WriteBatch) {
+    /// The range of the staged rows, if there are any. Every read pays for a range deletion, so
+    /// none is written for nothing.
+    fn staged(&self) -> Option<(Key, Key)> {
         let (from, until) =
             (self.staged_key(&[]), key(self.view.group, u8::from(!self.view.side) + 1, &[]));
         let mut rows = self.view.shared.db.raw_iterator();
         rows.seek(&from);
         self.view.shared.trust(rows.status());
-        if rows.key().is_some_and(|first| *first < *until) {
-            batch.delete_range(from, until);
-        }
+        rows.key().is_some_and(|first| *first < *until).then_some((from, until))
+    }
+
+    fn owe(&mut self, bytes: u64) {
+        self.view.shared.folder.room.owe(std::mem::replace(&mut self.owed_bytes, bytes), bytes);
     }
 }
 
@@ -350,6 +431,7 @@ impl GroupTable {
 impl Drop for GroupTable {
     fn drop(&mut self) {
         self.finish_saving();
+        self.owe(0);
     }
 }
 
@@ -410,13 +492,28 @@ impl Table for GroupTable {
     }
 
     fn is_backlogged(&self) -> bool {
-        let overlay = &self.view.overlay;
+        let View { overlay, shared, .. } = &self.view;
+        let Some(Saving { bytes, .. }) = self.saving.as_ref().filter(|it| !it.thread.is_finished())
+        else {
+            return false;
+        };
+        let is_stuck = || shared.admission.try_lock().is_some_and(|it| it.is_stuck(Instant::now()));
         // Each snapshot may add a layer, and a scan recurses through them all.
-        let is_deep = overlay.depth() >= 16 * MOST_LAYERS;
-        self.saving.as_ref().is_some_and(|Saving { thread, bytes }| {
-            let is_large = overlay.bytes() >= bytes + 2 * OVERLAY_BYTES as usize;
-            (is_deep || is_large) && !thread.is_finished()
-        })
+        let (most_bytes, most_layers) = match &shared.folder.room {
+            room if !room.is_short() => (2 * OVERLAY_BYTES, 16 * MOST_LAYERS),
+            _ if is_stuck() => (STUCK_BYTES, 256 * MOST_LAYERS),
+            room => (room.step_bytes(), 16 * MOST_LAYERS),
+        };
+        overlay.depth() >= most_layers || overlay.bytes() >= bytes + most_bytes as usize
+    }
+
+    fn expect(&mut self, bytes: usize) {
+        self.poll_saving();
+        self.owe((self.view.overlay.bytes() + bytes) as u64);
+    }
+
+    fn ask_to_stage(&mut self, is_due: bool) -> Staging {
+        self.view.shared.folder.room.ask_to_stage(Instant::now(), self.view.group, is_due)
     }
 
     fn stage(&mut self, rows: &[Row]) {
@@ -426,7 +523,9 @@ impl Table for GroupTable {
     }
 
     fn unstage(&mut self) {
-        self.view.shared.write(0, |batch| self.delete_staged(batch));
+        if let Some((from, until)) = self.staged() {
+            self.view.shared.write(0, |batch| batch.delete_range(&from, &until));
+        }
     }
 
     fn install(&mut self, applied: &Applied) {
@@ -434,16 +533,18 @@ impl Table for GroupTable {
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
         (self.applied, self.unsaved) = (applied.clone(), None);
         let (shared, (record_key, record)) = (&self.view.shared, self.record());
+        let replaced = self.staged();
         shared.write(0, |batch| {
-            self.delete_staged(batch);
+            replaced.iter().for_each(|(from, until)| batch.delete_range(from, until));
             batch.put(&record_key, &record);
         });
         while !shared.succeeded(shared.db.flush()) {
-            shared.folder.wait_for_space("the table cannot be flushed");
+            shared.folder.room.wait("the table cannot be flushed");
             // RocksDB recovers only when no flush is under way, and one that fails takes a second.
             // So the next waits until a write, which is harmless to repeat, shows that it has.
             shared.write(0, |batch| batch.put(&record_key, &record));
         }
+        shared.folder.room.end_turn(self.view.group);
     }
 }
 

@@ -15,6 +15,10 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// log's size, and the part of it that a restart has to apply again.
 const FLUSH_PERIOD: Duration = Duration::from_secs(20);
 const FLUSH_LOG_BYTES: u64 = 128 << 20;
+/// While room is wanted the log is freed this often, and the table flushed for that.
+const SCARCE_PERIOD: Duration = Duration::from_secs(1);
+/// A fault that a whole scrub and so long a run have not met again has passed.
+const SUSPICION_PERIOD: Duration = Duration::from_secs(600);
 /// The whole table is read after a start, and again after this long. Damage that waits for a reader
 /// costs a copy that is still counted on, and may show just as another is lost.
 const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -26,27 +30,40 @@ const SCRUB_SLICE: Duration = Duration::from_millis(50);
 pub fn run(clock: &Env, disk: &Weak<NativeDisk>) {
     let (mut flushed_at, mut flushed_bytes) = (clock.now(), 0);
     let (mut scrub_due, mut scrub_from) = (clock.now(), Vec::new());
-    let mut tidied_at = clock.now();
+    let (started_at, mut tidied_at) = (clock.now(), clock.now());
+    let (mut is_scrubbed, mut is_cleared) = (false, false);
     loop {
         thread::sleep(PERIOD);
         let Some(disk) = disk.upgrade() else { return };
-        disk.folder.check_space();
+        disk.table.count_unflushed();
+        disk.folder.room.check();
+        disk.folder.review_what_is_aside();
         let (now, bytes) = (clock.now(), disk.log.bytes_written());
         // One surge may follow another so closely that no round falls between them.
-        if disk.is_in_surge() && !disk.is_short_of_space() && now < tidied_at + timing::YIELD {
+        if disk.is_in_surge() && now < tidied_at + timing::YIELD {
             continue;
         }
         tidied_at = now;
-        if now >= flushed_at + FLUSH_PERIOD || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
+        let is_scarce = disk.folder.room.is_wanted();
+        let is_due = now >= flushed_at + if is_scarce { SCARCE_PERIOD } else { FLUSH_PERIOD };
+        if is_due || bytes >= flushed_bytes + FLUSH_LOG_BYTES {
             disk.table.start_flush();
             (flushed_at, flushed_bytes) = (now, bytes);
         }
-        disk.log.purge();
+        if is_due || !is_scarce {
+            disk.log.purge();
+        }
+        if is_scrubbed && !is_cleared && now >= started_at + SUSPICION_PERIOD {
+            disk.folder.lift_suspicions();
+            is_cleared = true;
+        }
         if now >= scrub_due {
             let until = clock.now() + SCRUB_SLICE;
             match disk.table.scrub(&scrub_from, || clock.now() >= until) {
                 Some(next) => scrub_from = next,
-                None => (scrub_due, scrub_from) = (now + SCRUB_PERIOD, Vec::new()),
+                None => {
+                    (scrub_due, scrub_from, is_scrubbed) = (now + SCRUB_PERIOD, Vec::new(), true)
+                }
             }
         }
     }

@@ -9,6 +9,8 @@ use shoal_proto::manager::Space;
 /// A value of this size is kept out of the tree, so that compaction does not copy it, and the
 /// blocks that lookups read are all names and inodes.
 const BLOB_BYTES: u64 = 1000;
+/// So many blob files may be small, however small the table is.
+const SMALL_FILES: u64 = 64;
 
 /// Memory is bounded by the memtables and the cache, 768 MiB together, and about two bytes of
 /// filter and index for each key.
@@ -21,6 +23,8 @@ pub fn options(disk_bytes: u64) -> Options {
 
     let mut options = Options::default();
     options.create_if_missing(true);
+    options.set_max_open_files((shoal_rpc::reserved_files() / 2) as i32);
+    options.set_table_cache_num_shard_bits(2);
     options.set_block_based_table_factory(&blocks);
     options.set_write_buffer_size(memtable_bytes as usize);
     options.set_max_write_buffer_number(4);
@@ -79,21 +83,41 @@ impl BlobCollector {
         self.set_cutoff(db, if is_worthwhile { 0.25 } else { 0.0 })
     }
 
-    /// Compacts the whole tree, which finds out what is dead, and copies as many files as half the
-    /// free space has room for. The copies are the youngest, so repeating this comes to every file.
-    /// Says whether dead blobs are left.
+    /// Finds out what is dead, and frees some of it. Says whether dead blobs are left.
     pub fn force(&mut self, db: &DB, space: Space) -> Result<bool, rocksdb::Error> {
-        let mut compaction = CompactOptions::default();
-        let (mut cutoff, file_bytes) = (0.0, memtable_bytes(space.total_bytes));
-        if dead_bytes(db)? > 0 {
-            let files = (space.free_bytes / 2 / file_bytes).max(1);
+        self.compact(db, space, dead_bytes(db)? > 0)?;
+        Ok(dead_bytes(db)? > 0)
+    }
+
+    /// Each flush leaves a blob file, however small, which stays for as long as one of its rows
+    /// does. So they are copied together once they are four times as many as the table needs.
+    pub fn merge(&mut self, db: &DB, space: Space) -> Result<bool, rocksdb::Error> {
+        let bytes = property(db, "rocksdb.live-blob-file-size")?
+            + property(db, "rocksdb.live-sst-files-size")?;
+        let needed = bytes / memtable_bytes(space.total_bytes);
+        let is_due = property(db, "rocksdb.num-blob-files")? > SMALL_FILES + 4 * needed;
+        if is_due {
+            self.compact(db, space, true)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Compacts the whole tree, and copies as many blob files as half the free space has room for.
+    /// The copies are the youngest, so repeating this comes to every file.
+    fn compact(&mut self, db: &DB, space: Space, is_copying: bool) -> Result<(), rocksdb::Error> {
+        let (mut compaction, mut cutoff) = (CompactOptions::default(), 0.0);
+        if is_copying {
+            let files = (space.free_bytes / 2 / memtable_bytes(space.total_bytes)).max(1);
             // RocksDB rounds down.
             cutoff = (files as f64 + 0.5) / property(db, "rocksdb.num-blob-files")? as f64;
+            if property(db, "rocksdb.live-blob-file-size")? < space.free_bytes / 2 {
+                cutoff = 1.0;
+            }
             compaction.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         }
         self.set_cutoff(db, cutoff.min(1.0))?;
         db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &compaction);
-        Ok(dead_bytes(db)? > 0)
+        Ok(())
     }
 
     fn set_cutoff(&mut self, db: &DB, cutoff: f64) -> Result<(), rocksdb::Error> {
@@ -112,7 +136,7 @@ fn dead_bytes(db: &DB) -> Result<u64, rocksdb::Error> {
     property(db, "rocksdb.live-blob-file-garbage-size")
 }
 
-fn property(db: &DB, name: &str) -> Result<u64, rocksdb::Error> {
+pub fn property(db: &DB, name: &str) -> Result<u64, rocksdb::Error> {
     Ok(db.property_int_value(name)?.unwrap_or_default())
 }
 

@@ -6,20 +6,26 @@ use std::path::Path;
 use std::process::Command;
 use std::task::Waker;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::{Signal, raise};
-use shoal_raft::disk::{Applied, Discard, Disk, Entry, LogHead, LogWrite, Position, Table};
+use shoal_raft::disk::{
+    Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Staging, Table,
+};
 use shoal_raft::{GroupId, Platform};
 use tempfile::TempDir;
 
 use crate::native::{eventually, open, wait_until_closed};
 
-struct SmallDisk(TempDir);
+pub struct SmallDisk(TempDir);
 
 impl SmallDisk {
-    fn mount() -> Self {
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn mount() -> Self {
         let dir = TempDir::new().unwrap();
         mount(Some("disk"), dir.path(), Some("tmpfs"), MsFlags::empty(), Some("size=64m")).unwrap();
         Self(dir)
@@ -132,7 +138,7 @@ fn deleting_half_of_the_names_on_a_full_disk_makes_room() {
 }
 
 /// Fills the disk, until its reserve has been given up and is gone too.
-fn fill(disk: &dyn Disk, ballast: &Path) {
+pub fn fill(disk: &dyn Disk, ballast: &Path) {
     let mut file = File::create(ballast).unwrap();
     io::copy(&mut io::repeat(0), &mut file).unwrap_err();
     eventually(|| disk.is_short_of_space().then_some(()));
@@ -193,4 +199,118 @@ fn a_log_survives_a_kill_and_a_start_on_a_full_disk() {
 #[test]
 fn a_log_survives_a_kill_after_its_disk_has_been_full() {
     survives_a_kill("a_log_survives_a_kill_after", true);
+}
+
+/// Hard to compress.
+fn noise(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+/// One group's log and table, with a row of 60 KB for each entry.
+struct Rows {
+    log: Box<dyn Log>,
+    table: Box<dyn Table>,
+    last: u64,
+}
+
+impl Rows {
+    fn open(disk: &dyn Disk) -> Self {
+        let log = disk.log(GroupId(1), Waker::noop().clone());
+        Self { last: log.recover().1.end.max(1) - 1, log, table: disk.table(GroupId(1)) }
+    }
+
+    /// Says whether the write was synced within `patience`.
+    fn write(&mut self, base: Position, entries: Vec<Entry>, patience: Duration) -> bool {
+        let (head, synced) = (LogHead { term: 1, base, ..LogHead::default() }, self.log.synced());
+        self.log.write(LogWrite { head, discard: Discard::ThroughBase, entries });
+        let deadline = Instant::now() + patience;
+        while self.log.synced() == synced && Instant::now() < deadline {
+            sleep(Duration::from_micros(50));
+        }
+        self.log.synced() > synced
+    }
+
+    fn append(&mut self) {
+        self.last += 1;
+        let (index, data) = (self.last, noise(self.last, 60_000).into());
+        let entries = vec![Entry { term: 1, index, data, ..Entry::default() }];
+        assert!(self.write(Position::default(), entries, Duration::from_secs(60)));
+    }
+
+    fn apply(&mut self, index: u64) {
+        self.table.put(&index.to_be_bytes(), &self.log.read(index..index + 1, 0)[0].data);
+        let position = Position { term: 1, index };
+        self.table.advance(&Applied { position, ..Applied::default() });
+    }
+
+    /// Cuts the log behind the table, if the disk takes that. Says whether nothing is left of it.
+    fn cut(&mut self) -> bool {
+        let base = self.table.checkpoint();
+        if base.index >= self.log.recover().1.start {
+            self.write(base, Vec::new(), Duration::from_secs(1));
+        }
+        base.index == self.last
+    }
+}
+
+#[test]
+fn a_surge_is_stopped_while_the_table_still_has_room_for_it() {
+    let small = SmallDisk::mount();
+    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let mut rows = Rows::open(&*disk);
+    while !disk.is_short_of_space() {
+        rows.append();
+        rows.table.expect(rows.last as usize * 60_000);
+    }
+    let free = shoal_datadir::space(small.path()).unwrap().free_bytes;
+    assert!(rows.last > 300 && free > rows.last * 60_000, "{} rows, {free} free", rows.last);
+}
+
+#[test]
+fn a_log_that_has_filled_its_disk_goes_into_the_table_a_step_at_a_time() {
+    let small = SmallDisk::mount();
+    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let mut rows = Rows::open(&*disk);
+    while !disk.is_short_of_space()
+        || shoal_datadir::space(small.path()).unwrap().free_bytes > 5 << 20
+    {
+        rows.append();
+    }
+    for index in 1..=rows.last {
+        eventually(|| (!rows.table.is_backlogged() || rows.cut()).then_some(()));
+        rows.apply(index);
+        rows.table.expect(0);
+    }
+    eventually(|| rows.cut().then_some(()));
+
+    (1..=rows.last).for_each(|index| rows.table.delete(&index.to_be_bytes()));
+    rows.table.advance(&rows.table.recover());
+    eventually(|| (rows.cut() && !disk.is_short_of_space()).then_some(()));
+}
+
+#[test]
+fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short() {
+    let small = SmallDisk::mount();
+    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let (mut table, mut rival) = (disk.table(GroupId(1)), disk.table(GroupId(2)));
+    let mut rows = 0u64;
+    let mut stage_all = |table: &mut dyn Table, is_due| {
+        while eventually(|| Some(table.ask_to_stage(is_due)).filter(|it| *it != Staging::Later))
+            == Staging::Now
+        {
+            rows += 1;
+            table.stage(&[(rows.to_be_bytes().to_vec().into(), noise(rows, 200_000).into())]);
+        }
+        rows
+    };
+    assert!(stage_all(&mut *table, false) > 150);
+    assert!(!disk.is_short_of_space());
+    assert_eq!(table.ask_to_stage(true), Staging::Now);
+    assert_eq!(rival.ask_to_stage(true), Staging::Later);
+    stage_all(&mut *table, true);
+    assert!(disk.is_short_of_space());
+    table.unstage();
+    eventually(|| (rival.ask_to_stage(false) == Staging::Now).then_some(()));
 }

@@ -8,6 +8,8 @@ mod full;
 mod ledger;
 mod moves;
 mod native;
+mod reading;
+mod room;
 mod seeded;
 mod standing_down;
 mod stories;

@@ -1,0 +1,79 @@
+//! What a replica takes when its disk has little room: entries, and the pieces of a snapshot.
+
+use shoal_proto::{NodeId, Time, mark};
+
+use super::{Consensus, timing};
+use crate::disk::{Applied, Need, Staging};
+use crate::message::Heartbeat;
+
+#[derive(Default)]
+pub struct Intake {
+    /// The leader's commit index, and since when entries have waited behind it.
+    commits: (u64, Time),
+    /// Until then the group is taken to commit nothing without this replica.
+    needed_until: Time,
+    /// Until then it counts on the member that last sent it a piece.
+    offered_until: Time,
+    /// A snapshot has not fitted, and until then no other is tried.
+    closed_until: Time,
+    /// Whose snapshot the table was dropped for. Only a leader keeps its log for a borrower.
+    pub dropped_for: Option<NodeId>,
+}
+
+impl Intake {
+    pub fn note(&mut self, now: Time, heartbeat: &Heartbeat) {
+        let &Heartbeat { leader_has, quorum_has, .. } = heartbeat;
+        if quorum_has == leader_has || quorum_has != self.commits.0 {
+            self.commits = (quorum_has, now);
+        } else if now >= self.commits.1 + timing::ALLOWED_LAG {
+            self.needed_until = now + timing::NEEDED;
+        }
+    }
+}
+
+impl Consensus {
+    /// A full disk keeps the last of its room for freeing more, unless the group cannot go on
+    /// without it. The group is then short of space, and logs little but deletions.
+    pub(super) fn has_room_for_entries(&self, now: Time) -> bool {
+        !self.disk.is_full() || now < self.intake.needed_until
+    }
+
+    pub(super) fn lacks_room(&self, now: Time) -> bool {
+        !self.has_room_for_entries(now) || now < self.intake.closed_until
+    }
+
+    /// Whether a piece of `snapshot` can be staged. If the snapshot does not fit beside the table,
+    /// the table goes: the sender has a later one, and the log is kept and [salvaged](super::salvage).
+    pub(super) fn make_room_for(&mut self, now: Time, snapshot: &Applied) -> bool {
+        self.intake.offered_until = now + timing::NO_ROOM + timing::LENDER_SILENCE;
+        if now < self.intake.closed_until {
+            return false;
+        }
+        let is_due = self.applied.is_empty() && snapshot.membership.voters.contains(&self.me);
+        let staging = self.table.ask_to_stage(is_due);
+        if staging == Staging::NoRoom {
+            self.incoming = None;
+            if self.applied.is_empty() {
+                tracing::warn!(group = %self.group, "has no room for its table; waiting");
+                self.table.unstage();
+                self.intake.closed_until = now + timing::NO_ROOM;
+            } else {
+                tracing::warn!(group = %self.group, "has no room for two tables; dropping the old");
+                mark!("a table made room for its successor");
+                self.intake.dropped_for = self.leader();
+                self.empty_table(self.applied.membership.clone());
+            }
+        }
+        staging == Staging::Now
+    }
+
+    pub(super) fn need(&self, now: Time) -> Need {
+        if self.is_whole() && !self.applied.is_empty() || self.status(now).is_none() {
+            Need::Nothing
+        } else if now < self.intake.offered_until {
+            Need::Offered
+        } else {
+            Need::Unmet
+        }
+    }
+}

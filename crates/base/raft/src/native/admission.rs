@@ -1,0 +1,59 @@
+//! Which batch RocksDB is given next, while space is short.
+//!
+//! RocksDB flushes all that it holds or nothing, so with more than there is room for it could never
+//! again let the log be cut, nor take a deletion. A log that has filled its disk therefore goes into
+//! the table a step at a time, the oldest file first, and each file that is freed makes room for
+//! the next. If not even one file fits, the groups apply the rest in memory, where deletions cancel it.
+
+use std::time::{Duration, Instant};
+
+use super::room::Room;
+
+/// A group that has offered no batch for so long is through with its file.
+const TURN: Duration = Duration::from_secs(1);
+/// With no batch taken for so long, steps will not do it.
+const STUCK: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Admission {
+    /// The oldest file of the log that a batch has lately come from, and when.
+    oldest: Option<(u64, Instant)>,
+    /// Since when batches have waited and none has been taken.
+    waiting_since: Option<Instant>,
+    stuck_at: Option<Instant>,
+}
+
+pub enum Verdict {
+    Take,
+    Wait,
+    /// It is to be offered again together with what has been applied since.
+    Return,
+}
+
+impl Admission {
+    /// `file` is where the batch's entries were read from, unless they were in memory.
+    pub fn judge(&mut self, now: Instant, room: &Room, bytes: u64, file: Option<u64>) -> Verdict {
+        let oldest = self.oldest.filter(|(_, at)| now < *at + TURN).map(|(file, _)| file);
+        let is_next = file.zip(oldest).is_none_or(|(file, oldest)| file <= oldest);
+        if let Some(file) = file.filter(|_| is_next) {
+            self.oldest = Some((file, now));
+        }
+        // Steps leave room for logging the deletions, and for what is left after those.
+        if is_next && room.can_flush(bytes, if self.is_stuck(now) { 2 } else { 16 }) {
+            self.waiting_since = None;
+            return Verdict::Take;
+        }
+        if now >= *self.waiting_since.get_or_insert(now) + STUCK {
+            (self.stuck_at, self.waiting_since) = (Some(now), None);
+        }
+        if self.stuck_at.is_some_and(|at| now < at + TURN) {
+            Verdict::Return
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.stuck_at.is_some_and(|at| now < at + 2 * STUCK)
+    }
+}

@@ -1,0 +1,245 @@
+//! Reads of a real log and table that fail, for a while or for good, and what is given up for them.
+//!
+//! A server restarts itself for such a read, so each story runs in a process of its own.
+
+use std::ffi::c_void;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::task::Waker;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use nix::errno::Errno;
+use nix::sys::resource::{Resource, setrlimit};
+use shoal_raft::disk::{Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Need, Position};
+use shoal_raft::{GroupId, Platform};
+
+use crate::full::{SmallDisk, fill};
+use crate::native::{eventually, open, wait_until_closed};
+
+const GROUP: GroupId = GroupId(1);
+/// The folder of a story's process. Beside `data` it has `starts`, with a byte for each, and may
+/// have `bad`, with the extension of the files that cannot be read.
+const ROOT: &str = "SHOAL_STORY_ROOT";
+
+/// Stands in for the C library's, for RocksDB too.
+#[unsafe(no_mangle)]
+extern "C" fn pread(file: i32, bytes: *mut c_void, count: usize, offset: i64) -> isize {
+    let is_bad = || {
+        let bad = fs::read_to_string(Path::new(&std::env::var_os(ROOT)?).join("bad")).ok()?;
+        Some(*fs::read_link(format!("/proc/self/fd/{file}")).ok()?.extension()? == *bad)
+    };
+    if is_bad() == Some(true) {
+        Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's, for the same call.
+    unsafe { libc::syscall(libc::SYS_pread64, file, bytes, count, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn pread64(file: i32, bytes: *mut c_void, count: usize, offset: i64) -> isize {
+    pread(file, bytes, count, offset)
+}
+
+/// Prepares a small disk, and runs `story` on it at each start, which it is told the number of.
+/// `test` is the caller's name. Returns how many starts there were.
+fn tell(test: &str, prepare: impl FnOnce(&Path), story: impl FnOnce(&Path, u64)) -> u64 {
+    let starts = |root: &Path| fs::metadata(root.join("starts")).map_or(0, |it| it.len());
+    if let Some(root) = std::env::var_os(ROOT).map(PathBuf::from) {
+        let start = starts(&root) + 1;
+        assert!(start < 10, "it restarts for ever");
+        fs::write(root.join("starts"), vec![0; start as usize]).unwrap();
+        story(&root, start);
+        // SAFETY: it only ends the process, without the destructors that RocksDB's threads would race.
+        unsafe { libc::_exit(0) };
+    }
+    let small = SmallDisk::mount();
+    prepare(small.path());
+    let mut server = Command::new(std::env::current_exe().unwrap());
+    let output = server.args([test, "--nocapture"]).env(ROOT, small.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    starts(small.path())
+}
+
+fn disk(root: &Path) -> Arc<dyn Disk> {
+    open(&root.join("data"), "ours", 1).unwrap().disk()
+}
+
+fn log(disk: &dyn Disk, group: GroupId) -> Box<dyn Log> {
+    disk.log(group, Waker::noop().clone())
+}
+
+/// Logs one entry in a batch of its own, and drops all but the last `kept`.
+fn append(log: &mut dyn Log, index: u64, len: usize, kept: u64) {
+    let entries = vec![Entry { term: 1, index, data: vec![7; len].into(), ..Entry::default() }];
+    let base = Position { term: 1, index: index.saturating_sub(kept) };
+    let (head, synced) = (LogHead { term: 1, base, ..LogHead::default() }, log.synced());
+    log.write(LogWrite { head, discard: Discard::ThroughBase, entries });
+    while log.synced() == synced {
+        sleep(Duration::from_micros(50));
+    }
+}
+
+/// Forty entries in four files, and a table with one large row.
+fn save(root: &Path) {
+    let disk = disk(root);
+    let (mut log, mut table) = (log(&*disk, GROUP), disk.table(GROUP));
+    (1..=40).for_each(|index| append(&mut *log, index, 100_000, u64::MAX));
+    table.stage(&[("row".into(), vec![7; 4096].into())]);
+    table.install(&Applied::default());
+    drop((log, table, disk));
+    wait_until_closed(&root.join("data"));
+}
+
+fn assert_whole(disk: &dyn Disk) {
+    assert!(!disk.has_replaced_damage());
+    assert_eq!(log(disk, GROUP).recover().1, 1..41);
+    assert!(disk.table(GROUP).get(b"row").is_some());
+}
+
+fn files(root: &Path, part: &str, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(root.join("data").join(part)).unwrap().map(|it| it.unwrap().path());
+    let mut paths = Vec::from_iter(paths.filter(|it| it.extension() == Some(extension.as_ref())));
+    paths.sort();
+    paths
+}
+
+#[test]
+fn entries_that_are_moved_under_a_reader_are_no_damage() {
+    let story = |root: &Path, _| {
+        let disk = disk(root);
+        let (mut read, mut other) = (log(&*disk, GROUP), log(&*disk, GroupId(2)));
+        (1..=4000).for_each(|index| append(&mut *read, index, 10, u64::MAX));
+        let oldest = files(root, "log", "raftlog").remove(0);
+        let reader = thread::spawn(move || {
+            while oldest.exists() {
+                assert_eq!(read.read(1..4001, usize::MAX).len(), 4000);
+            }
+        });
+        for index in (1..).take_while(|_| !reader.is_finished()) {
+            append(&mut *other, index, 100_000, 1);
+            sleep(Duration::from_millis(20));
+        }
+        reader.join().unwrap();
+    };
+    assert_eq!(tell("entries_that_are_moved_under", |_| {}, story), 1);
+}
+
+#[test]
+fn a_read_error_that_passes_costs_a_restart_and_neither_log_nor_table() {
+    for extension in ["raftlog", "blob"] {
+        let prepare = |root: &Path| {
+            save(root);
+            fs::write(root.join("bad"), extension).unwrap();
+        };
+        let story = |root: &Path, start| {
+            let bad = root.join("bad");
+            if start > 1 {
+                thread::spawn(move || (sleep(Duration::from_secs(2)), fs::remove_file(bad)));
+            }
+            assert_whole(&*disk(root));
+        };
+        assert_eq!(tell("a_read_error_that_passes", prepare, story), 2, "{extension}");
+    }
+}
+
+/// The disk fails to read these files until they have been set aside, and nobody offers others.
+fn is_set_aside_and_put_back(test: &str, extension: &str) {
+    let prepare = |root: &Path| {
+        save(root);
+        fs::write(root.join("bad"), extension).unwrap();
+    };
+    let story = |root: &Path, start| {
+        if start == 3 {
+            fs::remove_file(root.join("bad")).unwrap();
+        }
+        let disk = disk(root);
+        if start == 3 {
+            assert!(disk.has_replaced_damage());
+            disk.note_need(GROUP, Need::Unmet);
+            eventually(|| None::<()>);
+        }
+        assert_whole(&*disk);
+    };
+    assert_eq!(tell(test, prepare, story), 4);
+}
+
+#[test]
+fn a_table_on_a_bad_sector_is_set_aside_and_put_back_if_that_passes() {
+    is_set_aside_and_put_back("a_table_on_a_bad_sector", "blob");
+}
+
+#[test]
+fn a_log_on_a_bad_sector_is_set_aside_and_put_back_if_that_passes() {
+    is_set_aside_and_put_back("a_log_on_a_bad_sector", "raftlog");
+}
+
+#[test]
+fn a_table_that_lacks_a_file_is_set_aside_and_kept_on_a_full_disk_until_another_is_offered() {
+    let prepare = |root: &Path| {
+        save(root);
+        fs::remove_file(&files(root, "table", "blob")[0]).unwrap();
+    };
+    let story = |root: &Path, _| {
+        let (disk, aside) = (disk(root), root.join("data/damaged/table"));
+        disk.note_need(GROUP, Need::Unmet);
+        disk.note_need(GroupId(2), Need::Nothing);
+        eventually(|| disk.has_replaced_damage().then_some(()));
+        fill(&*disk, &root.join("ballast"));
+        sleep(Duration::from_secs(1));
+        assert!(aside.exists());
+        disk.note_need(GROUP, Need::Offered);
+        eventually(|| (!aside.exists()).then_some(()));
+    };
+    assert!(tell("a_table_that_lacks_a_file", prepare, story) <= 3);
+}
+
+#[test]
+fn a_log_with_a_flipped_bit_at_the_end_of_an_older_file_is_set_aside() {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let oldest = files(small.path(), "log", "raftlog").remove(0);
+    let mut bytes = fs::read(&oldest).unwrap();
+    let at = bytes.len() - 20_000;
+    bytes[at] ^= 1;
+    fs::write(oldest, bytes).unwrap();
+    assert!(disk(small.path()).has_replaced_damage());
+}
+
+#[test]
+fn log_files_before_a_gap_are_deleted_at_a_start() {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let before = files(small.path(), "log", "raftlog");
+    fs::remove_file(&before[1]).unwrap();
+    let _disk = disk(small.path());
+    assert_eq!(files(small.path(), "log", "raftlog"), before[2..]);
+}
+
+#[test]
+fn a_table_keeps_few_files_open_and_merges_the_small_ones() {
+    let prepare = |root: &Path| {
+        let db = root.join("data/table");
+        drop(disk(root));
+        wait_until_closed(&root.join("data"));
+        let mut options = rocksdb::Options::default();
+        options.set_enable_blob_files(true);
+        let db = rocksdb::DB::open(&options, db).unwrap();
+        for row in 0..400u32 {
+            let key = [&GROUP.0.to_be_bytes()[..], &[0], &row.to_be_bytes()].concat();
+            db.put(key, [7; 2000]).and_then(|()| db.flush()).unwrap();
+        }
+    };
+    let story = |root: &Path, _| {
+        setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
+        let table = disk(root).table(GROUP);
+        assert!((0..400u32).all(|row| table.get(&row.to_be_bytes()).is_some()));
+        drop(table);
+        let _disk = disk(root);
+        eventually(|| (files(root, "table", "blob").len() < 100).then_some(()));
+    };
+    assert_eq!(tell("a_table_keeps_few_files_open", prepare, story), 1);
+}

@@ -1,0 +1,76 @@
+//! Members whose disks have little room.
+
+use std::time::Duration;
+
+use shoal_raft::Wait;
+use shoal_raft::memory::{MemoryDisk, Snapshots};
+
+use crate::cluster::Cluster;
+
+fn three() -> Cluster {
+    Cluster::found(1, 3, &[0, 1, 2])
+}
+
+#[test]
+fn a_member_with_no_room_for_two_tables_drops_the_old_and_catches_up() {
+    let mut cluster = three();
+    let old = cluster.copy_disk(2);
+    cluster.run(5000);
+    cluster.crash(2);
+    old.set_room_for(Snapshots::OneCopy);
+    cluster.restart_on(2, old);
+    cluster.settle();
+}
+
+#[test]
+fn a_newcomer_with_no_room_says_so_and_holds_up_nothing() {
+    let (mut cluster, disk) = (Cluster::found(1, 4, &[0, 1, 2]), MemoryDisk::default());
+    disk.set_room_for(Snapshots::None);
+    cluster.restart_on(3, disk.clone());
+    cluster.place(&[0, 1, 3]);
+    assert!(cluster.run(40_000) > 1000);
+    assert!(cluster.saved_lines(3) == 0 && cluster.saved_lines(2) > 1000);
+    cluster.run_until(|it| it.status(3).is_some_and(|status| status.wait == Some(Wait::Disk)));
+    disk.set_room_for(Snapshots::Any);
+    cluster.settle();
+}
+
+#[test]
+fn a_full_member_takes_no_entries_that_a_quorum_has_room_for_and_no_log_is_kept_for_it() {
+    let mut cluster = three();
+    cluster.nodes[2].disk.set_full(true);
+    cluster.run(200);
+    let (_, end) = cluster.logged(2);
+    cluster.run(500);
+    cluster.nodes[0].is_idle = true;
+    cluster.run(10_000);
+    assert_eq!(cluster.logged(2).1, end);
+    assert!(cluster.logged(0).0 <= end);
+    cluster.run_until(|it| it.logged(0).0 > end);
+    cluster.nodes[2].disk.set_full(false);
+    cluster.nodes[0].is_idle = false;
+    cluster.settle();
+}
+
+#[test]
+fn space_is_short_when_a_quorum_needs_a_full_member_which_still_takes_what_is_logged() {
+    let mut cluster = three();
+    cluster.nodes[2].disk.set_full(true);
+    cluster.run(1000);
+    cluster.crash(1);
+    cluster.run(5000);
+    assert_eq!(cluster.run(5000), 0);
+    assert_eq!(cluster.status(0).unwrap().committed, cluster.logged(0).1);
+}
+
+#[test]
+fn a_table_that_is_borrowed_slowly_from_a_busy_group_is_not_dropped_again() {
+    let mut cluster = three();
+    let old = cluster.copy_disk(2);
+    cluster.run(60_000);
+    cluster.crash(2);
+    old.set_room_for(Snapshots::OneCopy);
+    cluster.latency = Duration::from_millis(100);
+    cluster.restart_on(2, old);
+    cluster.run_until(|it| it.has_recovered(2));
+}
