@@ -1,0 +1,16 @@
+# A slow read made a server throw a sound log away
+
+Rank 1. Breaks P11, P13, P60. Fixed.
+
+**How it showed.** Three metadata servers were killed in a checkpoint, and came back with slow reads. All three set their logs and tables aside, and 0 of 100 files could be read.
+
+**Cause.** raft-engine finds entries first and reads them afterwards. A purge moved them in between, and any error but the system's condemned the log at once. What was set aside was then deleted as soon as space was short.
+The same haste was in two more places. A read error in the newest file, at a start, was taken for a torn end, and the log was cut there. And a file that was used again could show a slow reader other entries.
+
+**Fix.** A read that fails is made again with no purge beside it. The engine is never told of a read error. Log files are not used again. A part is set aside only if it fails a second time, after a restart and past the kernel's cache.
+It is then kept until every replica is whole or is being sent a table. If it was only unreadable, and nothing replaces it, it is put back once it can be read.
+
+**Test.** In `crates/base/raft/tests/groups/reading.rs`: `entries_that_are_moved_under_a_reader_are_no_damage`, `a_read_error_that_passes_costs_a_restart_and_neither_log_nor_table`,
+`a_log_on_a_bad_sector_is_set_aside_and_put_back_if_that_passes`, and `a_table_that_lacks_a_file_is_set_aside_and_kept_on_a_full_disk_until_another_is_offered`.
+
+**Cost.** Real damage takes two restarts where it took one. Each log file is new, so a surge's syncs also write the file system's records; that was not measured. A full disk may stay full for as long as some replica on it is offered no table.

@@ -1,0 +1,15 @@
+# A server's open files grew with its age
+
+Rank 1. Breaks P11, P54. Fixed.
+
+**How it showed.** After 300 flushes of a trickle of small files, metadata servers with a limit of 256 open files restarted for ever.
+
+**Cause.** Each flush leaves a blob file. None was merged while its rows lived, and RocksDB had no bound on those it kept open.
+
+**Fix.** The table keeps open at most half of the files that accepted connections leave to the process. Blob files are copied together once they are 64 more than four times what the table's size needs.
+After the same 300 flushes the tables had 36 to 48 files.
+
+**Test.** `a_table_keeps_few_files_open_and_merges_the_small_ones`, in `crates/base/raft/tests/groups/reading.rs`.
+
+**Cost.** A table of over 350 files, about 20 GB, reopens files as it reads if the limit is 20,000; at the unit's limit that begins at 1 TB. Above a limit of 22,400, connections leave a 32nd of it where they left 700.
+A merge rewrites the table: every 20 minutes for a tiny one under a trickle, and by arithmetic every day and a half for 100 GB. It does not begin in a surge.
