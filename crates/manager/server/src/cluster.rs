@@ -1,10 +1,10 @@
 //! The replicated record of the servers and of what each should hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Verb};
+use shoal_proto::manager::{Duties, Heartbeat, Profile, Refusal, Space, Verb};
 use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::{HashMap, NameKey, NodeId, ShardId};
 
@@ -130,19 +130,24 @@ impl Cluster {
     /// Adds the shards that the servers have room for, unless some are still waiting to be born.
     pub fn add_shards(&mut self, per_server: u16) {
         if self.born() == self.shards.len() {
-            self.planner().grow(per_server);
+            self.planner(&BTreeMap::new()).grow(per_server);
         }
     }
 
     /// Decides where the shards should be, and publishes the first `born`.
-    pub fn place_shards(&mut self, born: usize) {
-        self.planner().mend(born);
+    pub fn place_shards(&mut self, born: usize, disks: &BTreeMap<NodeId, Space>) {
+        self.planner(disks).mend(born);
         let holders = self.shards[..born].iter().map(|seats| seats.holders().collect());
         Arc::make_mut(&mut self.map).shards = holders.collect();
     }
 
-    fn planner(&mut self) -> Planner<'_> {
-        Planner { nodes: &self.map.nodes, shards: &mut self.shards, epoch: self.map.epoch + 1 }
+    fn planner<'a>(&'a mut self, disks: &'a BTreeMap<NodeId, Space>) -> Planner<'a> {
+        Planner {
+            nodes: &self.map.nodes,
+            shards: &mut self.shards,
+            disks,
+            epoch: self.map.epoch + 1,
+        }
     }
 
     pub fn duties(&self) -> Duties {

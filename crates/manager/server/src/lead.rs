@@ -312,7 +312,8 @@ impl<Ticket> Lead<Ticket> {
             || born != cluster.born()
             || shoal_placement::has_news(&cluster.map, &survey.objects)
         {
-            cluster.place_shards(born);
+            let disks = survey.servers.iter().map(|(id, heartbeat)| (*id, heartbeat.space));
+            cluster.place_shards(born, &disks.filter(|(_, disk)| disk.total_bytes > 0).collect());
             if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
                 cluster.map_mut().groups = groups;
             }

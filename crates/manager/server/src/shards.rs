@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use shoal_proto::manager::Space;
 use shoal_proto::map::{Node, Role};
 use shoal_proto::{NodeId, ShardId};
 
@@ -54,6 +55,8 @@ struct Cost {
 pub struct Planner<'a> {
     pub nodes: &'a BTreeMap<NodeId, Node>,
     pub shards: &'a mut Vec<Seats>,
+    /// Of the servers that have told of theirs.
+    pub disks: &'a BTreeMap<NodeId, Space>,
     /// The epoch at which the plan will be published.
     pub epoch: u64,
 }
@@ -145,7 +148,8 @@ impl Planner<'_> {
             let member = others.remove(seat);
             let newcomer = self.cheapest_newcomer(shard, &others)?;
             let cost = self.cost(shard, member, &others);
-            let is_due = cost.is_leaving || self.is_calm();
+            let is_short = self.disks.get(&newcomer).is_some_and(|disk| disk.free_bytes == 0);
+            let is_due = cost.is_leaving || self.is_calm() && !is_short;
             (is_due && self.cost(shard, newcomer, &others) < cost).then_some((cost, seat, newcomer))
         });
         let (_, seat, newcomer) = exchanges.max()?;
@@ -153,7 +157,7 @@ impl Planner<'_> {
         Some(members)
     }
 
-    /// Among equals, the one that shares the fewest groups with `others`: the more partners a
+    /// One that seems to have room, if any does. Among equals, the one that shares the fewest groups with `others`: the more partners a
     /// server has, the wider its load scatters when it dies.
     fn cheapest_newcomer(&self, shard: usize, others: &[NodeId]) -> Option<NodeId> {
         let shared = |server: NodeId| {
@@ -162,7 +166,25 @@ impl Planner<'_> {
         };
         self.staying()
             .filter(|server| self.nodes[server].up && !self.shards[shard].members.contains(server))
-            .min_by_key(|&server| (self.cost(shard, server, others), shared(server)))
+            .min_by_key(|&server| {
+                (self.lacks_room(server, others), self.cost(shard, server, others), shared(server))
+            })
+    }
+
+    /// A guess, from what a seat takes on the `members`. A replica that does not fit only waits.
+    fn lacks_room(&self, server: NodeId, members: &[NodeId]) -> bool {
+        let seat_bytes = |member: &NodeId| {
+            let Space { total_bytes, free_bytes } = self.disks.get(member)?;
+            total_bytes
+                .saturating_sub(*free_bytes)
+                .checked_div(self.groups_of(*member).count() as u64)
+        };
+        let bytes = members.iter().filter_map(seat_bytes).min().unwrap_or(0);
+        let arriving = self.groups_of(server).filter(|(_, seats)| {
+            seats.moving.as_ref().is_some_and(|moving| moving.since == self.epoch)
+        });
+        let wanted = bytes.saturating_mul(1 + arriving.count() as u64);
+        self.disks.get(&server).is_some_and(|disk| disk.free_bytes <= wanted)
     }
 
     fn cost(&self, shard: usize, server: NodeId, others: &[NodeId]) -> Cost {
@@ -247,11 +269,13 @@ mod tests {
     struct Site {
         nodes: BTreeMap<NodeId, Node>,
         shards: Vec<Seats>,
+        disks: BTreeMap<NodeId, Space>,
     }
 
     impl Site {
         fn new(servers: u32, domains: u32) -> Self {
-            let mut site = Self { nodes: BTreeMap::new(), shards: Vec::new() };
+            let mut site =
+                Self { nodes: BTreeMap::new(), shards: Vec::new(), disks: BTreeMap::new() };
             (0..servers).for_each(|id| site.add(id, id % domains));
             assert_eq!(site.settle(), 0, "a new layout needs no mending");
             site
@@ -278,7 +302,12 @@ mod tests {
 
         /// Plans, and lets each move finish, until there is none. Returns how many there were.
         fn settle(&mut self) -> usize {
-            let mut planner = Planner { nodes: &self.nodes, shards: &mut self.shards, epoch: 1 };
+            let mut planner = Planner {
+                nodes: &self.nodes,
+                shards: &mut self.shards,
+                disks: &self.disks,
+                epoch: 1,
+            };
             planner.grow(2);
             planner.mend(planner.shards.len());
             match self.shards.iter_mut().filter_map(|seats| seats.moving.take()).count() {
@@ -337,6 +366,20 @@ mod tests {
         site.set(5, true, false);
         assert_eq!(site.settle(), 6);
         assert_eq!((site.loads(1), site.loads(3)), ([2].into(), [6].into()));
+    }
+
+    #[test]
+    fn the_seats_of_a_server_that_is_gone_go_to_those_that_have_room() {
+        let mut site = Site::new(8, 8);
+        for id in 0..8 {
+            let free_bytes = if id == 2 { 10 } else { 880 };
+            site.disks.insert(NodeId(id), Space { total_bytes: 1000, free_bytes });
+        }
+        site.set(5, false, true);
+        site.set(6, false, true);
+        site.settle();
+        assert_eq!(site.shards.iter().filter(|it| it.members.contains(&NodeId(2))).count(), 6);
+        assert!(site.shards.iter().all(|it| it.members.iter().all(|id| site.nodes[id].up)));
     }
 
     #[test]

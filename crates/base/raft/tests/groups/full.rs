@@ -14,6 +14,7 @@ use shoal_raft::disk::{
     Applied, Discard, Disk, Entry, Log, LogHead, LogWrite, Position, Staging, Table,
 };
 use shoal_raft::{GroupId, Platform};
+use shoal_testkit::known_bug;
 use tempfile::TempDir;
 
 use crate::native::{eventually, open, wait_until_closed};
@@ -236,7 +237,8 @@ impl Rows {
         self.last += 1;
         let (index, data) = (self.last, noise(self.last, 60_000).into());
         let entries = vec![Entry { term: 1, index, data, ..Entry::default() }];
-        assert!(self.write(Position::default(), entries, Duration::from_secs(60)));
+        let base = self.log.recover().0.base;
+        assert!(self.write(base, entries, Duration::from_secs(60)));
     }
 
     fn apply(&mut self, index: u64) {
@@ -313,4 +315,46 @@ fn snapshots_are_staged_in_turn_and_only_a_voters_only_copy_may_make_space_short
     assert!(disk.is_short_of_space());
     table.unstage();
     eventually(|| (rival.ask_to_stage(false) == Staging::Now).then_some(()));
+}
+
+/// A table of 500 rows, and a log of the later ones that leaves less room than one of its files takes.
+/// Deletes the rows that `is_doomed` picks, and says whether space is back within `patience`.
+fn recovers_from_a_full_log(is_doomed: fn(u64) -> bool, patience: Duration) -> bool {
+    let small = SmallDisk::mount();
+    let disk = open(small.path(), "ours", 1).unwrap().disk();
+    let mut rows = Rows::open(&*disk);
+    for index in 1..=500 {
+        rows.append();
+        rows.apply(index);
+    }
+    eventually(|| rows.cut().then_some(()));
+    while !disk.is_short_of_space()
+        || shoal_datadir::space(small.path()).unwrap().free_bytes > 1 << 20
+    {
+        rows.append();
+    }
+    for index in 501..=rows.last {
+        eventually(|| (!rows.table.is_backlogged() || rows.cut()).then_some(()));
+        rows.apply(index);
+    }
+    (1..=rows.last).filter(|it| is_doomed(*it)).for_each(|it| rows.table.delete(&it.to_be_bytes()));
+    rows.table.advance(&rows.table.recover());
+    let deadline = Instant::now() + patience;
+    while !(rows.cut() && !disk.is_short_of_space()) && Instant::now() < deadline {
+        sleep(Duration::from_millis(100));
+    }
+    !disk.is_short_of_space()
+}
+
+#[test]
+fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_its_rows() {
+    assert!(recovers_from_a_full_log(|row| row > 500, Duration::from_secs(120)));
+}
+
+#[test]
+fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_older_rows() {
+    known_bug::always("wedged-log-needs-its-files-deleted", || {
+        let has_recovered = recovers_from_a_full_log(|row| row <= 500, Duration::from_secs(30));
+        has_recovered.then_some(()).ok_or("the disk is still full".into())
+    });
 }
