@@ -340,7 +340,7 @@ fn recovers_from_a_full_log(is_doomed: fn(u64) -> bool, patience: Duration) -> b
     (1..=rows.last).filter(|it| is_doomed(*it)).for_each(|it| rows.table.delete(&it.to_be_bytes()));
     rows.table.advance(&rows.table.recover());
     let deadline = Instant::now() + patience;
-    while !(rows.cut() && !disk.is_short_of_space()) && Instant::now() < deadline {
+    while (!rows.cut() || disk.is_short_of_space()) && Instant::now() < deadline {
         sleep(Duration::from_millis(100));
     }
     !disk.is_short_of_space()

@@ -98,6 +98,9 @@ fn the_small_files_that_are_left_in_a_pack_take_less_room_than_it_did_even_on_fu
     write_together_of(&cluster, BYTES);
     let (user, before) = (User::of(&cluster), all_used_bytes(&cluster));
     (FILES..FILES + 10).for_each(|number| user.write(number, number, 8 * MIB).unwrap());
+    // A full server could not be given what a slow write has left out.
+    eventually("no leftovers", TIMEOUT, || cluster.json("fsck")["orphan_objects"] == 0);
+    cluster.wait_until_healthy();
     let full = all_used_bytes(&cluster);
     reconfigure(&cluster, |config| {
         config.capacity_bytes = Some(used_bytes(&cluster, &config.name) - 2 * BYTES);
