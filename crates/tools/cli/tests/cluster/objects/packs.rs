@@ -8,6 +8,7 @@ use shoal_proto::object::{Depth, Part, Request};
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::cluster;
 
+use super::space::cost;
 use super::*;
 
 const FILES: u64 = 20;
@@ -95,17 +96,19 @@ fn a_pack_s_space_comes_back_when_most_of_its_files_are_deleted_and_the_rest_sta
 fn the_small_files_that_are_left_in_a_pack_take_less_room_than_it_did_even_on_full_disks() {
     const BYTES: u64 = 9 << 10;
     let cluster = cluster!(object: 7);
+    reconfigure(&cluster, |config| config.capacity_bytes = Some(8 * MIB));
     write_together_of(&cluster, BYTES);
-    let (user, before) = (User::of(&cluster), all_used_bytes(&cluster));
-    (FILES..FILES + 10).for_each(|number| user.write(number, number, 8 * MIB).unwrap());
-    // A full server could not be given what a slow write has left out.
-    eventually("no leftovers", TIMEOUT, || cluster.json("fsck")["orphan_objects"] == 0);
-    cluster.wait_until_healthy();
-    let full = all_used_bytes(&cluster);
-    reconfigure(&cluster, |config| {
-        config.capacity_bytes = Some(used_bytes(&cluster, &config.name) - 2 * BYTES);
-    });
+    let user = User::of(&cluster);
+    let (before, mut numbers) = (cost(&user, 0), FILES..);
+    let mut fill = |bytes| while user.write(numbers.next().unwrap(), 0, bytes).is_ok() {};
+    [MIB, 100_000, BYTES].into_iter().for_each(&mut fill);
     (8..FILES).for_each(|number| user.unlink(number));
-    eventually("room", 2 * READER_GRACE + TIMEOUT, || all_used_bytes(&cluster) < full - before / 3);
+    eventually("moved", READER_GRACE + TIMEOUT, || {
+        // What refused writes have left is freed meanwhile.
+        fill(BYTES);
+        (0..8).all(|number| cost(&user, number) != before)
+    });
+    let after = Vec::from_iter((0..8).map(|number| cost(&user, number)));
+    assert!(after.iter().all(|it| (8 * BYTES..before).contains(it)), "{before}, then {after:?}");
     (0..8).for_each(|it| User::of(&cluster).check(it, it, BYTES).unwrap());
 }

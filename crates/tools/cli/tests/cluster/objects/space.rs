@@ -147,7 +147,7 @@ fn lacks_a_server(user: &User) -> bool {
 }
 
 /// The bytes of all fragments of a file of one segment.
-fn cost(user: &User, number: u64) -> u64 {
+pub fn cost(user: &User, number: u64) -> u64 {
     let segments = user.runtime.block_on(async {
         let file = user.client.paths(&user.caller).stat(format!("/{number}")).await.unwrap().file;
         let capability = access::open(&user.client.session(), file, Rights::READ).await.unwrap();
