@@ -242,8 +242,10 @@ impl Filesystem for Kernel {
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        self.names.serve_caller(request, reply, move |volume, caller| async move {
-            volume.client().read_link(&caller, volume.file(inode)).await
+        self.names.serve_walker(request, reply, move |volume, walker| async move {
+            // It may come in the midst of a call's second try, which must not be taken for a first.
+            volume.walks.record(walker.thread, walker.trail);
+            volume.client().read_link(&walker.caller, volume.file(inode)).await
         });
     }
 
