@@ -332,3 +332,23 @@ fn another_clients_look_waits_for_the_rest_of_a_long_write_but_not_for_good() {
         });
     }
 }
+
+#[test]
+fn a_read_that_an_eviction_overtakes_shows_a_commit_whose_answer_was_lost() {
+    tell(|cluster, victim, other| {
+        let [writer, reader] = victim.run(cluster, async |client| {
+            let files = open_both(client).await;
+            files[0].write(0, b"x").await.and(Ok(files)).unwrap()
+        });
+        let (file, servers) = (writer.id(), cluster.hosts_of(Some(Role::Meta)));
+        servers.iter().for_each(|it| cluster.world.network.set_cut(*it, victim.host, true));
+        let mut calls =
+            victim.begin(async move |_| tokio::join!(biased; writer.sync(), reader.read(0, 9)));
+        cluster.world.run_for(500);
+        assert_eq!(other.run(cluster, async move |client| committed_size(client, file).await), 1);
+        pause(cluster, victim, 40_000);
+        cluster.reunite(&[victim.host], &servers);
+        cluster.world.run_for(20_000);
+        assert_eq!(calls.try_recv(), Ok((Err(Errno::Io), Ok("x".into()))));
+    });
+}

@@ -214,7 +214,8 @@ impl File {
                 true => binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await,
                 false => look().await,
             };
-            if found.is_ok() || !binding.has_ended() {
+            // A session that has ended may not have heard of its last commit.
+            if !binding.has_ended() {
                 return self.check().map_err(|_| Errno::Io).and(found);
             }
         }
