@@ -331,3 +331,21 @@ fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descr
         changed.map_err(|error| format!("fchmod: {error}"))
     });
 }
+
+#[test]
+fn directories_that_are_held_and_exchanged_can_be_opened_through_a_symlink_that_is_replaced() {
+    let cluster = cluster!(mounts: 4);
+    let [left, right, link] = ["left", "stage/right", "link"].map(|it| cluster.mount(0).join(it));
+    let _held = [&left, &right].map(|dir| fs::create_dir_all(dir).and(File::open(dir)).unwrap());
+    symlink("left", &link).unwrap();
+    let meddle = |root: &Path, new: &str| {
+        exchange(&root.join("left"), &root.join("stage/right")).unwrap();
+        symlink("left", root.join(new)).unwrap();
+        fs::rename(root.join(new), root.join("link")).unwrap();
+    };
+    beside_rivals(&cluster, meddle, || {
+        for dir in [&link, &right].repeat(1000) {
+            File::open(dir).unwrap();
+        }
+    });
+}
