@@ -13,6 +13,8 @@ append has 256 bytes or more. It does not while its client has the whole write l
 kept together as [a large write's](large-write-in-part.md) are. What is left: `io_submit` and io_uring show no registers; the kernel may
 hold another size than the last that we sent; and a second writer's very first recall may come just after the daemon has decided not to
 look.
+By the second, a record in 162 was still lost beside another mount's `stat`s. So once a descriptor has been seen to append by flag, each of its
+writes is looked at, and those two races are left only for the calls before that.
 
 **Test.** `appends_by_flag_from_two_mounts_overwrite_nothing`, `an_append_of_more_pieces_than_fit_in_a_request_is_not_torn`.
 `an_asynchronous_append_by_flag_overwrites_nothing` is expected to fail.

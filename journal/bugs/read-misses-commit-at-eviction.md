@@ -2,7 +2,7 @@
 
 Rank 2. Breaks P30, P38. Fixed.
 
-**How it showed.** Once, in a run of 243,000 calls under evictions. A read-only descriptor's read waited for a commit while its mount was
+**How it showed.** In two of six runs of 300 s under evictions, once each. A read-only descriptor's read waited for a commit while its mount was
 paused and evicted. It gave the bytes from before that commit, which other mounts had read.
 
 **Cause.** The commit's answer was lost, so the client took the writes for dropped. The read went on with what the ended session knew.

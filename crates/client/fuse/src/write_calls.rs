@@ -5,6 +5,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,9 +27,14 @@ const MOST_CALL_BYTES: u64 = 0x7fff_f000;
 /// A process's memory cannot be read while a page fault of its waits, perhaps for this very write.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The calls of which requests are yet to come, by thread.
+/// Those through one descriptor.
 #[derive(Default)]
-pub struct WriteCalls(Mutex<HashMap<u32, Call>>);
+pub struct WriteCalls {
+    /// The calls of which requests are yet to come, by thread.
+    unfinished: Mutex<HashMap<u32, Call>>,
+    /// One has had `RWF_APPEND`. We then look at each, as we are never sure of the kernel's size.
+    has_appended: AtomicBool,
+}
 
 struct Call {
     /// The offsets that the kernel has yet to send.
@@ -47,7 +53,8 @@ impl OpenFile {
         bytes: &[u8],
         flags: i32,
     ) -> Result<u32, Errno> {
-        let earlier = self.calls.0.lock().remove(&thread).filter(|it| it.rest.start == offset);
+        let earlier =
+            self.calls.unfinished.lock().remove(&thread).filter(|it| it.rest.start == offset);
         let mut call = match earlier {
             Some(call) => call,
             None if self.may_hide_something(offset, bytes.len(), flags) => {
@@ -58,13 +65,14 @@ impl OpenFile {
         let written = self.write(offset, bytes, flags | call.flags).await?;
         call.rest.start += u64::from(written);
         if !call.rest.is_empty() {
-            self.calls.0.lock().insert(thread, call);
+            self.calls.unfinished.lock().insert(thread, call);
         }
         Ok(written)
     }
 
     fn may_hide_something(&self, offset: u64, len: usize, flags: i32) -> bool {
         let may_be_misplaced = || match flags & libc::O_APPEND {
+            0 if self.calls.has_appended.load(Relaxed) => true,
             0 => self.kernel_size() == Some(offset) && self.file.own_end() != Some(offset),
             _ => len >= MOST_PIECES && self.file.own_end().is_none(),
         };
@@ -80,6 +88,7 @@ impl OpenFile {
     ) -> Result<Call, Errno> {
         let seen = timeout(LOOK_TIMEOUT, user.run_blocking(move || write_call(thread))).await;
         let (total, flags) = seen.ok().flatten().unwrap_or((len, 0));
+        self.calls.has_appended.fetch_or(flags != 0, Relaxed);
         let rest = offset..offset.saturating_add(total.min(MOST_CALL_BYTES));
         let _whole = match total > len {
             true => Some(self.file.begin_long_write(rest.clone()).await?),
