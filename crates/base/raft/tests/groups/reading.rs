@@ -109,7 +109,8 @@ fn files(root: &Path, part: &str, extension: &str) -> Vec<PathBuf> {
 
 #[test]
 fn entries_that_are_moved_under_a_reader_are_no_damage() {
-    let story = |root: &Path, _| {
+    let story = |root: &Path, start| {
+        assert_eq!(start, 1);
         let disk = disk(root);
         let (mut read, mut other) = (log(&*disk, GROUP), log(&*disk, GroupId(2)));
         (1..=4000).for_each(|index| append(&mut *read, index, 10, u64::MAX));
@@ -125,7 +126,7 @@ fn entries_that_are_moved_under_a_reader_are_no_damage() {
         }
         reader.join().unwrap();
     };
-    assert_eq!(tell("entries_that_are_moved_under", |_| {}, story), 1);
+    tell("entries_that_are_moved_under", |_| {}, story);
 }
 
 #[test]
