@@ -184,10 +184,11 @@ impl Room {
             None => turn.wanting_since = None,
         }
         turn.holder = Some((group, now));
+        // A flush takes its room before it gives any back, and that must not make space short either.
         let fits = if is_due {
             available >= reserve
         } else {
-            available >= reserve * 9 / 4 && !self.is_short()
+            available >= reserve * 3 && !self.is_short()
         };
         if fits {
             turn.wanting_since = None;
