@@ -19,7 +19,7 @@ const FILES: u8 = 8;
 impl User {
     /// The files are too large to live with their inodes, and spread over the shards.
     #[track_caller]
-    fn save(&self, cluster: &mut Cluster) {
+    pub fn save(&self, cluster: &mut Cluster) {
         self.run(cluster, async |client| {
             let root = Caller::root();
             for number in 0..FILES {
@@ -33,12 +33,12 @@ impl User {
     }
 
     #[track_caller]
-    fn check(&self, cluster: &mut Cluster) {
+    pub fn check(&self, cluster: &mut Cluster) {
         self.run(cluster, read_back);
     }
 }
 
-async fn read_back(client: &Client) {
+pub async fn read_back(client: &Client) {
     let root = Caller::root();
     for number in 0..FILES {
         let (paths, bytes) = (client.paths(&root), contents(number));
@@ -52,7 +52,7 @@ fn contents(number: u8) -> Vec<u8> {
 }
 
 /// Tells `story` of several settled clusters, each with a writer and a reader.
-fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
+pub fn tell(story: impl Fn(&mut Cluster, &User, &User)) {
     for seed in SEEDS {
         let outcome = panics::catch(|| {
             let mut cluster = Cluster::boot(seed);
@@ -69,7 +69,7 @@ fn part_from_managers(cluster: &Cluster, these: &[Host]) {
     cluster.part(these, &cluster.hosts_of(Some(Role::Manager)));
 }
 
-fn kill_managers(cluster: &mut Cluster) {
+pub fn kill_managers(cluster: &mut Cluster) {
     cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
 }
 
@@ -205,4 +205,39 @@ fn emptied_founders_do_not_bring_back_the_past_of_a_shard_that_has_left_them() {
 #[test]
 fn founders_on_old_disks_do_not_bring_back_the_past_of_a_shard_that_has_left_them() {
     reunite_the_founders(Drive::after_power_loss);
+}
+
+/// The two that are left of three metadata servers, or of the managers, cannot reach each other.
+fn cut_the_survivors(role: Role) {
+    tell(|cluster, writer, reader| {
+        let hosts = cluster.hosts_of(Some(role));
+        cluster.kill(hosts[0]);
+        cluster.part(&hosts[1..2], &hosts[2..3]);
+        cluster.world.run_for(10_000);
+        writer.save(cluster);
+        reader.check(cluster);
+        let host = cluster.clients[2];
+        User::start(cluster, host);
+    });
+}
+
+#[test]
+fn a_quorum_that_has_a_path_only_through_other_servers_goes_on() {
+    cut_the_survivors(Role::Meta);
+    cut_the_survivors(Role::Manager);
+}
+
+#[test]
+fn both_ends_of_a_cut_link_may_restart() {
+    tell(|cluster, writer, reader| {
+        let ends = cluster.hosts_of(Some(Role::Meta));
+        cluster.part(&ends[..1], &ends[1..2]);
+        for &host in &ends[..2] {
+            cluster.kill(host);
+            cluster.start(host);
+            cluster.world.run_for(5000);
+        }
+        writer.save(cluster);
+        reader.check(cluster);
+    });
 }

@@ -35,10 +35,13 @@ mod packs;
 mod panics;
 mod partial;
 #[cfg(test)]
+mod past;
+#[cfg(test)]
 mod patience;
 mod perform;
 mod server;
 mod shared_files;
+mod slips;
 #[cfg(test)]
 mod slow;
 #[cfg(test)]
@@ -79,6 +82,8 @@ pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
 /// In these the job has many ranks on each client, so that they share packs, and deletes most of what
 /// it wrote. Faults come a second time, while the object servers empty those packs.
 pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
+/// These begin with a slip of more disks than a group can stand, which is then put right.
+pub const SLIP_SEEDS: Range<u64> = 6_000_000..7_000_000;
 /// In these, metadata servers' disks are nearly full too.
 pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
@@ -204,6 +209,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
+        let slip = SLIP_SEEDS.contains(&seed).then(|| slips::strike(&mut cluster));
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         if FULL_DISK_SEEDS.contains(&seed) {
             nemesis.add_full_disks();
@@ -217,7 +223,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
         if let Some(files) = shared_files {
             shared = files.conclude(&mut cluster, &mut nemesis.blows);
         }
-        Ok(nemesis.counts())
+        Ok(nemesis.counts().into_iter().chain(slip.map(|slip| (slip, 1))).collect())
     };
     let aftermath = wind_down(&mut cluster, is_patient);
 

@@ -15,7 +15,7 @@ use shoal_proto::map::Role;
 use shoal_raft::disk::Disk;
 use shoal_raft::memory::{MemoryDisk, Snapshots};
 use shoal_raft::{FloodLimits, GroupId, Limits, Platform, Work};
-use shoal_rpc::{Endpoint, Env};
+use shoal_rpc::{Endpoint, Env, Pledge};
 use shoal_session::Edition;
 use shoal_shard::Thresholds;
 use tokio::sync::Notify;
@@ -63,6 +63,7 @@ impl Strain {
 pub struct Drive {
     replicas: MemoryDisk,
     map: Arc<Mutex<Option<Edition>>>,
+    pledge: Arc<Pledge>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
     /// In bytes a second, or 0 for no limit.
@@ -78,6 +79,7 @@ impl Drive {
         Self {
             replicas: MemoryDisk::default(),
             map: Arc::default(),
+            pledge: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
             write_rate: Arc::default(),
@@ -93,7 +95,8 @@ impl Drive {
         let fragments = Arc::new(self.fragments.snapshot());
         fragments.lose_power(|| rng.bool());
         let map = Arc::new(Mutex::new(self.map.lock().clone()));
-        Self { replicas: self.replicas.after_power_loss(rng), map, fragments, ..Self::empty() }
+        let (replicas, pledge) = (self.replicas.after_power_loss(rng), self.pledge.copy().into());
+        Self { replicas, map, pledge, fragments, ..Self::empty() }
     }
 
     pub fn under(&self, strain: Option<Strain>) -> Self {
@@ -216,7 +219,8 @@ pub async fn serve(env: Env, config: NodeConfig, keys: ServerKeys, drive: Drive)
         tokio::spawn(drive.clone().keep_surgeing(env.clone()));
     }
     let platform = Arc::new(Tasks { env: env.clone(), drive: drive.clone() });
-    let endpoint = Endpoint::server(env, config.cluster, config.id, keys);
+    let endpoint =
+        Endpoint::server(env, config.cluster, config.id, keys).with_pledge(drive.pledge.clone());
     let end = match config.role {
         Role::Manager => {
             format!("{:?}", shoal_manager::serve(endpoint, &config, platform, || SPACE).await)

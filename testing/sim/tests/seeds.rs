@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use parking_lot::Mutex;
 use shoal_sim::{
     FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, Summary,
+    FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -80,6 +80,13 @@ fn packs_survive_faults_while_they_are_written_and_emptied() {
 fn work_goes_on_while_a_partial_fault_lasts() {
     let total = pass(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + 40);
     assert!(total.changes > 5000 && total.faults.len() == 4, "it did too little: {total:?}");
+}
+
+#[test]
+fn nothing_is_lost_or_stale_when_a_whole_role_or_a_majority_runs_on_the_wrong_disks() {
+    let total = pass(SLIP_SEEDS.start..SLIP_SEEDS.start + 24);
+    let slips = [Fault::BareRole, Fault::OldRole, Fault::TwoEmptyDisks];
+    assert!(slips.iter().all(|slip| total.faults.contains_key(slip)), "{total:?}");
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! A server's directory on its disk: whose it is, and how full.
 //!
 //! The owner is written in the *name* of an empty file, which no flipped byte of a file can reach,
-//! and which needs no room on a full disk. So is the level that the directory is pledged to.
+//! and which needs no room on a full disk. So are the level and the formation that the directory is
+//! pledged to.
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::{fmt, io};
 
 use shoal_proto::NodeId;
@@ -13,6 +15,7 @@ use shoal_proto::level::{Level, Levels};
 use shoal_proto::manager::Space;
 
 const PLEDGE_PREFIX: &str = "shoal.level-";
+const FORMATION_PREFIX: &str = "formation-";
 
 /// Whose a directory is. It is spelled the same for every role and version, or one could not say
 /// why it refuses another's.
@@ -158,14 +161,40 @@ impl DataDir {
 
 /// The highest level whose encodings a directory may hold.
 pub fn pledged(path: &Path) -> io::Result<Option<Level>> {
-    let parse = |name: &str| name.strip_prefix(PLEDGE_PREFIX)?.parse().ok().map(Level);
+    Ok(highest_mark(path, PLEDGE_PREFIX)?.map(Level))
+}
+
+/// From when this returns, no build that cannot read `level` can claim the directory. It has a mark
+/// for each level that it may hold, whether it was new at this one or has come through the others.
+pub fn pledge(path: &Path, level: Level) -> io::Result<()> {
+    let earlier = (Levels::OURS.oldest.0..=Levels::OURS.newest.0).filter(|it| *it < level.0);
+    for earlier in earlier {
+        File::create(path.join(format!("{PLEDGE_PREFIX}{earlier}")))?;
+    }
+    mark(path, &format!("{PLEDGE_PREFIX}{level}"))
+}
+
+/// Which forming of the file system a directory's data is from.
+pub fn formation(path: &Path) -> io::Result<Option<u64>> {
+    highest_mark(path, FORMATION_PREFIX)
+}
+
+/// Gives a directory to a formation for good. It fails if the directory is another's.
+pub fn join(path: &Path, formation: u64) -> io::Result<()> {
+    if self::formation(path)?.is_some_and(|found| found != formation) {
+        return Err(io::Error::other("it is of another file system"));
+    }
+    mark(path, &format!("{FORMATION_PREFIX}{formation}"))
+}
+
+fn highest_mark<T: FromStr + Ord>(path: &Path, prefix: &str) -> io::Result<Option<T>> {
+    let parse = |name: &str| name.strip_prefix(prefix)?.parse().ok();
     fs::read_dir(path)?
         .try_fold(None, |most, entry| Ok(parse(&entry?.file_name().to_string_lossy()).max(most)))
 }
 
-/// From when this returns, no build that cannot read `level` can claim the directory.
-pub fn pledge(path: &Path, level: Level) -> io::Result<()> {
-    File::create(path.join(format!("{PLEDGE_PREFIX}{level}")))?;
+fn mark(path: &Path, name: &str) -> io::Result<()> {
+    File::create(path.join(name))?;
     File::open(path)?.sync_all()
 }
 

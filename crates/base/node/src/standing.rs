@@ -10,7 +10,7 @@ pub fn standing(status: Status) -> ReplicaState {
         Some(Wait::Answers(awaited)) if !awaited.is_empty() => ReplicaState::Rejoining { awaited },
         Some(Wait::Answers(_) | Wait::CatchingUp) => ReplicaState::Behind,
         Some(Wait::Table(_)) => ReplicaState::Borrowing,
-        Some(Wait::Lost) => ReplicaState::Lost,
+        Some(Wait::Lost | Wait::Forgotten) => ReplicaState::Lost,
         Some(Wait::Disk) => ReplicaState::DiskFull,
         None if is_leading => {
             let lagging = membership.members().filter(|id| !caught_up.contains(id)).collect();

@@ -26,7 +26,7 @@ id! {
     ShardId(u16)
 }
 id! {
-    /// One client, from mount to unmount or eviction. Given out in order, and never again.
+    /// One client, from mount to unmount or eviction. Given out in rising order, and never again.
     SessionId(u64)
 }
 id! {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::level::{Level, Release, Switch};
 use crate::map::{ClusterMap, Fences, MapUpdate, Node, Role};
 use crate::object::ObjectReport;
-use crate::{Membership, NodeId, SessionId, ShardId, Term};
+use crate::{Membership, NodeId, Position, SessionId, ShardId, Term};
 
 /// A call to the managers. Who may make it follows from the key that its connection proved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +48,14 @@ pub enum Request {
     OperateFor { server: String, verb: Verb, reason: String },
     /// From [`Level::REASONS`] on. Answer: `Reasons`.
     Reasons,
+    /// From [`Level::SAFEGUARDS`] on. As `Heartbeat`, with what the shards that the server leads
+    /// have applied. Answer: `WitnessedOrders`.
+    WitnessedHeartbeat(Box<Heartbeat>, Commits),
 }
+
+/// An entry that each shard has committed. The managers keep the latest as a witness, for the case
+/// that a majority of a shard's members come back on old disks.
+pub type Commits = BTreeMap<ShardId, Position>;
 
 /// A client's wish for a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +84,8 @@ pub enum Verb {
     /// Strike it from the map, for good. It must hold nothing.
     Forget,
     /// It will not come back, and the other members of its groups have their latest disks: they
-    /// need not wait for it before they vote.
+    /// need not wait for it before they vote. Or, if it is up and [`ReplicaState::Lost`]: those
+    /// groups go on from what is left. So do managers that have gone back.
     Vouch,
 }
 
@@ -104,6 +112,7 @@ pub enum Answer {
     /// The session's lease is not renewed: unless it reaches a relay, it is evicted before a new one would end.
     Expiring,
     Reasons(BTreeMap<NodeId, String>),
+    WitnessedOrders(Box<Orders<MapUpdate>>, Commits),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.
@@ -123,13 +132,17 @@ pub enum Refusal {
     NoSuchSession,
     #[error("the server still holds data; drain it, and wait until `shoal status` shows it empty")]
     StillHolds,
-    #[error("the server is up; vouch only for the survivors of one that is gone for good")]
+    #[error(
+        "the server is up, and has lost nothing; vouch only for one that `shoal status` tells you to"
+    )]
     StillUp,
     #[error("the managers are fixed; start a lost one again under its name, on an empty disk")]
     IsManager,
-    #[error("this server's id or name is another's, or was forgotten; give it new ones")]
+    #[error(
+        "this server's id or name is another's, or was forgotten; stop it, or give it new ones"
+    )]
     Impostor,
-    #[error("this server's disk is of an earlier file system than the managers' disks are")]
+    #[error("this server's disk is of another file system than the managers' disks are")]
     Stranger,
     #[error("the cluster works at level {0}, and this program cannot; install a release that can")]
     OtherLevel(Level),
@@ -139,6 +152,9 @@ pub enum Refusal {
     NoWayBack(Level),
     #[error("that takes level {0}, which is not switched on; see `shoal upgrade --help`")]
     NeedsLevel(Level),
+    /// Only to a [`Verb::Vouch`] for a manager.
+    #[error("the managers have forgotten whole shards, so only their latest disks will do")]
+    ShardsForgotten,
 }
 
 /// A server's sign of life, and all that it has to tell.
@@ -164,6 +180,11 @@ impl Heartbeat {
         let Report::Meta(MetaReport { replicas, .. }) = &self.report else { return 0 };
         let leading = replicas.iter().filter(|it| matches!(it.state, ReplicaState::Leading { .. }));
         leading.map(|replica| replica.inodes).fold(0, u64::saturating_add)
+    }
+
+    pub fn lost_shards(&self) -> Vec<ShardId> {
+        let Report::Meta(MetaReport { replicas, .. }) = &self.report else { return Vec::new() };
+        replicas.iter().filter(|it| it.state == ReplicaState::Lost).map(|it| it.shard).collect()
     }
 
     pub fn disk_fault(&self) -> Option<&str> {
@@ -216,8 +237,9 @@ pub struct Profile {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
     /// Drawn when the file system formed. Managers that had all lost their disks would form
-    /// another, and must not take this server's data for theirs.
+    /// another, and must not take this server's data for theirs. Handshakes compare it too.
     pub formation: Option<u64>,
+    /// Before the first orders, that of the map on the server's disk.
     pub epoch: u64,
     pub fences: u64,
     /// Rises with each [`Request::Status`]. A report that echoes it was made after that request.
@@ -298,7 +320,7 @@ pub enum ReplicaState {
     },
     /// Its table was damaged or had diverged, and it needs another member's to go with its log.
     Borrowing,
-    /// Every member's disk has been emptied.
+    /// Its group has lost more disks than it can stand, or may have.
     Lost,
     /// Its disk takes no writes.
     DiskFull,

@@ -58,6 +58,14 @@ impl ClusterMap {
         link.iter().any(|end| stood_down.contains(end) && !self.stood_down.contains(end))
     }
 
+    /// The managers' addresses, and then the other `configured` ones: either may be the older.
+    pub fn managers(&self, configured: &[String]) -> Vec<String> {
+        let managers = self.nodes.values().filter(|node| node.role == Role::Manager);
+        let mapped = Vec::from_iter(managers.map(|node| node.address.clone()));
+        let others = configured.iter().filter(|address| !mapped.contains(address)).cloned();
+        mapped.iter().cloned().chain(others).collect()
+    }
+
     /// The addresses of the metadata servers that are fit or, if none is, of all: some may be back.
     pub fn proxies(&self) -> Vec<String> {
         let metas = self.nodes.iter().filter(|(_, node)| node.role == Role::Meta);

@@ -94,11 +94,17 @@ pub trait Log: Send {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogHead {
     pub term: u64,
-    /// As raft-rs numbers the members, with 0 for nobody.
+    /// As raft-rs numbers the members, with 0 for nobody. Or [`Self::INCOMPLETE`].
     pub vote: u64,
     pub committed: u64,
     /// The entry just before the first.
     pub base: Position,
+}
+
+impl LogHead {
+    /// The replica started empty, and has yet to catch up. This can stand in for the vote, since
+    /// a restart spends that in any case.
+    pub(crate) const INCOMPLETE: u64 = u64::MAX;
 }
 
 /// One change to a log, which a crash leaves whole or undone.

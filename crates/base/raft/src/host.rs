@@ -16,7 +16,7 @@ use shoal_state_machine::Machine;
 use crate::disk::Disk;
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status};
+use crate::{GroupId, Limits, Message, Placement, Replica, Setup, Status, Witness};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
@@ -30,6 +30,11 @@ pub trait Owner: Send + Sync + 'static {
     type Machine: Machine;
 
     fn machine(&self, group: GroupId) -> Self::Machine;
+
+    /// Asked before each turn.
+    fn witness(&self, _group: GroupId) -> Witness {
+        Witness::Absent
+    }
 
     /// Sends if it can. The other end passes the message to [`Replicas::deliver`].
     fn send(&self, to: NodeId, message: Message);
@@ -313,6 +318,7 @@ impl<M: Machine> Worker<M> {
         // Only now, when nothing more can arrive for this turn, may the clock be read.
         let now = platform.env().now();
         placement.into_iter().for_each(|placement| replica.place(placement));
+        replica.hear_witness(self.owner.witness(group));
         hearsay.iter().for_each(|membership| replica.hear_of(membership));
         messages.into_iter().for_each(|(from, message)| replica.receive(now, from, message));
         if is_vouched {

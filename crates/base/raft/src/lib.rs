@@ -26,7 +26,7 @@ mod replica;
 mod shares;
 mod status;
 
-pub use consensus::Limits;
+pub use consensus::{Limits, Witness};
 pub use group::{GroupId, Placement};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};
 pub use inputs::Queue;

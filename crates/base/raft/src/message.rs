@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
+use shoal_proto::NodeId;
 
 use crate::GroupId;
 use crate::disk::{Applied, Digest, Entry, Membership, Position, Row};
@@ -84,6 +85,19 @@ impl Parcel {
         (Self { message, lengths }, payload)
     }
 
+    /// Goes before an encoded parcel and its payload, which a third server is to pass on. Only
+    /// from [`Level::SAFEGUARDS`](shoal_proto::level::Level::SAFEGUARDS) on.
+    pub fn envelope(from: NodeId, to: NodeId) -> Self {
+        let (group, sender, body) = (GroupId(0), Incarnation(0), Body::Envelope { from, to });
+        Self { message: Message { group, sender, receiver: None, body }, lengths: Vec::new() }
+    }
+
+    /// If it is an envelope: whom it is from, and for whom.
+    pub fn route(&self) -> Option<(NodeId, NodeId)> {
+        let Body::Envelope { from, to } = self.message.body else { return None };
+        Some((from, to))
+    }
+
     /// `None` if the payload is too short.
     pub fn unpack(mut self, mut payload: Bytes) -> Option<Message> {
         for (entry, length) in self.message.entries_mut().zip(self.lengths) {
@@ -121,6 +135,11 @@ pub(crate) enum Body {
     /// What the sender found at a consistency check.
     Digest(Position, Digest),
     Resignation(Resignation),
+    /// See [`Parcel::envelope`]. It is for no replica.
+    Envelope {
+        from: NodeId,
+        to: NodeId,
+    },
 }
 
 /// Asks any member for a piece of its table, for a log that has lost its own.
@@ -140,8 +159,16 @@ pub(crate) struct Standing {
     pub last: Position,
     pub membership: Membership,
     pub is_leader: bool,
-    /// Its node has had to set a damaged disk aside, so being empty does not show that it is new.
+    /// If it is empty: its node has had to set a damaged disk aside, so that does not show that it
+    /// is new. If not: it has yet to make up for an empty disk, or for a lost table.
     pub has_lost_a_disk: bool,
+}
+
+impl Standing {
+    /// Whether it is known to have forgotten what it acknowledged, if there was any.
+    pub fn is_forgetful(&self) -> bool {
+        self.last == Position::default() || (self.has_lost_a_disk && !self.is_leader)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

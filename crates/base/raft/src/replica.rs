@@ -11,7 +11,7 @@ use shoal_state_machine::{Context, Machine};
 use crate::consensus::Consensus;
 use crate::digest::DigestingStore;
 use crate::disk::Disk;
-use crate::{GroupId, Limits, Message, Placement, Status};
+use crate::{GroupId, Limits, Message, Placement, Status, Witness};
 
 /// Where a replica lives.
 pub struct Setup {
@@ -53,6 +53,10 @@ impl<M: Machine> Replica<M> {
     /// The managers' word that the group has had this membership.
     pub fn hear_of(&mut self, membership: &Membership) {
         self.consensus.hear_of(membership);
+    }
+
+    pub fn hear_witness(&mut self, witness: Witness) {
+        self.consensus.hear_witness(witness);
     }
 
     /// An operator's word that the members this replica waits for have nothing to tell it.

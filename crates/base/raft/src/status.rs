@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::{Membership, NodeId, Term};
+use shoal_proto::{Membership, NodeId, Position, Term};
 
 use crate::GroupId;
 
@@ -23,6 +23,9 @@ pub struct Status {
     pub differing: Vec<NodeId>,
     pub committed: u64,
     pub applied: u64,
+    /// What a leader has applied, for the witness. Only once it has heard the witness's own word,
+    /// or it could pass a past that it has brought back for the present.
+    pub to_witness: Option<Position>,
     /// How long its oldest unsynced write has waited.
     pub sync_delay: Duration,
     /// For how long it has lacked entries that its leader has committed. Only a follower that votes,
@@ -38,6 +41,9 @@ pub enum Wait {
     Answers(Vec<NodeId>),
     /// The group has been used, and yet all its members are empty.
     Lost,
+    /// The group may have lost acknowledged entries: a majority has lost its disks, or this replica
+    /// lacks what the [`Witness`](crate::Witness) was told of and finds no leader.
+    Forgotten,
     /// It has lost its table and kept its log, and needs a table from one of these. The other
     /// members have none for it.
     Table(Vec<NodeId>),
@@ -57,6 +63,7 @@ impl fmt::Display for Wait {
                 write!(f, "has restarted, and waits to hear from node {nodes}, or for a vouch")
             }
             Self::Lost => write!(f, "is empty, as are all the other members"),
+            Self::Forgotten => write!(f, "may have lost changes, and waits for a vouch"),
             Self::Table(_) => write!(f, "has lost its table, and is borrowing one"),
             Self::CatchingUp => write!(f, "is catching up"),
             Self::Disk => write!(f, "waits for its disk"),

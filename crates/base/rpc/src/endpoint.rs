@@ -9,7 +9,7 @@ use shoal_proto::level::Levels;
 use shoal_proto::{NodeId, SessionId};
 
 use crate::keyring::{Keyring, Keys};
-use crate::{Env, Pledge};
+use crate::{Env, Pledge, Rejection};
 
 /// What a peer has proved itself to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,11 @@ impl Lane {
     /// that task gathers messages, nor if it must be prompt: a writer may lose its core in the act.
     pub(crate) fn lets_senders_write(self) -> bool {
         !matches!(self, Self::Session | Self::Consensus)
+    }
+
+    /// Whether it carries the messages of Raft groups.
+    pub(crate) fn is_raft(self) -> bool {
+        matches!(self, Self::Consensus | Self::RaftEntries | Self::Receipt)
     }
 
     pub(crate) fn admits(self, peer: Identity) -> bool {
@@ -157,6 +162,12 @@ impl Endpoint {
         Self { session: Some(Arc::new((session, secret))), ..self.clone() }
     }
 
+    /// For a server whose disk is simulated.
+    #[cfg(feature = "fakes")]
+    pub fn with_pledge(self, pledge: Arc<Pledge>) -> Self {
+        Self { pledge, ..self }
+    }
+
     pub fn env(&self) -> &Env {
         &self.party.env
     }
@@ -171,6 +182,25 @@ impl Endpoint {
         match dialer {
             Identity::Server(_) => self.pledge.levels(),
             Identity::Guest | Identity::Session(_) => Levels::OURS,
+        }
+    }
+
+    /// Whether one who is of formation `theirs` may use a lane here. One who names none is a new
+    /// client, an empty server or an earlier release.
+    pub(crate) fn vet_formation(
+        &self,
+        lane: Lane,
+        dialer: Identity,
+        theirs: Option<u64>,
+    ) -> Result<(), Rejection> {
+        match (self.pledge.formation(), theirs) {
+            // The managers vet a server by its heartbeats, and must learn of those that they refuse.
+            _ if lane == Lane::Manager && matches!(dialer, Identity::Server(_)) => Ok(()),
+            (Some(ours), Some(theirs)) if ours != theirs => Err(Rejection::OtherFormation),
+            // It may yet join another, and must hold nothing of this one then. But an empty manager
+            // has no leader to hear from until it has answered the others.
+            (None, Some(_)) if !lane.is_raft() && lane != Lane::Probe => Err(Rejection::NotServed),
+            _ => Ok(()),
         }
     }
 

@@ -10,6 +10,9 @@
 //! or reflected. Each message starts with the protocol's name and version, in a form that is fixed
 //! for good, and ends with a checksum. The proofs would catch corruption too, but would take it for a
 //! wrong key, and a dialer does not try again after that.
+//!
+//! An end that has a [formation](crate::Pledge) names it behind its message of step 1 or 2, where
+//! a release that knows of none does not look. So the check needs no level.
 
 use std::io;
 
@@ -55,11 +58,20 @@ impl From<io::Error> for DialError {
 }
 
 impl DialError {
+    /// Whether an operator should hear of it.
+    pub fn is_news(&self) -> bool {
+        self.is_misconfiguration() || matches!(self, Self::Rejected(Rejection::OtherFormation))
+    }
+
     /// Whether only an operator can put it right.
     pub fn is_misconfiguration(&self) -> bool {
         !matches!(
             self,
-            Self::Io(_) | Self::Corrupt(_) | Self::Silent | Self::Rejected(Rejection::NotServed)
+            Self::Io(_)
+                | Self::Corrupt(_)
+                | Self::Silent
+                // The server may come back on its own disk, and its clients wait for that.
+                | Self::Rejected(Rejection::NotServed | Rejection::OtherFormation)
         )
     }
 }
@@ -79,6 +91,9 @@ pub enum Rejection {
     NotServed,
     #[error("it works at {0}, and this program cannot; install a release that can")]
     OtherLevels(Levels),
+    /// Only to a dialer that has named its own.
+    #[error("its disk is of another file system; was it started before that was mounted?")]
+    OtherFormation,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,18 +172,19 @@ pub(crate) async fn introduce(
     let levels = endpoint.levels(identity);
     let hello =
         Hello { cluster, lane, identity, expected, keys: keys.fingerprints(), nonce, levels };
-    send(&mut *stream, &hello).await?;
+    send_naming(&mut *stream, &hello, endpoint.pledge.formation()).await?;
 
     let mut binding = None;
-    let (challenge, proof) = loop {
-        match receive(&mut *stream).await? {
+    let (challenge, proof, formation) = loop {
+        let (greeting, formation) = receive_named(&mut *stream).await?;
+        match greeting {
             Greeting::Rejected(rejection) => return Err(rejection.into()),
             Greeting::Encrypt if binding.is_some() => return Err(DialError::Garbled),
             Greeting::Encrypt => {
                 let (encrypted, session) = Box::pin(tls::connect(stream)).await?;
                 (stream, binding) = (encrypted, Some(session));
             }
-            Greeting::Challenge(challenge, proof) => break (challenge, proof),
+            Greeting::Challenge(challenge, proof) => break (challenge, proof, formation),
         }
     };
     let key = match &*keys {
@@ -188,6 +204,10 @@ pub(crate) async fn introduce(
     if !is_proven {
         return Err(DialError::Unproven);
     }
+    // A client belongs to the file system that first serves it, also after an eviction.
+    if lane == Lane::Session && matches!(*keys, Keys::Client(_)) {
+        endpoint.pledge.assume(formation);
+    }
     send(&mut *stream, &transcript.proof(End::Dialer, &key)).await?;
     Ok((stream, challenge.server))
 }
@@ -199,7 +219,7 @@ pub(crate) async fn admit(
     turnstile: &Turnstile,
     is_served: impl FnOnce(Lane) -> bool,
 ) -> Result<Admitted, DialError> {
-    let hello: Hello = match receive(&mut *stream).await {
+    let (hello, formation): (Hello, _) = match receive_named(&mut *stream).await {
         Err(DialError::Version(theirs)) => {
             // Any message will do: it starts with our version.
             send(&mut *stream, &()).await?;
@@ -217,7 +237,9 @@ pub(crate) async fn admit(
         _ if !hello.levels.overlaps(levels) => Err(Rejection::OtherLevels(levels)),
         _ if !hello.lane.admits(hello.identity) => Err(Rejection::NotAdmitted),
         _ if !is_served(hello.lane) => Err(Rejection::NotServed),
-        Some(generation) => Ok(generation),
+        Some(generation) => {
+            endpoint.vet_formation(hello.lane, hello.identity, formation).map(|()| generation)
+        }
     };
     let (fingerprint, generation) = match verdict {
         Ok(generation) => generation,
@@ -249,11 +271,16 @@ pub(crate) async fn admit(
         Identity::Guest => generation.sign(&transcript.claim(End::Acceptor)),
         _ => transcript.proof(End::Acceptor, &key).into(),
     };
-    send(&mut *stream, &Greeting::Challenge(challenge, proof)).await?;
+    let greeting = Greeting::Challenge(challenge, proof);
+    send_naming(&mut *stream, &greeting, endpoint.pledge.formation()).await?;
 
     let proof: [u8; 32] = receive(&mut *stream).await?;
     if !transcript.is_proven(End::Dialer, &key, &proof) {
         return Err(DialError::Unproven);
+    }
+    // A server's entries may hold whatever it is pledged to, and come before any orders do.
+    if hello.lane.is_raft() {
+        endpoint.pledge.raise(hello.levels.oldest).await?;
     }
     Ok(Admitted { stream, lane: hello.lane, identity: hello.identity, key: fingerprint })
 }
@@ -271,9 +298,18 @@ pub fn lead_in() -> Vec<u8> {
     [&MAGIC[..], &VERSION.to_le_bytes()].concat()
 }
 
-/// A length of one byte bounds what a stranger can make us hold.
 pub(crate) async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> io::Result<()> {
+    send_naming(stream, message, None).await
+}
+
+/// A length of one byte bounds what a stranger can make us hold.
+async fn send_naming(
+    stream: &mut dyn Stream,
+    message: &impl Serialize,
+    formation: Option<u64>,
+) -> io::Result<()> {
     let mut body = codec::encode(message);
+    body.extend(formation.into_iter().flat_map(u64::to_le_bytes));
     body.extend(checksum(&body));
     let length = u8::try_from(body.len()).expect("handshake messages are short");
     stream.write_all(&[lead_in(), vec![length], body].concat()).await?;
@@ -281,6 +317,13 @@ pub(crate) async fn send(stream: &mut dyn Stream, message: &impl Serialize) -> i
 }
 
 pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, DialError> {
+    Ok(receive_named(stream).await?.0)
+}
+
+/// A message, and its sender's formation.
+async fn receive_named<T: DeserializeOwned>(
+    stream: &mut dyn Stream,
+) -> Result<(T, Option<u64>), DialError> {
     let mut preamble = [0; 8];
     stream.read_exact(&mut preamble).await?;
     let [magic @ .., low, high, length] = preamble;
@@ -294,7 +337,10 @@ pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Res
     stream.read_exact(&mut body).await?;
     let verified = body.split_last_chunk().filter(|(message, sum)| checksum(message) == **sum);
     match (u16::from_le_bytes([low, high]), verified) {
-        (VERSION, Some((message, _))) => codec::decode(message).map_err(|_| DialError::Garbled),
+        (VERSION, Some((message, _))) => {
+            let (message, rest) = codec::decode_prefix(message).map_err(|_| DialError::Garbled)?;
+            Ok((message, rest.first_chunk().copied().map(u64::from_le_bytes)))
+        }
         (VERSION, None) | (_, Some(_)) => Err(Corrupt::found().into()),
         (other, None) => Err(DialError::Version(other)),
     }

@@ -6,20 +6,31 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
+use shoal_proto::Time;
 use shoal_proto::codec::Malformed;
-use shoal_proto::timeouts::{CONNECTION_TIMEOUT, LINK_PROBE_PERIOD};
+use shoal_proto::timeouts::{CONNECTION_TIMEOUT, LINK_PROBE_PERIOD, scale};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Backoff, Closed, Connection, Endpoint, Frames, Lane, Outbox, Target, Unsent};
 
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+/// Long enough for a new connection to fall silent in its turn.
+const PROBATION: Duration = scale(CONNECTION_TIMEOUT, 3, 1);
 
 /// Messages arrive in order, but any may be lost. Dropping the link ends it.
 pub struct Link {
     outbox: Outbox,
-    is_up: Arc<AtomicBool>,
+    health: Arc<Health>,
     _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct Health {
+    is_up: AtomicBool,
+    /// When a connection last fell silent.
+    stalled: Mutex<Option<Time>>,
 }
 
 /// What the owner of a two-way [`Link`] is told.
@@ -43,9 +54,9 @@ impl Link {
         queue_bytes: usize,
         handle: impl FnMut(LinkEvent) -> Result<(), Malformed> + Send + 'static,
     ) -> Self {
-        let (outbox, is_up) = (Outbox::new(queue_bytes), Arc::new(AtomicBool::new(false)));
-        let work = maintain(endpoint.clone(), target, lane, outbox.clone(), is_up.clone(), handle);
-        Self { outbox, is_up, _task: AbortOnDropHandle::new(tokio::spawn(work)) }
+        let (outbox, health) = (Outbox::new(queue_bytes), Arc::<Health>::default());
+        let work = maintain(endpoint.clone(), target, lane, outbox.clone(), health.clone(), handle);
+        Self { outbox, health, _task: AbortOnDropHandle::new(tokio::spawn(work)) }
     }
 
     pub fn send(&self, message: &impl Serialize, payload: Bytes) -> Result<(), Unsent> {
@@ -58,7 +69,13 @@ impl Link {
     }
 
     pub fn is_up(&self) -> bool {
-        self.is_up.load(Relaxed)
+        self.health.is_up.load(Relaxed)
+    }
+
+    /// Whether it is up, and has not fallen silent lately. One that drops large packets is up most
+    /// of the time, and carries nothing.
+    pub fn is_sound(&self, now: Time) -> bool {
+        self.is_up() && self.health.stalled.lock().is_none_or(|at| now >= at + PROBATION)
     }
 
     pub fn outbox(&self) -> &Outbox {
@@ -71,20 +88,23 @@ async fn maintain(
     target: Target,
     lane: Lane,
     outbox: Outbox,
-    is_up: Arc<AtomicBool>,
+    health: Arc<Health>,
     mut handle: impl FnMut(LinkEvent) -> Result<(), Malformed>,
 ) {
     let (mut redial, mut has_complained) = (REDIAL, false);
     loop {
         match endpoint.dial(&target, lane, &outbox, CONNECTION_TIMEOUT).await {
             Ok(connection) => {
-                is_up.store(true, Relaxed);
+                health.is_up.store(true, Relaxed);
                 let Err(error) = attend(connection, &mut handle).await;
-                is_up.store(false, Relaxed);
+                health.is_up.store(false, Relaxed);
+                if matches!(error, Closed::Silent) {
+                    *health.stalled.lock() = Some(endpoint.env().now());
+                }
                 tracing::info!(%target, ?lane, %error, "lost a link");
                 (redial, has_complained) = (REDIAL, false);
             }
-            Err(error) if error.is_misconfiguration() && !has_complained => {
+            Err(error) if error.is_news() && !has_complained => {
                 tracing::error!(%target, ?lane, %error, "cannot connect");
                 has_complained = true;
             }

@@ -239,7 +239,9 @@ impl Client {
             tracing::warn!(session = %old.id(), "evicted: unflushed writes and file locks are gone");
             // Before any handle can be opened that these losses are not for.
             self.current().files.all().iter().for_each(|inode| _ = inode.note_if_ended());
-            let new = SessionState::begin(runtime, endpoint, options.clone(), losses.clone()).await;
+            let mut options = options.clone();
+            options.session.managers = old.map().managers(&options.session.managers);
+            let new = SessionState::begin(runtime, endpoint, options, losses.clone()).await;
             let new = new.map_err(|error| {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io

@@ -53,8 +53,8 @@ async fn show_life(shared: Arc<Shared>) {
         shared.with(Retrier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {
-            let managers =
-                last_resort.get_or_insert_with(|| shared.managers.patient(&shared.endpoint));
+            let managers = last_resort.get_or_insert_with(|| shared.managers.patient());
+            managers.follow(&shared.map.lock());
             // Boxed, because few sessions ever need room for it.
             let _ = Box::pin(timeout(HEARTBEAT_PERIOD, tell_managers(&shared, managers))).await;
         }

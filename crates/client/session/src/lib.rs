@@ -266,7 +266,9 @@ impl Session {
 
     /// For operators' questions. What all clients may ask at once goes to [`Self::ask_proxy`].
     pub fn managers(&self) -> &Managers {
-        &self.0.shared.managers
+        let managers = &self.0.shared.managers;
+        managers.follow(&self.map());
+        managers
     }
 
     pub async fn ask_proxy(

@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shoal_proto::manager::{Answer, Refusal, Reply, Request};
-use shoal_proto::map::Role;
+use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{CONNECTION_TIMEOUT, FAILOVER_LIMIT};
-use shoal_rpc::{Backoff, CallError, Endpoint, Env, Lane, Remote, Target};
+use shoal_rpc::{Backoff, CallError, Endpoint, Lane, Remote, Target};
 use tokio::time::{sleep, timeout};
 
 /// For managers that are more likely swamped than dead. To hang up is to waste what they have done for us.
@@ -17,6 +18,8 @@ pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// How many proxies a client turns to, one after another.
 const PROXIES: usize = 3;
 const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+
+type Manager = Remote<Request, Reply>;
 
 /// Why a call to the managers has no answer.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -38,9 +41,11 @@ pub enum ManagerError {
 /// The three managers, or some of their proxies, as one. Clones share their connections.
 #[derive(Clone)]
 pub struct Managers {
-    env: Env,
+    endpoint: Endpoint,
     role: Role,
-    remotes: Arc<[Remote<Request, Reply>]>,
+    patience: Duration,
+    configured: Arc<[String]>,
+    remotes: Arc<Mutex<Arc<[Manager]>>>,
     /// The one to try first.
     likely_leader: Arc<AtomicUsize>,
 }
@@ -50,37 +55,45 @@ impl Managers {
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, CONNECTION_TIMEOUT)
+        Self::at(endpoint, addresses, Role::Manager, CONNECTION_TIMEOUT)
+    }
+
+    /// Finds managers that have moved since the configuration was read.
+    pub(crate) fn follow(&self, map: &ClusterMap) {
+        self.turn_to(&map.managers(&self.configured));
+    }
+
+    fn turn_to(&self, addresses: &[String]) {
+        let lane = if self.role == Role::Manager { Lane::Manager } else { Lane::ManagerProxy };
+        let remote = |to| Remote::patient(&self.endpoint, Target::any(to), lane, self.patience);
+        let mut remotes = self.remotes.lock();
+        if !remotes.iter().map(|remote| &remote.target().address).eq(addresses) {
+            *remotes = addresses.iter().map(remote).collect();
+        }
     }
 
     /// The same managers, for a caller who may be one of a crowd, and must not lose its place in line.
-    pub(crate) fn patient(&self, endpoint: &Endpoint) -> Self {
-        let addresses = self.remotes.iter().map(|remote| &remote.target().address);
-        Self::at(endpoint, addresses, Role::Manager, Lane::Manager, LONGEST_TIMEOUT)
+    pub(crate) fn patient(&self) -> Self {
+        Self::at(&self.endpoint, &*self.configured, Role::Manager, LONGEST_TIMEOUT)
     }
 
     /// The managers by way of a few of these metadata servers, drawn by chance.
     pub(crate) fn by_proxies(endpoint: &Endpoint, mut addresses: Vec<impl Into<String>>) -> Self {
         fastrand::Rng::with_seed(endpoint.env().random()).shuffle(&mut addresses);
-        Self::at(
-            endpoint,
-            addresses.into_iter().take(PROXIES),
-            Role::Meta,
-            Lane::ManagerProxy,
-            CONNECTION_TIMEOUT,
-        )
+        Self::at(endpoint, addresses.into_iter().take(PROXIES), Role::Meta, CONNECTION_TIMEOUT)
     }
 
     fn at(
         endpoint: &Endpoint,
         addresses: impl IntoIterator<Item = impl Into<String>>,
         role: Role,
-        lane: Lane,
         patience: Duration,
     ) -> Self {
-        let remote = |address| Remote::patient(endpoint, Target::any(address), lane, patience);
-        let remotes = addresses.into_iter().map(remote).collect();
-        Self { env: endpoint.env().clone(), role, remotes, likely_leader: Arc::default() }
+        let (endpoint, (remotes, likely_leader)) = (endpoint.clone(), Default::default());
+        let configured = addresses.into_iter().map(Into::into).collect();
+        let managers = Self { endpoint, role, patience, configured, remotes, likely_leader };
+        managers.turn_to(&managers.configured);
+        managers
     }
 
     /// Keeps trying for a minute, unless the answer is final or the configuration is at fault.
@@ -100,7 +113,7 @@ impl Managers {
                     Err(error) if error.may_pass() => obstacle = error,
                     settled => return settled,
                 }
-                sleep(pauses.next(&self.env)).await;
+                sleep(pauses.next(self.endpoint.env())).await;
             }
         };
         timeout(limit, rounds).await.unwrap_or(Err(obstacle))
@@ -109,11 +122,12 @@ impl Managers {
     /// Asks each in turn until one leads. Failing that, gives the most telling of their failures.
     pub(crate) async fn round(&self, request: &Request) -> Result<Answer, ManagerError> {
         let (first, mut obstacle) = (self.likely_leader.load(Relaxed), ManagerError::TimedOut);
-        for index in (first..self.remotes.len()).chain(0..first) {
-            let remote = &self.remotes[index];
+        let remotes = self.remotes.lock().clone();
+        for index in (first..first + remotes.len()).map(|index| index % remotes.len()) {
+            let remote = &remotes[index];
             // Moved on beforehand, so that a caller who gives up on a silent manager starts
             // elsewhere next time.
-            self.likely_leader.store((index + 1) % self.remotes.len(), Relaxed);
+            self.likely_leader.store((index + 1) % remotes.len(), Relaxed);
             match remote.call(request, Bytes::new()).await {
                 Ok((Err(Refusal::NotLeader), _)) if self.role == Role::Meta => {
                     obstacle = ManagerError::Unheard;

@@ -80,7 +80,10 @@ impl ManagerProxy {
         let (ticket, answer) = oneshot::channel();
         match (request, asker) {
             (
-                request @ (Request::Heartbeat(_) | Request::Enrol { .. } | Request::Space),
+                request @ (Request::Heartbeat(_)
+                | Request::WitnessedHeartbeat(..)
+                | Request::Enrol { .. }
+                | Request::Space),
                 Identity::Server(_),
             ) => {
                 return match self.uplink.direct.call_within(DETOUR_TIMEOUT, &request).await {

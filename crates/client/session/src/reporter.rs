@@ -6,7 +6,9 @@ use metrics::gauge;
 use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
 use shoal_proto::level::Release;
-use shoal_proto::manager::{Answer, Heartbeat, Orders, Profile, Report, Request, Seen, Space};
+use shoal_proto::manager::{
+    Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Seen, Space,
+};
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
 use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
 use shoal_rpc::{Endpoint, Listener, Pledge};
@@ -27,16 +29,11 @@ pub struct Reporter {
     map: Option<Arc<ClusterMap>>,
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
+    is_displaced: bool,
 }
 
 impl Reporter {
-    /// `formation` is that of the file system which the server's disk is from, if it is known.
-    pub fn new(
-        endpoint: &Endpoint,
-        listener: &Listener,
-        config: &NodeConfig,
-        formation: Option<u64>,
-    ) -> Self {
+    pub fn new(endpoint: &Endpoint, listener: &Listener, config: &NodeConfig) -> Self {
         let (name, domain) = (config.name.clone(), config.domain.clone());
         Self {
             uplink: Uplink::new(endpoint, &config.managers),
@@ -44,10 +41,17 @@ impl Reporter {
             id: config.id,
             profile: Profile { name, role: config.role, address: config.address(), domain },
             pledge: endpoint.pledge().clone(),
-            seen: Seen { formation, ..Seen::default() },
+            seen: Seen { formation: endpoint.pledge().formation(), ..Seen::default() },
             map: None,
             complaint: None,
+            is_displaced: false,
         }
+    }
+
+    /// Has the first heartbeats tell of the map on the server's disk. Managers that have no map so
+    /// late have gone back.
+    pub fn recall(&mut self, kept: &ClusterMap) {
+        self.seen.epoch = kept.epoch;
     }
 
     pub fn uplink(&self) -> &Uplink {
@@ -58,12 +62,18 @@ impl Reporter {
         &self.prober
     }
 
-    /// Learns whom to probe, and who may pass heartbeats on. It does so itself from its orders.
+    /// Learns whom to probe, where the managers are, and who may pass heartbeats on. It does so itself from its orders.
     pub fn set_map(&self, map: &ClusterMap) {
         self.prober.set_map(map);
+        self.uplink.direct.follow(map);
         let others = map.nodes.iter().filter(|&(&id, _)| id != self.id && map.is_fit(id));
         let proxies = others.filter(|(_, node)| node.role == Role::Meta);
         self.uplink.set_detours(proxies.map(|(_, node)| &*node.address).collect());
+    }
+
+    /// Whether a later process at another address has taken this server's place.
+    pub fn is_displaced(&self) -> bool {
+        self.is_displaced
     }
 
     /// Waits until the next heartbeat is due.
@@ -73,23 +83,44 @@ impl Reporter {
 
     /// Returns `None` if no manager took it.
     pub async fn report(&mut self, space: Space, report: Report) -> Option<Orders> {
+        Some(self.report_with(space, report, None).await?.0)
+    }
+
+    /// Given commits, it returns the managers' own too.
+    pub async fn report_with(
+        &mut self,
+        space: Space,
+        report: Report,
+        commits: Option<Commits>,
+    ) -> Option<(Orders, Option<Commits>)> {
         gauge!("shoal_disk_total_bytes").set(space.total_bytes as f64);
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
         let suspects = self.prober.suspects();
         let (release, pledged) = (Release::ours(), self.pledge.level());
         let heartbeat = Heartbeat { id, profile, release, pledged, seen, space, suspects, report };
-        let request = Request::Heartbeat(Box::new(heartbeat));
-        let error = match self.uplink.call_within(REPORT_TIMEOUT, &request).await {
-            Ok(Answer::Orders(orders)) => {
+        let request = match commits {
+            Some(commits) => Request::WitnessedHeartbeat(Box::new(heartbeat), commits),
+            None => Request::Heartbeat(Box::new(heartbeat)),
+        };
+        let answer = self.uplink.call_within(REPORT_TIMEOUT, &request).await;
+        let error = match answer.and_then(orders_in) {
+            Ok((orders, commits)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
                 }
-                return self.complete(*orders).await;
+                return Some((self.complete(orders).await?, commits));
             }
-            Ok(_) => ManagerError::Unexpected,
             Err(error) => error,
         };
+        if matches!(error, ManagerError::Refused(Refusal::Impostor)) {
+            let mapped = self.map.as_ref().and_then(|map| map.nodes.get(&self.id));
+            self.is_displaced = mapped.is_some_and(|node| node.address == self.profile.address);
+            // Or it is the later one, and a new leader has yet to hear so.
+            if !self.is_displaced {
+                self.seen.round = Default::default();
+            }
+        }
         // Ordinary failures take turns during an outage. One that will not pass is always news.
         let is_lasting = matches!(error, ManagerError::Refused(_)) || !error.may_pass();
         let before = self.complaint.replace(error.to_string());
@@ -102,6 +133,11 @@ impl Reporter {
     /// Applies the orders' update. If that gives no map to act on, the next are asked for all of it.
     async fn complete(&mut self, orders: Orders<MapUpdate>) -> Option<Orders> {
         let Orders { seen, map: update, fences, duties, is_every_session_heard } = orders;
+        if let Err(error) = self.pledge.join(seen.formation?).await {
+            tracing::warn!(%error, "cannot mark the disk with its file system");
+            return None;
+        }
+        self.seen.formation = self.pledge.formation();
         let map = update.and_then(|update| update.apply(self.map.as_deref())).map(Arc::new);
         self.map = map.clone().or(self.map.take()).filter(|map| map.epoch == seen.epoch);
         if let Some(level) = self.map.as_ref().map(|map| map.level)
@@ -118,5 +154,13 @@ impl Reporter {
         self.seen = seen;
         map.iter().for_each(|map| self.set_map(map));
         Some(Orders { seen, map, fences, duties, is_every_session_heard })
+    }
+}
+
+fn orders_in(answer: Answer) -> Result<(Orders<MapUpdate>, Option<Commits>), ManagerError> {
+    match answer {
+        Answer::Orders(orders) => Ok((*orders, None)),
+        Answer::WitnessedOrders(orders, commits) => Ok((*orders, Some(commits))),
+        _ => Err(ManagerError::Unexpected),
     }
 }

@@ -9,6 +9,7 @@ use shoal_proto::map::{ClusterMap, Node, Role};
 use shoal_proto::{HashMap, NameKey, NodeId, ShardId};
 
 use crate::shards::{Planner, Seats};
+use crate::watch::Watch;
 
 /// Invariant: a shard is in `map` only once it is *born*, that is, once the log says that it has
 /// had a leader. Until then its members may start it from nothing, and lose nothing by that, as no
@@ -88,6 +89,22 @@ impl Cluster {
             return Ok(());
         }
         servers.into_iter().try_for_each(|id| self.operate_on(id, verb))
+    }
+
+    /// Returns the shards whose losses are accepted: those that an up server says may have had some.
+    pub fn vouch(&mut self, name: &str, watch: &Watch) -> Result<Vec<ShardId>, Refusal> {
+        let id = self.find(name).ok_or(Refusal::NoSuchServer)?;
+        let heartbeat = watch.last_heartbeat(id).filter(|_| self.map.is_up(id));
+        let lost = heartbeat.map(Heartbeat::lost_shards).unwrap_or_default();
+        if lost.is_empty() {
+            self.operate_on(id, Verb::Vouch)?;
+        }
+        self.vouched.insert(id);
+        Ok(lost)
+    }
+
+    pub fn is_manager(&self, name: &str) -> bool {
+        self.find(name).is_some_and(|id| self.map.nodes[&id].role == Role::Manager)
     }
 
     /// The server of this name, or else those of a failure domain, if the verb takes one.

@@ -2,15 +2,17 @@
 
 use metrics::gauge;
 use shoal_proto::NodeId;
+use shoal_proto::level::{Levels, Switch};
 use shoal_proto::manager::{ReplicaState, Resource, ServerStatus, ShardStatus, Status};
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
 use crate::faults::Faults;
+use crate::past::Reach;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::upgrade;
-use crate::watch::Watch;
+use crate::watch::{Objection, Watch};
 
 /// `fresh` has only reports made after the question was asked: whoever is not in it counts as
 /// missing, however lately they were heard.
@@ -38,8 +40,12 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
         is_out && (server.holds > 0 || server.node.stays())
     };
     let mut problems: Vec<_> = (servers.iter().filter(is_missed))
-        .map(|ServerStatus { node, disk_fault, .. }| {
+        .map(|ServerStatus { id, node, disk_fault, .. }| {
             let trouble = match disk_fault {
+                _ if watch.objections.get(id) == Some(&Objection::OtherFormation) => {
+                    "has the disk of another file system than the managers have; one of them \
+                     has been started without its own disk"
+                }
                 Some(fault) => &format!("has a failed disk: {fault}"),
                 None if node.up => "does not answer",
                 None if node.in_maintenance => "is down for maintenance",
@@ -48,6 +54,26 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
+    let witnesses = watch.witnesses(Reach::of(cluster, &state.ledger));
+    if let witnesses @ [_, ..] = &Vec::from_iter(witnesses.map(|(id, _)| id).take(3))[..] {
+        let manager = map.nodes.values().find(|node| node.role == Role::Manager);
+        let remedy = lost_changes(manager.map_or("MANAGER", |node| &node.name));
+        let witnesses = cluster.names(witnesses);
+        // No server is sent orders, so none would seem to answer.
+        problems =
+            vec![format!("managers: they know less than {witnesses}, so their group {remedy}")];
+        let (epoch, level, shards, clients) = (map.epoch, map.level, Vec::new(), Vec::new());
+        return Status {
+            epoch,
+            sessions: 0,
+            servers,
+            shards,
+            problems,
+            level,
+            next_level: None,
+            clients,
+        };
+    }
     for (&server, resource) in &faults.slow {
         let name = cluster.names(&[server]);
         problems.push(format!("the {} of {name} is slower than its peers'", resource.name()));
@@ -91,6 +117,22 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     Status { epoch: map.epoch, sessions, servers, shards, problems, level, next_level, clients }
 }
 
+/// What is said of a member whose group has stopped for lost disks.
+fn lost_changes(member: &str) -> String {
+    format!(
+        "may have lost saved changes with empty or old disks; bring the latest disks back, or \
+         accept the loss with `shoal server vouch {member}`"
+    )
+}
+
+/// All that a manager can say while its own group has stopped so.
+pub fn status_of_lost(member: &str) -> Status {
+    let problems = vec![format!("managers: {member} {}", lost_changes(member))];
+    let (epoch, sessions, servers, shards, next_level, clients) = Default::default();
+    let level = Switch::at(Levels::OURS.oldest);
+    Status { epoch, sessions, servers, shards, problems, level, next_level, clients }
+}
+
 /// Gauges keep their last values when a manager stops leading, so readers must heed this one.
 pub fn publish_lead(is_leading: bool) {
     gauge!("shoal_manager_leading").set(u8::from(is_leading));
@@ -130,9 +172,7 @@ impl Doctor<'_> {
                     "has restarted, and waits for {}; if that is lost for good, see `shoal server vouch`",
                     self.cluster.names(awaited)
                 ),
-                Some(ReplicaState::Lost) => {
-                    "is empty, and so are the others; restore a disk".into()
-                }
+                Some(ReplicaState::Lost) => lost_changes(&self.cluster.names(&[*member])),
                 Some(ReplicaState::Borrowing) => {
                     "has lost its table to damage or divergence, and is borrowing another member's"
                         .into()

@@ -10,23 +10,25 @@ use std::time::Duration;
 
 use shoal_proto::level::Level;
 use shoal_proto::manager::{
-    Answer, Application, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
+    Answer, Application, Commits, Heartbeat, Orders, Refusal, Reply, Report, Request, Seen, Verb,
 };
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
 };
 use shoal_proto::{NodeId, SessionId, Term, Time, codec};
+use shoal_raft::Witness;
 use shoal_rpc::Identity;
 
 use crate::capacity::capacity;
 use crate::cluster::Cluster;
 use crate::machine::{Call, Config, Cx};
+use crate::past::Reach;
 use crate::reasons::Reasons;
 use crate::roll::Roll;
 use crate::state::{Entry, OpenSession, Record, State};
 use crate::survey::Survey;
-use crate::watch::{Silence, Watch};
+use crate::watch::{Objection, Silence, Watch};
 use crate::{health, review, upgrade};
 
 /// How often the leader looks for something to put right.
@@ -37,15 +39,26 @@ const PUBLICATION_PERIOD: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The most requests that may wait for the next record, and the most that may wait for a status.
 const MAX_WAITING: usize = 1 << 15;
+/// The most numbers of sessions that a new leader skips.
+const LONGEST_LEAP: u64 = 1 << 32;
+/// No count of the managers gets so far. A heartbeat that says more is not believed.
+const FAR: u64 = u64::MAX / 2;
 
 /// All that a leader knows beyond the log.
 pub struct Lead<Ticket> {
     term: Term,
     watch: Watch,
+    /// Until it has, it changes nothing: it could overtake what it has forgotten, and so hide that.
+    has_called_roll: bool,
+    /// Whether the next sessions' numbers are this leader's own. A disk may be old and nobody show
+    /// it, so each skips a number of them that it draws. That ends the sessions which it skips.
+    has_leapt: bool,
+    commits: Commits,
     /// The last review, if it found that every session which it did not evict had been heard.
     all_heard_at: Option<Time>,
     next_review: Time,
     next_publication: Time,
+    next_commits: Time,
     /// The last map that was planned from. Planning is costly, and gives the same for the same.
     planned_epoch: u64,
     updates: Option<Updates>,
@@ -62,11 +75,17 @@ pub struct Lead<Ticket> {
 
 /// A request that has to be logged.
 enum Wish {
-    Enrol(Vec<Application>, Vec<SessionId>),
+    Enrol(NodeId, Vec<Application>, Vec<SessionId>),
     End(SessionId),
     Operate(String, Verb),
     SwitchOn(Level),
     OperateFor(String, Verb, String),
+}
+
+impl Wish {
+    fn vouches_for_managers(&self, cluster: &Cluster) -> bool {
+        matches!(self, Self::Operate(name, Verb::Vouch) if cluster.is_manager(name))
+    }
 }
 
 impl<Ticket> Lead<Ticket> {
@@ -78,9 +97,13 @@ impl<Ticket> Lead<Ticket> {
         Self {
             term,
             watch: Watch::new(now, me, state.sessions.keys().map(silence)),
+            has_called_roll: state.cluster.is_none(),
+            has_leapt: state.cluster.is_none(),
+            commits: state.commits.clone(),
             all_heard_at: None,
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
+            next_commits: now,
             planned_epoch: 0,
             updates: None,
             settling: None,
@@ -117,6 +140,15 @@ impl<Ticket> Lead<Ticket> {
         if self.in_flight.is_some() || (self.waiting.is_empty() && !is_review_due) {
             return;
         }
+        self.has_called_roll =
+            self.has_called_roll || self.watch.has_called_roll(cx.now, &cluster.map);
+        let forgotten = self.forgotten(state, cluster);
+        if forgotten.is_some() || !self.has_called_roll {
+            return self.hold_still(cx, state, cluster, forgotten);
+        }
+        if let Some(entry) = self.safeguard(cx.now, config, state, cluster) {
+            return self.propose(cx, entry, Vec::new());
+        }
         let (mut next, mut record) = (cluster.clone(), Record::default());
         let mut reasons = state.reasons.clone();
         let replies = self.grant(cx.now, state, &mut next, &mut reasons, &mut record);
@@ -143,6 +175,83 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
+    /// How far the managers have been, if they have gone back.
+    fn forgotten(&self, state: &State, cluster: &Cluster) -> Option<Reach> {
+        let ours = Reach::of(cluster, &state.ledger);
+        self.watch.witnesses(ours).map(|(_, theirs)| theirs.join(ours)).reduce(Reach::join)
+    }
+
+    /// Changes nothing, unless an operator vouches for managers that have gone back.
+    fn hold_still(
+        &mut self,
+        cx: &mut Cx<'_, Ticket>,
+        state: &State,
+        cluster: &Cluster,
+        forgotten: Option<Reach>,
+    ) {
+        if cx.now >= self.next_review {
+            self.next_review = cx.now + REVIEW_PERIOD;
+            self.watch.look(cx.now, &cluster.map);
+            self.answer_inquiries(cx, state, cluster);
+        }
+        if cx.now >= self.next_publication {
+            self.next_publication = cx.now + PUBLICATION_PERIOD;
+            let survey = self.watch.heartbeats(cx.now).collect();
+            health::publish(&health::status(cluster, &self.watch, &survey, state));
+            // Their callers may give up, and nothing must be done for them long afterwards.
+            let unmet =
+                self.waiting.extract_if(.., |(_, wish)| !wish.vouches_for_managers(cluster));
+            cx.outputs.extend(unmet.map(|(ticket, _)| (ticket, Err(Refusal::NotReady))));
+        }
+        let voucher = self.waiting.iter().position(|(_, wish)| wish.vouches_for_managers(cluster));
+        // Each server may know of something else, and one vouch should do for all.
+        let has_heard_all = self.watch.awake(cx.now) >= DOWN_AFTER;
+        let Some((seen, voucher)) = forgotten.zip(voucher).filter(|_| has_heard_all) else {
+            return;
+        };
+        let ours = Reach::of(cluster, &state.ledger);
+        // Those that were not born may have been since.
+        let known_shards = if seen.epoch > ours.epoch { cluster.born() } else { ours.shards };
+        let refusal = if seen.shards > known_shards {
+            Refusal::ShardsForgotten
+        } else if (seen.session, seen.fences) == (ours.session, ours.fences) {
+            tracing::warn!(?seen, ?ours, "going on from an old map on an operator's word");
+            let mut next = cluster.clone();
+            next.map_mut().supersede(seen.epoch);
+            let (ticket, _) = self.waiting.remove(voucher);
+            let record = Record { cluster: Some(next), ..Record::default() };
+            return self.propose(cx, Entry::Record(record), vec![(ticket, Ok(Answer::Done))]);
+        } else if let Err(refusal) = cluster.map.level.require(Level::SAFEGUARDS) {
+            refusal
+        } else {
+            tracing::warn!(?seen, ?ours, "ending forgotten sessions on an operator's word");
+            return self.propose(cx, Entry::Leap(seen.session, seen.fences), Vec::new());
+        };
+        cx.outputs.push((self.waiting.remove(voucher).0, Err(refusal)));
+    }
+
+    /// An entry that must go before the next record, if there is one.
+    fn safeguard(
+        &mut self,
+        now: Time,
+        config: &Config,
+        state: &State,
+        cluster: &Cluster,
+    ) -> Option<Entry> {
+        cluster.map.level.require(Level::SAFEGUARDS).ok()?;
+        let opens = |(_, wish): &(_, Wish)| matches!(wish, Wish::Enrol(_, it, _) if !it.is_empty());
+        if !self.has_leapt && self.waiting.iter().any(opens) {
+            self.has_leapt = true;
+            let leap = fastrand::Rng::with_seed(config.seed ^ self.term.0).u64(..LONGEST_LEAP);
+            return Some(Entry::Leap(SessionId(state.ledger.last_opened.0 + leap), 0));
+        }
+        let is_due = now >= self.next_commits && self.commits != state.commits;
+        is_due.then(|| {
+            self.next_commits = now + PUBLICATION_PERIOD;
+            Entry::Commits(self.commits.clone())
+        })
+    }
+
     /// Answers a request, or keeps it for later.
     pub fn take(
         &mut self,
@@ -152,13 +261,24 @@ impl<Ticket> Lead<Ticket> {
         Call { ticket, asker, request }: Call<Ticket>,
     ) -> Option<(Ticket, Reply)> {
         let is_busy = self.waiting.len().max(self.inquiries.len()) >= MAX_WAITING;
+        let has_gone_back = self.forgotten(state, cluster).is_some();
         let mut wait = |ticket, wish| {
             self.waiting.push((ticket, wish));
             None
         };
         let reply = match (request, asker) {
             (Request::Heartbeat(heartbeat), Identity::Server(_)) => {
-                self.hear(now, state, cluster, *heartbeat)
+                self.hear(now, state, cluster, *heartbeat).map(Answer::Orders)
+            }
+            (Request::WitnessedHeartbeat(heartbeat, commits), Identity::Server(_)) => {
+                self.hear(now, state, cluster, *heartbeat).map(|orders| {
+                    self.note_commits(cluster, commits);
+                    Answer::WitnessedOrders(orders, self.commits.clone())
+                })
+            }
+            // They would take a session that they have forgotten for one that is over.
+            (Request::KeepAlive | Request::Map { .. }, _) if has_gone_back => {
+                Err(Refusal::NotReady)
             }
             (Request::KeepAlive, Identity::Session(session)) => {
                 self.keep_alive(now, state, session)
@@ -181,8 +301,8 @@ impl<Ticket> Lead<Ticket> {
                 self.inquiries.push((ticket, self.round, now + STATUS_TIMEOUT));
                 return None;
             }
-            (Request::Enrol { opening, closing }, Identity::Server(_)) => {
-                return wait(ticket, Wish::Enrol(opening, closing));
+            (Request::Enrol { opening, closing }, Identity::Server(proxy)) => {
+                return wait(ticket, Wish::Enrol(proxy, opening, closing));
             }
             (Request::EndSession(session), asker)
                 if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>
@@ -215,8 +335,39 @@ impl<Ticket> Lead<Ticket> {
         Ok(if is_expiring { Answer::Expiring } else { Answer::Done })
     }
 
-    fn hear(&mut self, now: Time, state: &State, cluster: &Cluster, mut beat: Heartbeat) -> Reply {
-        cluster.vet(&beat)?;
+    /// A shard that is not born may yet be founded again.
+    fn note_commits(&mut self, cluster: &Cluster, commits: Commits) {
+        for (shard, entry) in commits.into_iter().filter(|it| usize::from(it.0.0) < cluster.born())
+        {
+            let known = self.commits.entry(shard).or_default();
+            *known = entry.max(*known);
+        }
+    }
+
+    fn hear(
+        &mut self,
+        now: Time,
+        state: &State,
+        cluster: &Cluster,
+        mut beat: Heartbeat,
+    ) -> Result<Box<Orders<MapUpdate>>, Refusal> {
+        let vetted = cluster.vet(&beat);
+        if vetted == Err(Refusal::Stranger) && cluster.map.nodes.contains_key(&beat.id) {
+            self.watch.objections.insert(beat.id, Objection::OtherFormation);
+        }
+        vetted?;
+        let (id, shown) = (beat.id, Reach::shown_by(&beat));
+        if shown.epoch.max(shown.fences).max(shown.session.0) >= FAR {
+            return Err(Refusal::Denied);
+        }
+        // It has had no orders since it started, whatever map it has kept.
+        if beat.seen.round == Default::default() {
+            beat.seen.epoch = 0;
+        } else if self.watch.address(id, &cluster.map).is_some_and(|it| it != beat.profile.address)
+        {
+            // Of two processes under one name, the later keeps it.
+            return Err(Refusal::Impostor);
+        }
         if let Report::Meta(report) = &mut beat.report {
             for session in mem::take(&mut report.sessions) {
                 // One that is over learns so from its relay, which has the fences.
@@ -240,7 +391,13 @@ impl<Ticket> Lead<Ticket> {
             is_every_session_heard: self.all_heard_at.is_some_and(|at| now - at < DOWN_AFTER),
         };
         self.watch.hear_server(now, beat);
-        Ok(Answer::Orders(Box::new(orders)))
+        if !Reach::of(cluster, &state.ledger).covers(shown) {
+            self.watch.objections.insert(id, Objection::Later(shown));
+        }
+        match self.forgotten(state, cluster) {
+            Some(_) => Err(Refusal::NotReady),
+            None => Ok(Box::new(orders)),
+        }
     }
 
     pub fn form(&mut self, cx: &mut Cx<'_, Ticket>, config: &Config) {
@@ -264,11 +421,22 @@ impl<Ticket> Lead<Ticket> {
     ) -> Vec<(Ticket, Reply)> {
         let mut roll = Roll::new(now, state, &mut self.watch, record);
         let mut grant = |wish| match wish {
-            Wish::Enrol(opening, closing) => {
+            // Its clients may be of another formation, as it may.
+            Wish::Enrol(proxy, ..) if !roll.watch.is_member(proxy) => Err(Refusal::NotReady),
+            Wish::Enrol(_, opening, closing) => {
                 closing.into_iter().for_each(|session| _ = roll.end(session));
                 Ok(Answer::Enrolled(opening.into_iter().map(|it| roll.open(it)).collect()))
             }
             Wish::End(session) => roll.end(session).map(|()| Answer::Done),
+            // Whatever stopped them is over.
+            wish if wish.vouches_for_managers(cluster) => Ok(Answer::Done),
+            Wish::Operate(server, Verb::Vouch) => {
+                let lost = cluster.vouch(&server, roll.watch)?;
+                for (_, entry) in self.commits.iter_mut().filter(|it| lost.contains(it.0)) {
+                    *entry = Witness::write_off(*entry);
+                }
+                Ok(Answer::Done)
+            }
             Wish::Operate(server, verb) => cluster.operate(&server, verb).map(|()| Answer::Done),
             Wish::OperateFor(server, verb, reason) => {
                 reasons.operate(cluster, &server, verb, &reason).map(|()| Answer::Done)
@@ -296,6 +464,10 @@ impl<Ticket> Lead<Ticket> {
             self.next_publication = now + PUBLICATION_PERIOD;
             health::publish(&health::status(cluster, &self.watch, &survey, state));
             record.silences = Some(self.silences(state)).filter(|it| *it != state.silences);
+        }
+        // Those that hold an earlier file system are not absent, so a new one cannot do without them.
+        if cluster.born() == 0 && !self.watch.objections.is_empty() {
+            return;
         }
         review::mark_servers(cluster, &self.watch, now);
         upgrade::finish(cluster, &self.watch);

@@ -9,6 +9,7 @@ mod faults;
 mod health;
 mod lead;
 mod machine;
+mod past;
 mod reasons;
 mod review;
 mod roll;

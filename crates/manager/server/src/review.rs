@@ -1,7 +1,7 @@
 //! How the leader brings the cluster's record into line with what it hears.
 
 use shoal_proto::manager::{Heartbeat, MetaReport, Report};
-use shoal_proto::map::Role;
+use shoal_proto::map::{Node, Role};
 use shoal_proto::{NodeId, Position, ShardId, Time};
 
 use crate::cluster::Cluster;
@@ -85,13 +85,25 @@ pub fn is_roll_called(cluster: &Cluster, survey: &Survey<'_>) -> bool {
     staying.all(|(id, _)| survey.servers.get(id).is_some_and(|beat| beat.seen.epoch == map.epoch))
 }
 
-/// How many shards clients may know of. New ones are born together, once each has a leader and
-/// has logged the fences that count as logged everywhere.
+/// How many shards clients may know of. New ones are born together, once each has a leader, has
+/// reached all its members that are not gone, and has logged the fences that count as logged
+/// everywhere. From then on a member that is empty has lost a disk.
+///
+/// The first also wait for every server that is not gone: any may hold an earlier file system.
 pub fn count_born(cluster: &Cluster, survey: &Survey<'_>, settled_version: u64) -> usize {
+    let is_gone = |server: &NodeId| cluster.map.nodes.get(server).is_none_or(|node| node.gone);
     let is_ready = cluster.numbered().skip(cluster.born()).all(|(shard, _)| {
-        survey.shard(shard).leader().is_some() && survey.fences(shard) >= settled_version
+        survey.shard(shard).leader().is_some_and(|leader| leader.lagging.iter().all(is_gone))
+            && survey.fences(shard) >= settled_version
     });
-    if is_ready { cluster.shards.len() } else { cluster.born() }
+    let is_accounted_for = |(id, node): (&NodeId, &Node)| {
+        node.role == Role::Manager || node.gone || survey.servers.contains_key(id)
+    };
+    if is_ready && (cluster.born() > 0 || cluster.map.nodes.iter().all(is_accounted_for)) {
+        cluster.shards.len()
+    } else {
+        cluster.born()
+    }
 }
 
 /// The latest version of the fences after which no shard takes a change of an ended session.

@@ -10,15 +10,17 @@ use shoal_config::{Member, NodeConfig};
 use shoal_node::{Error, Peers};
 use shoal_proto::NodeId;
 use shoal_proto::flow::Flow;
-use shoal_proto::manager::{Profile, Refusal, ReplicaState, Reply, Report, Request, Space};
+use shoal_proto::manager::{
+    Answer, Orders, Profile, Refusal, ReplicaState, Reply, Report, Request, Space, Verb,
+};
 use shoal_proto::map::Role;
-use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas};
+use shoal_raft::{GroupId, Message, Owner, Placement, Platform, Queue, Replicas, Wait};
 use shoal_rpc::{Endpoint, Identity, Lane};
 use shoal_session::Reporter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{Call, Config, Manager};
+use crate::{Call, Config, Manager, health};
 
 const GROUP: GroupId = GroupId(0);
 const NETWORK_THREADS: usize = 4;
@@ -39,47 +41,87 @@ pub async fn serve(
     platform: Arc<dyn Platform>,
     space: impl Fn() -> Space,
 ) -> Result<(), Error> {
+    serve_until_displaced(endpoint, config, platform, space).await?;
+    tracing::error!("this manager has been started at another address; stop it here");
+    // Were it to exit, it would be started again, and take the place back.
+    std::future::pending().await
+}
+
+/// Two processes under one name would each undo what the group knows of the other.
+async fn serve_until_displaced(
+    endpoint: Endpoint,
+    config: &NodeConfig,
+    platform: Arc<dyn Platform>,
+    space: impl Fn() -> Space,
+) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
     let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
     let peers = Arc::new(Peers::new(&endpoint));
-    peers.set(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
+    peers.link_to(managers.clone().map(|manager| (manager.id, manager.address.as_str())));
     let host = Host { config: machine_config(&endpoint, config), peers: peers.clone() };
     let replicas = Arc::new(Replicas::start(config.id, platform, host));
-    // Nobody can tell the managers whether they are new. If they only seem so, the servers find
-    // out: see `Seen::formation`.
-    let members: Vec<_> = managers.map(|manager| manager.id).collect();
+    // Nobody can tell the managers whether they are new. If they only seem so, they form a file
+    // system that the old one's nodes refuse: see `Seen::formation`.
+    let members: Vec<_> = managers.clone().map(|manager| manager.id).collect();
     let place = |stood_down| {
         replicas.place(GROUP, Placement { members: members.clone(), stood_down, is_new: true });
     };
     place(BTreeSet::new());
     tracing::info!(address = config.address(), "serving");
 
-    let called = replicas.clone();
+    let (called, name) = (replicas.clone(), config.name.clone());
+    let names: Vec<_> = managers.clone().map(|manager| manager.name.clone()).collect();
     let [prompt, held] =
         ["manager", "status"].map(|kind| histogram!("shoal_request_seconds", "kind" => kind));
     let calls = listener.open(Lane::Manager).serve(move |asker, request, _| {
         let latency = if request == Request::Status { held.clone() } else { prompt.clone() };
+        let is_lost = || called.statuses().iter().any(|it| it.wait == Some(Wait::Forgotten));
+        // A group that has stopped has no leader to say so, or to take a vouch. The caller of
+        // that goes on to the others, and is answered by the leader that they then elect.
+        let own_status = match (&request, asker) {
+            (Request::Status, _) if is_lost() => Some(health::status_of_lost(&name)),
+            (Request::Operate { server, verb: Verb::Vouch }, Identity::Server(_))
+                if names.contains(server) && is_lost() =>
+            {
+                called.vouch(GROUP);
+                None
+            }
+            _ => None,
+        };
         let (began, reply) = (Instant::now(), ask(&called, asker, request));
         async move {
-            let reply = reply.await.unwrap_or(Err(Refusal::NotLeader));
+            let reply = match own_status {
+                Some(status) => Ok(Answer::Status(status.into())),
+                None => reply.await.unwrap_or(Err(Refusal::NotLeader)),
+            };
             latency.record(began.elapsed());
             (reply, Bytes::new())
         }
     });
-    let mut reporter = Reporter::new(&endpoint, &listener, config, None);
+    let mut reporter = Reporter::new(&endpoint, &listener, config);
     let heartbeats = async {
-        loop {
+        while !reporter.is_displaced() {
             // A leader that works badly could not log its own standing down, so each manager goes
             // by its own probes.
             let prober = reporter.prober();
             place(if prober.is_cut_off() { [config.id].into() } else { prober.suspects() });
             let state =
                 replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
-            reporter.report(space(), Report::Manager(state)).await;
+            if let Some(Orders { map: Some(map), .. }) =
+                reporter.report(space(), Report::Manager(state)).await
+            {
+                peers.set(&map, managers.clone().map(|it| (it.id, it.address.as_str())));
+            }
             reporter.pause().await;
         }
     };
-    tokio::join!(biased; peers.serve(&listener, &replicas), calls, heartbeats).2
+    tokio::select! {
+        biased;
+        () = peers.serve(&listener, &replicas) => {}
+        () = calls => {}
+        () = heartbeats => {}
+    }
+    Ok(())
 }
 
 /// A call that the queue has no room for is dropped, and its caller tries again.
@@ -89,7 +131,9 @@ fn ask(
     request: Request,
 ) -> oneshot::Receiver<Reply> {
     let queue = match request {
-        Request::Heartbeat(_) | Request::KeepAlive => Queue::Control,
+        Request::Heartbeat(_) | Request::WitnessedHeartbeat(..) | Request::KeepAlive => {
+            Queue::Control
+        }
         _ => Queue::Write(Flow::default()),
     };
     let (ticket, reply) = oneshot::channel();

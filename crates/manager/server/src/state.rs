@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_proto::level::Level;
-use shoal_proto::manager::{Application, Nonce};
+use shoal_proto::manager::{Application, Commits, Nonce};
 use shoal_proto::map::Fences;
 use shoal_proto::{SessionId, codec};
 use shoal_state_machine::{Read, Store};
@@ -17,6 +17,7 @@ use crate::reasons::Reasons;
 use crate::watch::Silence;
 
 const CLUSTER_KEY: &[u8] = b"c";
+const COMMITS_KEY: &[u8] = b"e";
 const LEDGER_KEY: &[u8] = b"l";
 const SILENCES_KEY: &[u8] = b"q";
 const REASONS_KEY: &[u8] = b"r";
@@ -28,6 +29,11 @@ pub enum Entry {
     Record(Record),
     /// And all the reasons, which have changed.
     WithReasons(Record, Reasons),
+    /// From [`Level::SAFEGUARDS`] on. The sessions up to this that have not been opened are ended,
+    /// and the fences get a version beyond this.
+    Leap(SessionId, u64),
+    /// From [`Level::SAFEGUARDS`] on.
+    Commits(Commits),
 }
 
 /// All that the leader has decided since its last entry.
@@ -48,6 +54,8 @@ pub struct State {
     pub cluster: Option<Cluster>,
     pub ledger: Ledger,
     pub reasons: Reasons,
+    /// A second behind the leader's.
+    pub commits: Commits,
     pub sessions: BTreeMap<SessionId, OpenSession>,
     /// The same sessions, by their nonces.
     pub applicants: BTreeMap<Nonce, SessionId>,
@@ -77,6 +85,7 @@ impl State {
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
             silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
             reasons: store.get(REASONS_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            commits: store.get(COMMITS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             ..Self::default()
         };
         store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
@@ -93,6 +102,20 @@ impl State {
                 store.put(REASONS_KEY, &codec::encode(&reasons));
                 self.reasons = reasons;
                 self.apply_record(store, record);
+            }
+            Entry::Leap(session, version) => {
+                let Ledger { last_opened, fences } = &mut self.ledger;
+                let fences = Arc::make_mut(fences);
+                fences.version = fences.version.max(version) + 1;
+                if session > *last_opened {
+                    fences.ended.insert(last_opened.0 + 1..session.0 + 1);
+                    *last_opened = session;
+                }
+                store.put(LEDGER_KEY, &codec::encode(&self.ledger));
+            }
+            Entry::Commits(commits) => {
+                store.put(COMMITS_KEY, &codec::encode(&commits));
+                self.commits = commits;
             }
         }
     }
@@ -151,4 +174,5 @@ fn it_is_encoded_as_listed() {
     shoal_encodings::check::<Entry>("log: managers");
     shoal_encodings::check::<(Cluster, Ledger, Silence, OpenSession)>("disk: managers");
     shoal_encodings::check::<Reasons>("disk: reasons");
+    shoal_encodings::check::<Commits>("disk: commits");
 }

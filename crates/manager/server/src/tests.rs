@@ -282,7 +282,7 @@ fn twenty_thousand_sessions_open_in_one_record_and_ids_are_never_reused() {
 
     world.ask(OPERATOR, Request::EndSession(SessionId(20_000))).unwrap();
     world.fail_over();
-    assert_eq!(world.open(), SessionId(20_001));
+    assert!(world.open() > SessionId(20_000));
     assert_eq!(world.status().sessions, 20_000);
 }
 
@@ -292,10 +292,15 @@ fn a_repeated_application_gets_the_same_session_until_that_ends_whoever_leads() 
     assert_eq!(world.ask(PROXY, enrol([7, 8, 7])), enrolled([1, 2, 1]));
     world.fail_over();
     world.run(25);
-    assert_eq!(world.ask(PROXY, enrol([9, 8])), enrolled([3, 2]));
+    let SessionId(last) = world.open();
+    assert_eq!(world.ask(PROXY, enrol([9, 8])), enrolled([last + 1, 2]));
 
     world.run(10);
-    assert_eq!(world.ask(PROXY, enrol([7, 8])), enrolled([4, 2]), "a repeat is a sign of life");
+    assert_eq!(
+        world.ask(PROXY, enrol([7, 8])),
+        enrolled([last + 2, 2]),
+        "a repeat is a sign of life"
+    );
 }
 
 #[test]

@@ -16,6 +16,8 @@ use shoal_proto::timeouts::{
 };
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
+use crate::past::Reach;
+
 /// A gap this long between two looks means that the leader itself was away.
 const ABSENCE: Duration = Duration::from_secs(1);
 /// While its own last heartbeat is of this age, the leader is behind with everyone's: they come the
@@ -35,6 +37,15 @@ pub struct Watch {
     counted_until: Time,
     servers: BTreeMap<NodeId, (Time, Heartbeat)>,
     sessions: HashMap<SessionId, Heard>,
+    /// The servers whose last heartbeat showed that the managers' disks are not the ones they knew.
+    pub objections: BTreeMap<NodeId, Objection>,
+}
+
+/// What a server has seen, and the managers have no record of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objection {
+    OtherFormation,
+    Later(Reach),
 }
 
 /// When a session last showed this leader that it lives.
@@ -87,6 +98,7 @@ impl Watch {
             counted_until: now,
             servers: BTreeMap::new(),
             sessions: sessions.map(inherit).collect(),
+            objections: BTreeMap::new(),
         }
     }
 
@@ -130,7 +142,28 @@ impl Watch {
     pub fn hear_server(&mut self, now: Time, heartbeat: Heartbeat) {
         let last_sign = self.servers.get(&heartbeat.id).map(|(at, _)| *at).unwrap_or_default();
         let at = if heartbeat.disk_fault().is_some() { last_sign } else { now };
+        self.objections.remove(&heartbeat.id);
         self.servers.insert(heartbeat.id, (at, heartbeat));
+    }
+
+    /// The servers that have seen the managers beyond `ours`, and how far.
+    pub fn witnesses(&self, ours: Reach) -> impl Iterator<Item = (NodeId, Reach)> {
+        self.objections.iter().filter_map(move |(&server, objection)| match *objection {
+            Objection::Later(theirs) if !ours.covers(theirs) => Some((server, theirs)),
+            _ => None,
+        })
+    }
+
+    /// Whether it has heard enough metadata servers to have learnt if the managers have gone back.
+    pub fn has_called_roll(&self, now: Time, map: &ClusterMap) -> bool {
+        let is_any_heard = self.servers.values().any(|(_, beat)| beat.profile.role == Role::Meta);
+        self.half_heard(now, map, Role::Meta).is_some()
+            || (is_any_heard && self.awake(now) >= DOWN_AFTER)
+    }
+
+    /// Whether a server's last heartbeat was taken.
+    pub fn is_member(&self, server: NodeId) -> bool {
+        self.servers.contains_key(&server) && !self.objections.contains_key(&server)
     }
 
     pub fn hear_session(&mut self, now: Time, session: SessionId) {
@@ -169,6 +202,11 @@ impl Watch {
         self.sessions.get(&session).map(|heard| heard.silence).unwrap_or_default()
     }
 
+    /// For how long it has listened for servers without a break.
+    pub fn awake(&self, now: Time) -> Duration {
+        now - self.awake_since
+    }
+
     /// For how long it has listened for sessions without a break.
     pub fn listened(&self, now: Time) -> Duration {
         now - self.hears_meta_since
@@ -183,6 +221,12 @@ impl Watch {
     /// A server's last heartbeat, however old.
     pub fn last_heartbeat(&self, server: NodeId) -> Option<&Heartbeat> {
         self.servers.get(&server).map(|(_, heartbeat)| heartbeat)
+    }
+
+    /// Where a server was last heard from.
+    pub fn address<'a>(&'a self, server: NodeId, map: &'a ClusterMap) -> Option<&'a str> {
+        let heard = self.last_heartbeat(server).map(|heartbeat| &*heartbeat.profile.address);
+        heard.or_else(|| Some(&map.nodes.get(&server)?.address))
     }
 
     /// The last heartbeat of each server that is up.

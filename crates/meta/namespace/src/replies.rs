@@ -56,8 +56,13 @@ impl Replies {
 
     /// Only for sessions that are fenced, whose repeats are refused for good.
     pub fn forget(&mut self, sessions: Range<SessionId>) {
-        let sessions = (sessions.start.0..sessions.end.0).map(SessionId);
-        self.forgotten.extend(sessions.filter(|session| self.stored.contains_key(session)));
+        let numbers = sessions.start.0..sessions.end.0;
+        // The managers end billions at once, when a new leader skips them.
+        if numbers.end - numbers.start > self.stored.len() as u64 {
+            self.forgotten.extend(self.stored.keys().filter(|it| sessions.contains(it)));
+        } else {
+            self.forgotten.extend(numbers.map(SessionId).filter(|it| self.stored.contains_key(it)));
+        }
     }
 
     /// Deletes some of the replies that are forgotten.

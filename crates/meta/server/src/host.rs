@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use shoal_config::NodeConfig;
 use shoal_node::Peers;
 use shoal_proto::load::Delays;
+use shoal_proto::manager::Commits;
 use shoal_proto::meta::{Answer, Body, FromShard, Refusal, Reply, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
-use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas};
+use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas, Witness};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
 use shoal_rpc::{Endpoint, Env};
 use shoal_shard::{Config, Input, Output, Shard, Thresholds};
@@ -96,8 +97,16 @@ pub struct Host {
     pub peers: Arc<Peers>,
     pub meter: Meter,
     told: Arc<Mutex<BTreeMap<ShardId, Told>>>,
+    pub testimony: Arc<Mutex<Testimony>>,
     env: Env,
     template: Config,
+}
+
+/// What the managers have said of how far the shards have come.
+pub enum Testimony {
+    Awaited,
+    Absent,
+    Given(Commits),
 }
 
 /// What a shard has last said of itself, for the managers.
@@ -122,6 +131,7 @@ impl Host {
             peers: Arc::new(peers),
             meter: Meter::default(),
             told: Arc::default(),
+            testimony: Arc::new(Testimony::Awaited.into()),
             me: config.id,
             env: endpoint.env().clone(),
             template: Config {
@@ -148,6 +158,16 @@ impl Owner for Host {
 
     fn machine(&self, group: GroupId) -> Shard {
         Shard::new(Config { id: shard_of(group), seed: self.env.random(), ..self.template.clone() })
+    }
+
+    fn witness(&self, group: GroupId) -> Witness {
+        match &*self.testimony.lock() {
+            Testimony::Awaited => Witness::Awaited,
+            Testimony::Absent => Witness::Absent,
+            Testimony::Given(commits) => {
+                Witness::Saw(commits.get(&shard_of(group)).copied().unwrap_or_default())
+            }
+        }
     }
 
     fn send(&self, to: NodeId, message: Message) {

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use shoal_config::NodeConfig;
-use shoal_proto::manager::{Duties, MetaReport, Orders, ReplicaReport, Report, Space, Waits};
+use shoal_proto::level::Level;
+use shoal_proto::manager::{
+    Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Space, Waits,
+};
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
@@ -13,7 +16,7 @@ use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::ServerDisk;
-use crate::host::{Host, Told, group_of, shard_of};
+use crate::host::{Host, Testimony, Told, group_of, shard_of};
 use crate::monitor::Monitor;
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
@@ -35,6 +38,8 @@ pub struct ManagerAgent<'a, H> {
     stood_down: BTreeSet<NodeId>,
     /// Sessions that have been heard from, as far as the managers do not know it yet.
     heard: BTreeSet<SessionId>,
+    /// Whether the last heartbeat was answered.
+    is_in_touch: bool,
 }
 
 impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
@@ -48,12 +53,13 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         gossip: Gossip,
     ) -> Self {
         let kept = server_disk.load();
-        let formation = kept.as_ref().and_then(|kept| kept.formation);
+        // An earlier release has it only there.
+        endpoint.pledge().assume(kept.as_ref().and_then(|kept| kept.formation));
         let mut manager_agent = Self {
             host,
             replicas,
             server_disk,
-            reporter: Reporter::new(endpoint, listener, config, formation),
+            reporter: Reporter::new(endpoint, listener, config),
             gossip,
             kept,
             fences: Arc::default(),
@@ -61,10 +67,12 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             vouched: Vec::new(),
             stood_down: BTreeSet::new(),
             heard: BTreeSet::new(),
+            is_in_touch: false,
         };
         // A kept map finds peers and tells of moves, but places no replica: it may be from an old
         // disk, and a leader that went by it would move its group back.
         if let Some(kept) = manager_agent.kept.clone() {
+            manager_agent.reporter.recall(&kept.map);
             manager_agent.learn(kept);
         }
         manager_agent
@@ -85,16 +93,21 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.brief_replicas();
             monitor.set_stood_down(self.is_stood_down(self.host.me));
             let report = Report::Meta(self.report(monitor.waits()));
-            let orders = self.reporter.report(self.space(), report).await;
+            let answer = self.reporter.report_with(self.space(), report, self.commits()).await;
+            let (orders, commits) = answer.unzip();
+            self.is_in_touch = orders.is_some();
             if !orders.as_ref().is_some_and(|orders| orders.is_every_session_heard) {
                 self.tell_of_unheard_sessions();
             }
             if let Some(orders) = orders {
                 self.heard.clear();
-                self.obey(orders);
+                self.obey(orders, commits.flatten());
                 self.brief_replicas();
-            } else if let Some(later) = self.gossip.ask_around().await {
-                self.keep(later);
+            } else {
+                self.do_without_testimony();
+                if let Some(later) = self.gossip.ask_around().await {
+                    self.keep(later);
+                }
             }
             self.reporter.pause().await;
         }
@@ -118,13 +131,41 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         MetaReport { sessions, replicas: replicas.collect(), waits }
     }
 
+    /// `None` until the managers are known to keep them. After a break it first hears theirs.
+    fn commits(&self) -> Option<Commits> {
+        let commit = |status: Status| {
+            Some((shard_of(status.group), status.to_witness.filter(|_| self.is_in_touch)?))
+        };
+        self.is_witnessed()
+            .then(|| self.replicas.statuses().into_iter().filter_map(commit).collect())
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.kept.as_ref().is_some_and(|kept| kept.map.level.active >= Level::SAFEGUARDS)
+    }
+
+    /// No shard waits for managers that are away.
+    fn do_without_testimony(&self) {
+        let mut testimony = self.host.testimony.lock();
+        if matches!(*testimony, Testimony::Awaited) {
+            *testimony = Testimony::Absent;
+        }
+    }
+
     fn is_stood_down(&self, server: NodeId) -> bool {
         self.kept.as_ref().is_some_and(|kept| kept.map.stood_down.contains(&server))
     }
 
-    fn obey(&mut self, Orders { seen, map, fences, duties, .. }: Orders) {
+    fn obey(&mut self, orders: Orders, commits: Option<Commits>) {
+        let Orders { seen, map, fences, duties, .. } = orders;
         if let Some(map) = map {
             self.keep(Edition { formation: seen.formation, map });
+        }
+        match commits {
+            Some(commits) => *self.host.testimony.lock() = Testimony::Given(commits),
+            // The next heartbeat asks for them.
+            None if self.is_witnessed() => {}
+            None => self.do_without_testimony(),
         }
         if let Some(duties) = duties {
             self.place(duties);
@@ -149,7 +190,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.replicas.hear_of(group_of(shard), membership);
         }
         let servers = map.nodes.iter().filter(|(_, node)| node.role == Role::Meta);
-        self.host.peers.set(servers.map(|(&id, node)| (id, node.address.as_str())));
+        self.host.peers.set(&map, servers.map(|(&id, node)| (id, node.address.as_str())));
         let stood_down = std::mem::replace(&mut self.stood_down, map.stood_down.clone());
         self.host.peers.redial(|peer| map.has_recovered(&stood_down, [self.host.me, peer]));
         self.reporter.set_map(&map);
@@ -177,7 +218,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             // a founder that is gone.
             let is_new = usize::from(shard_of(group).0) >= map.shards.len();
             let is_lost = |server: &NodeId| {
-                self.vouched.contains(server)
+                (self.vouched.contains(server) && !map.is_up(*server))
                     || (is_new && map.nodes.get(server).is_some_and(|node| node.gone))
             };
             let waits_in_vain = match wait {
@@ -186,6 +227,10 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
                 }
                 // It may be waiting for entries that only the lost member had.
                 Some(Wait::CatchingUp) => leader.is_none() && membership.voters.iter().any(is_lost),
+                Some(Wait::Forgotten) => {
+                    let mut members = map.shards.get(group.0 as usize).into_iter().flatten();
+                    is_new || members.any(|id| self.vouched.contains(id) && map.is_up(*id))
+                }
                 _ => false,
             };
             if waits_in_vain {

@@ -132,7 +132,7 @@ pub async fn serve(
     let mut tasks = JoinSet::new();
     let gossip = Gossip::new(&endpoint);
     tasks.spawn(gossip.clone().serve(listener.open(Lane::Gossip)));
-    let reporter = Reporter::new(&endpoint, &listener, config, server.store.formation().await);
+    let reporter = Reporter::new(&endpoint, &listener, config);
     tasks.spawn(report(server.clone(), reporter, gossip));
     let (shared, env) = (server.clone(), endpoint.env().clone());
     // The one task that may end.
@@ -165,6 +165,10 @@ pub async fn serve(
 async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) {
     loop {
         sleep(endpoint.env().jitter(SESSION_PAUSE)).await;
+        // Only the file system that stored an object may call it dead.
+        if endpoint.pledge().formation().is_none() {
+            continue;
+        }
         match Session::open(endpoint, options.clone()).await {
             Ok((session, _recalls)) => {
                 tokio::join!(biased; collect::run(server, &session), audit::run(server, &session));
@@ -176,16 +180,12 @@ async fn consult_shards(server: &Server, endpoint: &Endpoint, options: Options) 
 
 /// Sends heartbeats, and takes in the maps that answer them or, failing that, those of its peers.
 async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
-    let mut formation = server.store.formation().await;
     let mut space = Space::default();
     loop {
         // A disk that has just died must not seem to have shrunk.
         space = server.store.space().unwrap_or(space);
         let later = match reporter.report(space, Report::Object(server.report())).await {
             Some(Orders { seen, map, .. }) => {
-                if let (None, Some(formed)) = (formation, seen.formation) {
-                    formation = server.store.set_formation(formed).await;
-                }
                 map.map(|map| Edition { formation: seen.formation, map })
             }
             None => gossip.ask_around().await,

@@ -43,7 +43,6 @@ pub fn stored_bytes(part: &Part) -> u64 {
 /// Fixed: what is stored changes by [levels](shoal_proto::level).
 pub const FORMAT: u32 = 3;
 /// Begins the name of an empty file. No flipped byte can reach a name.
-const FORMATION_PREFIX: &str = "formation-";
 /// The most bytes of puts that wait for the disk. The network holds large puts back sooner, which
 /// is cheaper than refusing them, so only a flood of small ones comes to this.
 const QUEUE_BYTES: usize = 640 << 20;
@@ -136,19 +135,6 @@ impl Store {
         }
         self.release(freed).await;
         Ok(())
-    }
-
-    /// Which forming of the file system these fragments are from. Another would use their ids
-    /// again, for other bytes.
-    pub async fn formation(&self) -> Option<u64> {
-        let names = on_disk(&self.disk, |disk| disk.list()).await.ok()?;
-        names.iter().find_map(|name| name.strip_prefix(FORMATION_PREFIX)?.parse().ok())
-    }
-
-    /// Returns the formation if it is now on the disk.
-    pub async fn set_formation(&self, formation: u64) -> Option<u64> {
-        let name = format!("{FORMATION_PREFIX}{formation}");
-        on_disk(&self.disk, move |disk| disk.create(&name).ok().map(|_| formation)).await
     }
 
     /// For the totals. Single fragments take the disk, and so the methods below.

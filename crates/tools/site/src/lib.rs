@@ -30,8 +30,8 @@ const REGISTER: &str = "register.toml";
 const SERVER_KEY: &str = "server.key";
 const CLIENT_KEY: &str = "client.key";
 
-/// The ids that have been given out. A server that is struck from the cluster file loses its id
-/// for good: if the name comes back, it is a new server's.
+/// The ids that have been given out. A name keeps its id while it is not in the cluster file: that
+/// may be a slip, and its disk is of no use under another.
 #[derive(Serialize, Deserialize)]
 struct Register {
     cluster: ClusterId,
@@ -74,6 +74,13 @@ pub fn init(path: &Path, out: &Path) -> Result<Vec<Server>, Error> {
 
 /// Gives a new cluster its identity and its keys.
 fn found(out: &Path) -> Result<(Register, ServerKeys), Error> {
+    if [SERVER_KEY, "hosts"].iter().any(|name| out.join(name).exists()) {
+        let reason = format!(
+            "it holds a cluster's keys and no {REGISTER}; put that back, or write a new cluster to \
+             another directory"
+        );
+        return Err(Error::Invalid { path: out.into(), reason });
+    }
     written(out, |out| DirBuilder::new().recursive(true).mode(0o700).create(out))?;
     let (cluster, keys) = (ClusterId::generate(), ServerKeys::generate());
     keys.save(&out.join(SERVER_KEY))?;
@@ -98,7 +105,6 @@ impl Register {
             }
         }
         self.owners = owners;
-        self.ids.retain(|name, _| servers.iter().any(|server| server.name == *name));
         for server in servers {
             self.ids.entry(server.name.clone()).or_insert_with(|| {
                 self.last_id.0 += 1;

@@ -41,7 +41,24 @@ fn a_second_run_keeps_keys_and_ids_and_never_reuses_one() {
     init_with(&dir, EXAMPLE).unwrap();
     assert_eq!(config(&out, "oss6", "object-oss6"), kept);
     assert_eq!(fs::read(&kept.key_file).unwrap(), key);
-    assert_ne!(config(&out, "mds4", "meta-mds4").id, struck.id);
+    assert_eq!(config(&out, "mds4", "meta-mds4").id, struck.id, "it may have been a slip");
+
+    // As the guide says for the name of a server that was forgotten.
+    let register = fs::read_to_string(out.join(REGISTER)).unwrap();
+    let register = register.replace(&format!("meta-mds4 = {}\n", struck.id), "");
+    fs::write(out.join(REGISTER), register).unwrap();
+    init_with(&dir, EXAMPLE).unwrap();
+    assert!(config(&out, "mds4", "meta-mds4").id > kept.id.max(struck.id));
+}
+
+#[test]
+fn a_key_that_has_lost_its_register_is_not_replaced() {
+    let dir = TempDir::new().unwrap();
+    let out = init_with(&dir, EXAMPLE).unwrap();
+    let key = fs::read(out.join(SERVER_KEY)).unwrap();
+    fs::remove_file(out.join(REGISTER)).unwrap();
+    assert!(init_with(&dir, EXAMPLE).is_err());
+    assert_eq!(fs::read(out.join(SERVER_KEY)).unwrap(), key);
 }
 
 #[test]

@@ -66,6 +66,13 @@ impl ClusterMap {
         }
     }
 
+    /// Makes this later than a map of `epoch` whose contents are not known, and all of it news.
+    pub fn supersede(&mut self, epoch: u64) {
+        self.epoch = self.epoch.max(epoch) + 1;
+        let Revisions { servers, groups } = &mut self.revisions;
+        servers.values_mut().chain(groups).for_each(|revision| *revision = self.epoch);
+    }
+
     /// From epoch 0, that is all of the map.
     pub fn update_since(&self, since: u64) -> MapUpdate {
         let Self { epoch, name_key, level, nodes, shards, moves, groups, stood_down, revisions } =

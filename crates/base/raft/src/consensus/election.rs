@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
-use shoal_proto::{NodeId, Time, mark};
+use shoal_proto::{NodeId, Position, Time, mark};
 
 use super::leader::Leadership;
 use super::{Consensus, message, timing};
@@ -24,8 +24,8 @@ impl Consensus {
                 raft.term != self.raft.term || raft.position.index <= self.last().index
             }
             Kind::PreVote if self.is_stood_down(from) && !is_overdue => false,
-            Kind::PreVote | Kind::Vote => is_free && self.reaches_floor(raft.position),
-            Kind::HandoverVote => self.reaches_floor(raft.position),
+            Kind::PreVote | Kind::Vote => is_free && self.may_elect(raft.position),
+            Kind::HandoverVote => self.may_elect(raft.position),
             Kind::PreVoteReply | Kind::VoteReply => true,
             Kind::TakeOver => self.may_stand(),
         };
@@ -38,6 +38,10 @@ impl Consensus {
             _ => {}
         }
         self.step(now, from, raft.unpack());
+    }
+
+    fn may_elect(&self, last: Position) -> bool {
+        self.reaches_floor(last) && self.satisfies_witness(last)
     }
 
     /// The two who are left of three may stand at the same moment, and each refuse the other. The
@@ -94,6 +98,8 @@ impl Consensus {
         let has_synced_snapshot = self.raft.raft_log.applied >= self.raft.store().base().index;
         self.raft.promotable()
             && self.is_whole()
+            && self.satisfies_witness(self.last())
+            && !self.lacks_witnessed()
             && has_synced_snapshot
             && self.raft.snap().is_none()
     }

@@ -25,6 +25,8 @@ pub struct CachedLog {
     initial: RaftState,
     /// As last written, but for its base, which moves first.
     head: LogHead,
+    /// It started empty and has not caught up since, whatever it holds by now.
+    pub is_incomplete: bool,
     discard: Discard,
     last: Position,
     /// Invariant: it ends at `last`, and every entry before it is synced.
@@ -65,6 +67,7 @@ impl CachedLog {
             disk,
             initial: RaftState::default(),
             head,
+            is_incomplete: head.term == 0 || head.vote == LogHead::INCOMPLETE,
             discard: Discard::Nothing,
             last: head.base,
             cache: VecDeque::new(),
@@ -86,6 +89,7 @@ impl CachedLog {
             log.restart_at(applied.position);
             committed = applied.position.index;
         }
+        log.is_incomplete |= orphan.is_none() && applied.is_empty();
         let term = head.term.max(log.last.term);
         let ballot = HardState { term, vote: head.vote, commit: committed, ..Default::default() };
         log.initial.hard_state = ballot;
@@ -126,13 +130,14 @@ impl CachedLog {
 
     /// Writes whatever has changed. The commit index is only a hint, and alone is not worth a sync.
     pub fn write(&mut self, now: Time, state: &HardState, entries: Vec<Entry>) {
-        let is_ballot = (state.term, state.vote) != (self.head.term, self.head.vote);
+        let is_marked = self.is_incomplete && state.term != 0;
+        let (term, vote) = (state.term, if is_marked { LogHead::INCOMPLETE } else { state.vote });
+        let is_ballot = (term, vote) != (self.head.term, self.head.vote);
         if !is_ballot && entries.is_empty() && self.discard == Discard::Nothing {
             return;
         }
         let discard = std::mem::take(&mut self.discard);
-        let (term, vote, committed) = (state.term, state.vote, state.commit);
-        self.head = LogHead { term, vote, committed, base: self.head.base };
+        self.head = LogHead { term, vote, committed: state.commit, base: self.head.base };
         self.unsynced.push_back(Unsynced {
             since: now,
             is_ballot,

@@ -1,7 +1,7 @@
 //! One member of one Raft group: raft-rs, and the rules that we keep around it.
 //!
 //! This file moves entries from raft-rs to the log and from the log to the table. The rules are in
-//! `election`, `leader`, `follower`, `standing`, `salvage` and `consistency`.
+//! `election`, `leader`, `follower`, `standing`, `witness`, `salvage` and `consistency`.
 
 mod consistency;
 mod election;
@@ -17,6 +17,7 @@ mod snapshot;
 mod space;
 mod standing;
 pub mod timing;
+mod witness;
 mod yielding;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ use self::reshape::Change;
 use self::salvage::{Loan, Salvage};
 use self::snapshot::Incoming;
 use self::space::Intake;
+pub use self::witness::Witness;
 use self::yielding::Yielding;
 use crate::disk::{Applied, Digest, Disk, Entry, Membership, Need, Position, Table};
 use crate::message::{Body, Incarnation, Kind, Message, Raft};
@@ -88,6 +90,7 @@ pub struct Consensus {
     placement: Option<Placement>,
     /// The latest membership that the managers have told of.
     hearsay: Membership,
+    witness: Witness,
     leadership: Option<Leadership>,
     incoming: Option<Incoming>,
 
@@ -156,6 +159,7 @@ impl Consensus {
             applied,
             placement: None,
             hearsay: Membership::default(),
+            witness: Witness::Absent,
             leadership: None,
             incoming: None,
             inquiry: Some(Inquiry::new(setup.node)),
@@ -185,7 +189,7 @@ impl Consensus {
     pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
         let leader = self.intake.dropped_for;
         let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
-        *self = Self { placement, hearsay, ..Self::open(now, setup, seed) };
+        *self = Self { placement, hearsay, witness: self.witness, ..Self::open(now, setup, seed) };
         self.salvage.iter_mut().for_each(|salvage| salvage.prefer(leader));
     }
 
@@ -220,6 +224,7 @@ impl Consensus {
         }
         match message.body {
             _ if is_misaddressed => {}
+            Body::Envelope { .. } => {}
             Body::Question => self.handle_question(from),
             Body::Answer(answer) => self.handle_answer(now, from, answer),
             Body::Borrow(borrow) => self.handle_borrow(now, from, borrow),
@@ -282,6 +287,7 @@ impl Consensus {
         self.table.expect(self.raft.store().unapplied_bytes());
         self.backlogged_since =
             self.backlogged_since.or(Some(now)).filter(|_| self.table.is_backlogged());
+        self.tick_witness(now);
         self.tick_standing(now);
         self.tick_election(now);
         self.tick_leader(now);
@@ -503,7 +509,11 @@ impl Consensus {
             return None;
         }
         let wait = match self.verdict() {
+            // Answers of different ages can look so for a moment.
+            Some(Err(Wait::Forgotten)) if !self.is_long_unled(now) => Some(Wait::CatchingUp),
+            Some(Err(wait @ Wait::Forgotten)) => Some(wait),
             Some(Err(wait)) if self.is_in_doubt() => Some(wait),
+            _ if self.has_lost_witnessed(now) => Some(Wait::Forgotten),
             _ if self.is_stalled(now) || self.lacks_room(now) => Some(Wait::Disk),
             verdict => verdict.map(|_| Wait::CatchingUp),
         };
@@ -517,6 +527,8 @@ impl Consensus {
             differing: self.differing(),
             committed: self.raft.raft_log.committed,
             applied: self.applied.position.index,
+            to_witness: (self.is_confirmed(now) && matches!(self.witness, Witness::Saw(_)))
+                .then_some(self.applied.position),
             sync_delay: self.raft.store().delay(now),
             lag: self.lag(now),
             wait: self.salvage_wait().or(wait),

@@ -85,6 +85,7 @@ impl Inquiry {
             if membership.voters.iter().eq([&self.me]) {
                 self.hear_all(placement)?;
             }
+            self.weigh(own, &membership, placement)?;
         }
 
         let testimony = || witnesses.iter().filter_map(|witness| self.answers.get(witness));
@@ -97,6 +98,31 @@ impl Inquiry {
                 || !self.silent(membership.members()).is_empty(),
             membership,
         })
+    }
+
+    /// Refuses testimony that may leave out what was acknowledged.
+    fn weigh(
+        &self,
+        own: &Standing,
+        membership: &Membership,
+        placement: Option<&Placement>,
+    ) -> Result<(), Wait> {
+        let standing = |node| if node == self.me { Some(own) } else { self.answers.get(&node) };
+        let voters = membership.voters.iter().filter_map(|&node| Some((node, standing(node)?)));
+        let is_unused = placement.is_some_and(|placement| placement.is_new)
+            && voters.clone().all(|(_, it)| it.last <= Position::FOUNDING);
+        let (forgetful, sound): (Vec<_>, Vec<_>) = voters.partition(|(_, it)| it.is_forgetful());
+        // They were a majority of this membership, or of one that has a member less.
+        if forgetful.len() >= membership.voters.len().div_ceil(2).max(2) && !is_unused {
+            return Err(Wait::Forgotten);
+        }
+        // The membership is kept in the table. So a log that has lost its own may hide a move, unless
+        // a sound member has as much.
+        let known = sound.iter().map(|(_, it)| it.last).fold(own.last, Position::max);
+        match forgetful.iter().find(|(_, it)| it.last > known) {
+            Some(&(borrower, _)) => Err(Wait::Answers(vec![borrower])),
+            None => Ok(()),
+        }
     }
 
     /// Whether all the members are known to be empty.

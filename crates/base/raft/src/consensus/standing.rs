@@ -13,7 +13,7 @@ use crate::message::{Body, Standing};
 
 /// Members that an operator has written off may have held elections that nobody else heard of. A
 /// vouch leaps over any term that they can have reached, so that no term is used twice.
-const VOUCH_LEAP: u64 = 1 << 16;
+pub(super) const VOUCH_LEAP: u64 = 1 << 16;
 
 impl Consensus {
     /// Stops waiting for members that have not answered, or for entries that no member has.
@@ -46,12 +46,17 @@ impl Consensus {
     pub(super) fn standing(&self) -> Standing {
         let mut membership = self.applied.membership.clone();
         membership.advance_to(&self.hearsay);
+        let last = self.last_held();
+        let has_lost_a_disk = match last == Position::default() {
+            true => self.has_lost_a_disk,
+            false => self.raft.store().is_incomplete || self.salvage.is_some(),
+        };
         Standing {
             term: self.raft.term,
-            last: self.last_held(),
+            last,
             membership,
             is_leader: self.leadership.is_some(),
-            has_lost_a_disk: self.has_lost_a_disk,
+            has_lost_a_disk,
         }
     }
 
@@ -106,6 +111,7 @@ impl Consensus {
         }
         if self.reaches_floor(self.last()) {
             self.inquiry = None;
+            self.raft.mut_store().is_incomplete = false;
         }
         if now < self.next_question {
             return;

@@ -170,11 +170,12 @@ fn one_who_has_missed_moves_is_never_elected_by_those_who_have_forgotten_them() 
 }
 
 /// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
-/// that table alone had some entries, as with seed 2670, is there nothing to do but wait.
+/// that table alone had some entries, as with seed 2670, is there nothing to do but wait, until
+/// the old disk is replaced by the latest.
 #[test]
 fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
     let mut has_waited = false;
-    'seeds: for seed in seeds().chain([150, 599, 2670]) {
+    for seed in seeds().chain([150, 599, 2670]) {
         println!("seed {seed}");
         let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
         cluster.mischief = cluster.rng.f64() / 20.0;
@@ -188,6 +189,7 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.isolate(absent);
             cluster.run(apart);
             cluster.lose_table(tableless);
+            let latest = cluster.nodes[forgetful].disk.clone();
             cluster.restart_on(forgetful, disk);
             let base = cluster.logged(tableless).0;
             let is_last_copy = [forgetful, absent].iter().all(|&it| cluster.logged(it).1 < base);
@@ -196,11 +198,12 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.crash(node);
             heal(&mut cluster);
             if is_last_copy {
-                assert!(seed >= 150, "no earlier seed has this excuse");
+                assert!(apart > 1700, "the log is kept for a member that is away no longer");
                 assert_eq!((cluster.run(60_000), &cluster.breach), (0, &None));
                 assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Table(Vec::new())));
                 has_waited = true;
-                continue 'seeds;
+                let latest = latest.after_power_loss(&mut cluster.rng);
+                cluster.restart_on(forgetful, latest);
             }
             cluster.settle();
         }

@@ -322,3 +322,57 @@ fn a_follower_whose_leader_dies_in_a_surge_has_applied_all_before_the_election()
     let after = cluster.status(1).unwrap();
     assert_eq!((after.term, after.applied), (before.term, after.committed));
 }
+
+#[test]
+fn two_empty_members_do_not_elect_the_third_without_an_operator() {
+    let mut cluster = three();
+    cluster.crash(2);
+    assert!(cluster.run(3000) > 0);
+    (0..2).for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+    cluster.start(2);
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Forgotten));
+
+    cluster.write_off();
+    (0..3).for_each(|node| cluster.vouch(node));
+    cluster.settle();
+}
+
+#[test]
+fn a_member_that_started_empty_counts_so_until_it_has_caught_up_however_often_it_restarts() {
+    let mut cluster = three();
+    cluster.isolate(2);
+    assert!(cluster.run(1000) > 0);
+    cluster.restart_on(1, MemoryDisk::default());
+    // The third answers it, and from then on is sent nothing.
+    cluster.cuts.retain(|&(from, to)| from == 0 || to == 0);
+    cluster.run_until(|cluster| cluster.status(1).unwrap().applied > 0);
+    cluster.crash(1);
+    cluster.restart_on(0, MemoryDisk::default());
+    cluster.start(1);
+    cluster.cuts.clear();
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+}
+
+#[test]
+fn a_member_without_its_table_is_no_witness_to_the_moves_in_its_log() {
+    let mut cluster = Cluster::found(1, 5, &[0, 1, 2]);
+    cluster.are_managers_away = true;
+    let old = cluster.copy_disk(0);
+    for (dead, members) in [(2, [0, 1, 3]), (1, [0, 3, 4])] {
+        cluster.crash(dead);
+        cluster.place(&members);
+        cluster.settle();
+        // The log is cut beyond all that the old tables have.
+        cluster.run(5000);
+    }
+    cluster.isolate(4);
+    assert!(cluster.run(1000) > 0);
+    cluster.crash(3);
+    cluster.restart_on(0, old);
+    cluster.lose_table(1);
+    cluster.start(2);
+    cluster.run(3000);
+    cluster.cuts.clear();
+    assert_eq!((cluster.run(20_000), &cluster.breach), (0, &None));
+}

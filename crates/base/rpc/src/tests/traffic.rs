@@ -4,7 +4,19 @@ use shoal_proto::timeouts::CONNECTION_TIMEOUT;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use shoal_proto::level::Levels;
+
 use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_server_is_pledged_before_it_takes_a_frame_of_a_pledged_one() {
+    let world = World::new();
+    let (empty, peer, level) = (world.server(SERVER), world.server(2), Levels::OURS.newest);
+    let _listener = world.echo_as(&empty);
+    peer.pledge().raise(level).await.unwrap();
+    ping(&Echo::new(&peer, target(SERVER), Lane::Consensus)).await.unwrap();
+    assert_eq!(empty.pledge().level(), Some(level));
+}
 
 #[tokio::test(start_paused = true)]
 async fn payloads_of_every_size_arrive_whole_with_and_without_tls() {

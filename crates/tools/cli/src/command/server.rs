@@ -58,6 +58,9 @@ enum Verb {
     ///
     /// You vouch that the other servers have the disks that they had when it died. If one was
     /// emptied or rolled back, changes that were acknowledged can be lost.
+    ///
+    /// If `shoal status` says that a group may have lost saved changes, this accepts that loss, and
+    /// the group goes on from what is left.
     Vouch { name: String },
 }
 
@@ -70,7 +73,7 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
         }
         Verb::Resume { name } => (name, manager::Verb::Resume, "takes its share again"),
         Verb::Forget { name } => (name, manager::Verb::Forget, "is forgotten"),
-        Verb::Vouch { name } => (name, manager::Verb::Vouch, "is no longer waited for"),
+        Verb::Vouch { name } => (name, manager::Verb::Vouch, "is vouched for; see `shoal status`"),
     };
     let server = name.clone();
     reach.operate(&match &verb {

@@ -1,5 +1,6 @@
 //! The managers are off the path of every file operation.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::process::Child;
 
 use shoal_config::NodeConfig;
@@ -42,6 +43,37 @@ fn a_manager_on_an_empty_disk_catches_up_and_then_another_may_die() {
 }
 
 #[test]
+fn a_manager_moves_under_running_servers_even_if_its_old_process_is_left() {
+    struct Moved(Child);
+    impl Drop for Moved {
+        fn drop(&mut self) {
+            let _ = (self.0.kill(), self.0.wait());
+        }
+    }
+
+    let cluster = cluster!(mounts: 2);
+    let (old, log) = (cluster.node("manager0"), cluster.scratch("moved.log"));
+    let IpAddr::V4(ip) = old.address.ip() else { panic!("loopback addresses are IPv4") };
+    let new = SocketAddr::from((Ipv4Addr::from_bits(ip.to_bits() + 100), old.address.port()));
+    for path in cluster.local().nodes().iter().map(|node| &node.config).chain([&cluster.config()]) {
+        let text = fs::read_to_string(path).unwrap();
+        fs::write(path, text.replace(&old.address.to_string(), &new.to_string())).unwrap();
+    }
+    let (data_dir, config) = (cluster.scratch("moved"), NodeConfig::load(&old.config).unwrap());
+    NodeConfig { data_dir, metrics: None, ..config }.save(&old.config).unwrap();
+    let mut moved = Command::new(cluster.local().program());
+    moved.args(["manager", "--config"]).arg(&old.config).stderr(File::create(&log).unwrap());
+    let _moved = Moved(moved.spawn().unwrap());
+    let says = |log: &Path, words| fs::read_to_string(log).unwrap().contains(words);
+
+    ["manager1", "manager2"].iter().for_each(|name| cluster.restart(name));
+    eventually("the old process yields", TIMEOUT, || says(&old.log, "at another address"));
+    eventually("the moved manager leads", TIMEOUT, || says(&log, "elected"));
+    run(&mut cluster.shoal("status --wait 120"));
+    under_load(&cluster, "run", || _ = cluster.json("fsck"));
+}
+
+#[test]
 fn status_names_the_holder_of_a_contended_lock_and_evict_frees_it() {
     let cluster = cluster!(mounts: 2);
     let (_holder, mut waiter, blocker) = contend(&cluster);
@@ -50,7 +82,7 @@ fn status_names_the_holder_of_a_contended_lock_and_evict_frees_it() {
 
     run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
     assert!(waiter.wait().unwrap().success());
-    assert!(complaint(&mut cluster.shoal("evict 999999")).contains("never opened"));
+    assert!(complaint(&mut cluster.shoal("evict 999999999999999")).contains("never opened"));
 }
 
 #[test]
@@ -73,7 +105,7 @@ fn a_leader_that_cannot_reach_the_managers_does_not_hold_up_an_eviction() {
 #[test]
 fn what_has_lost_every_disk_refuses_to_serve_and_does_not_start_afresh() {
     let sign_of_loss =
-        [(Role::Meta, "is empty, and so are the others"), (Role::Manager, "is down")];
+        [(Role::Meta, "may have lost saved changes"), (Role::Manager, "another file system")];
     for (role, sign) in sign_of_loss {
         let cluster = cluster!();
         cluster.names(role).iter().for_each(|name| cluster.wipe(name));

@@ -1,0 +1,53 @@
+//! Managers that have gone back: a majority of them runs on old disks.
+//!
+//! Nothing in their group shows it, but the servers have seen what they have forgotten. They would
+//! use epochs again for other maps, and undo moves of data. So they stop until their disks are back,
+//! or an operator accepts the loss.
+
+use shoal_proto::SessionId;
+use shoal_proto::manager::{Heartbeat, Report};
+
+use crate::cluster::Cluster;
+use crate::state::Ledger;
+
+/// How far the managers have come, in all that only ever rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reach {
+    pub epoch: u64,
+    pub fences: u64,
+    pub session: SessionId,
+    pub shards: usize,
+}
+
+impl Reach {
+    pub fn of(cluster: &Cluster, ledger: &Ledger) -> Self {
+        let (epoch, fences) = (cluster.map.epoch, ledger.fences.version);
+        Self { epoch, fences, session: ledger.last_opened, shards: cluster.shards.len() }
+    }
+
+    /// How far a heartbeat shows that they have been.
+    pub fn shown_by(Heartbeat { seen, report, .. }: &Heartbeat) -> Self {
+        let mut reach = Self { epoch: seen.epoch, fences: seen.fences, ..Self::default() };
+        if let Report::Meta(report) = report {
+            reach.session = report.sessions.iter().copied().max().unwrap_or_default();
+            for replica in &report.replicas {
+                reach.fences = reach.fences.max(replica.fences);
+                reach.shards = reach.shards.max(usize::from(replica.shard.0) + 1);
+            }
+        }
+        reach
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            epoch: self.epoch.max(other.epoch),
+            fences: self.fences.max(other.fences),
+            session: self.session.max(other.session),
+            shards: self.shards.max(other.shards),
+        }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.join(other) == self
+    }
+}

@@ -1,0 +1,13 @@
+# An empty manager held a level's entries before its pledge
+
+Rank 3. Breaks P71. Fixed.
+
+**How it showed.** A manager's disk had level 2's bytes and no mark of that level.
+
+**Cause.** A server pledged only when a heartbeat of its own was answered, and the log came sooner.
+
+**Fix.** It pledges in the handshake of Raft's lanes, to the level that the dialer is pledged to. A pledge now marks the earlier levels too, so that a new disk looks like one that was upgraded.
+
+**Test.** `an_empty_server_is_pledged_before_it_takes_a_frame_of_a_pledged_one`.
+
+**Cost.** One sync in an empty server's first handshake. If that fails, the connection is refused.

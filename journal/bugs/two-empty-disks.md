@@ -1,0 +1,16 @@
+# Two empty members elected a third that was behind
+
+Rank 1. Breaks P12, P13. Fixed.
+
+**How it showed.** Of 24 synced files 12 were gone and 12 old, and `shoal status` was healthy.
+
+**Cause.** An empty replica counted as a witness, though two of them had been a majority.
+
+**Fix.** A replica that starts empty says so, in its log's head and in its answers, until it has caught up. If two of three voters do, the group waits, and `shoal status` names `shoal server vouch`, which now
+also takes a server that is up. A shard is born only once all its members have caught up.
+
+**Test.** `two_empty_members_do_not_elect_the_third_without_an_operator`, `a_member_that_started_empty_counts_so_until_it_has_caught_up_however_often_it_restarts`, two stories of the simulator's `past`,
+and the seeds from 6,000,000, which catch `trust-empty-members`.
+
+**Cost.** The group waits even if the third member was current, since nobody can know that. So do the managers. The mark is a value of the stored vote, which an earlier build overwrites unread. It costs one sync at the end of a catch-up.
+New shards wait for a member that is down, until it is gone.

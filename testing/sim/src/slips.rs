@@ -1,0 +1,79 @@
+//! Slips of more disks than a group can stand, after which the servers get their own back.
+//!
+//! Meanwhile a group may wait. Were it to go on, it would answer from the past, and what it took
+//! would be lost with the wrong disks.
+
+use shoal_proto::map::Role;
+
+use crate::cluster::Cluster;
+use crate::faults::Fault;
+use crate::server::Drive;
+use crate::world::{Host, Millis};
+
+/// Long enough for every shard to commit something, and for the managers to log that.
+const AGE: Millis = 6000;
+
+/// Returns when every server runs on its own drive again.
+pub fn strike(cluster: &mut Cluster) -> Fault {
+    let mut rng = cluster.world.rng.fork();
+    let [managers, metas, objects] =
+        [Role::Manager, Role::Meta, Role::Object].map(|role| cluster.hosts_of(Some(role)));
+    let fault = [Fault::BareRole, Fault::OldRole, Fault::TwoEmptyDisks][rng.usize(..3)];
+    let mut victims = match rng.u8(..3) {
+        0 => managers.clone(),
+        1 if fault == Fault::BareRole => [&managers[..], &metas].concat(),
+        _ => metas,
+    };
+    rng.shuffle(&mut victims);
+    cluster.world.run_for(AGE);
+
+    let laggard = victims.pop_if(|_| fault == Fault::TwoEmptyDisks);
+    let spares = if fault == Fault::OldRole { copy(cluster, &victims) } else { empty(&victims) };
+    laggard.into_iter().for_each(|host| cluster.kill(host));
+    // That changes the map, so the managers have something to forget too.
+    restart(cluster, &objects[..1]);
+    cluster.world.run_for(AGE + rng.u64(..1000));
+
+    let own = swap(cluster, &victims, spares);
+    tracing::warn!(now = cluster.world.now(), ?fault, ?victims, "striking");
+    // They then have all their fragments judged, as after a scrub.
+    restart(cluster, &objects[..rng.usize(..=objects.len())]);
+    if laggard.is_some_and(|host| !managers.contains(&host)) && rng.bool() {
+        // The empty ones have their maps, and no witness.
+        cluster.world.run_for(1000);
+        managers.iter().for_each(|&host| cluster.kill(host));
+        restart(cluster, &victims);
+    }
+    laggard.into_iter().for_each(|host| cluster.start(host));
+    cluster.world.run_for(rng.u64(1000..20_000));
+
+    // All at once. A group would go on with one wrong disk left, whose own would then be old.
+    swap(cluster, &victims, own);
+    managers.iter().for_each(|&host| cluster.start(host));
+    cluster.world.run_for(AGE);
+    fault
+}
+
+fn restart(cluster: &mut Cluster, hosts: &[Host]) {
+    hosts.iter().for_each(|&host| cluster.kill(host));
+    hosts.iter().for_each(|&host| cluster.start(host));
+}
+
+/// Restarts servers together on these drives, and returns those that they had.
+pub fn swap(cluster: &mut Cluster, hosts: &[Host], drives: Vec<Drive>) -> Vec<Drive> {
+    hosts.iter().for_each(|&host| cluster.kill(host));
+    let put_in =
+        |(host, drive)| std::mem::replace(&mut cluster.servers.get_mut(host).unwrap().drive, drive);
+    let taken = hosts.iter().zip(drives).map(put_in).collect();
+    hosts.iter().for_each(|&host| cluster.start(host));
+    taken
+}
+
+pub fn empty(hosts: &[Host]) -> Vec<Drive> {
+    hosts.iter().map(|_| Drive::empty()).collect()
+}
+
+pub fn copy(cluster: &mut Cluster, hosts: &[Host]) -> Vec<Drive> {
+    let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
+    hosts.iter().map(copy).collect()
+}
