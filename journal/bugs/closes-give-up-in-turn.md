@@ -9,6 +9,6 @@ Rank 2. Breaks P7. Fixed.
 **Fix.** Time in line counts during an outage: from when an attempt finds too few servers until a transfer succeeds, and from the call at the earliest. A caller waits at most a minute
 for others' attempts at a session.
 
-**Test.** `closes_that_stand_in_line_while_no_server_answers_give_up_together`; `a_long_line_that_moves_fails_nobody` guards the other side.
+**Test.** `closes_that_stand_in_line_while_no_server_answers_give_up_together`, `calls_that_can_get_no_new_session_give_up_together`; `a_long_line_that_moves_fails_nobody` guards the other side.
 
 **Cost.** Each transfer still makes one attempt when its turn comes, so the last fails somewhat after 120 s.

@@ -15,6 +15,7 @@ see [old-objects-stay-crowded](old-objects-stay-crowded.md).
 **Test.** `one_of_two_disks_of_a_host_can_be_drained_and_forgotten`, `what_is_written_once_there_is_a_third_host_survives_any_one`, and
 `whenever_a_changing_cluster_is_healthy_every_object_survives_what_it_was_promised`. That runs the real planner and the real choice of the writer through
 random additions, drains, losses and returns of 1 to 12 servers in 1 to 5 domains. It moves no bytes. CI runs 300 seeds; 12,000 passed once.
+`files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks` does the like with real servers in the simulator, from three on, and reads the files back.
 
 **Cost.** Space. Five servers that were six store 3+2, not 4+1. Five servers in three domains or more store 2+1, not 3+1. A crowded group of seven stores 4+2, not 5+2.
 A mount of the earlier build still ignores domains.

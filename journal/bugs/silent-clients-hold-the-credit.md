@@ -12,4 +12,4 @@ That the cut-off job gives up is [closes-give-up-in-turn](closes-give-up-in-turn
 **Test.** `a_job_has_its_share_at_once_however_long_the_line_of_another_and_whatever_that_holds`, `sessions_that_have_fallen_silent_in_line_hold_up_their_own_job_only_once`.
 
 **Cost.** With several jobs, up to twice the window is on its way. That bound is also the limit of the cure: silent clients still hold up their own job's closes, and
-those of others if several jobs fall silent at once, for up to about 17 s.
+those of others if several jobs fall silent at once, for up to about 17 s. See [silent-clients-stall-their-own-job](silent-clients-stall-their-own-job.md).

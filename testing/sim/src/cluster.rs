@@ -29,6 +29,8 @@ pub struct Cluster {
     pub sync_time: Millis,
     /// For the clients that start from now on.
     pub inline_bytes: usize,
+    /// For the servers that start from now on. The others have a failure domain each.
+    pub domains: BTreeMap<Host, String>,
     strain: Option<Strain>,
     roster: Roster,
     keys: ServerKeys,
@@ -69,6 +71,7 @@ impl Cluster {
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
             // One small block lives with the inode, and more go to the object servers.
             inline_bytes: SMALL_BLOCK_BYTES,
+            domains: BTreeMap::new(),
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },
@@ -216,7 +219,8 @@ impl Cluster {
     }
 
     fn config(&self, host: Host) -> NodeConfig {
-        let member = member(&self.world, host, self.servers[&host].role);
+        let mut member = member(&self.world, host, self.servers[&host].role);
+        member.domain = self.domains.get(&host).cloned().unwrap_or(member.domain);
         let listen = member.address.parse().expect("a host's address is numeric");
         let plain = self.roster.node(member, listen, PathBuf::new(), PathBuf::new());
         NodeConfig { shards_per_server: self.shards_per_server, ..plain }

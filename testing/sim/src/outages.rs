@@ -1,10 +1,14 @@
 //! More object servers fail than the redundancy covers, or a disk dies under a running server.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use shoal_client::{Client, OpenFlags};
 use shoal_object::DiskFault;
 use shoal_proto::Caller;
+use shoal_proto::group::losses_to_survive;
 use shoal_proto::manager::{Status, Verb};
 use shoal_proto::map::Role;
+use shoal_proto::meta::SetAttr;
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -64,8 +68,12 @@ async fn save(client: &Client, number: u8) {
 }
 
 async fn read_all(client: &Client) {
+    read(client, 0..FILES).await;
+}
+
+async fn read(client: &Client, files: impl IntoIterator<Item = u8>) {
     let root = Caller::root();
-    let reads = (0..FILES).map(async |number| {
+    let reads = files.into_iter().map(async |number| {
         let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
         let bytes = contents(number);
         assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
@@ -327,4 +335,129 @@ fn an_object_that_lost_every_copy_before_its_commit_does_not_escape_the_audit() 
         assert!(cluster.world.run_until(15_000, || saved.try_recv() == Ok(Ok(()))));
         assert_unhealthy_for(cluster, 20_000);
     });
+}
+
+/// The shard has the truncation, but its caller is cut off before it commits what it has moved.
+#[test]
+fn a_compaction_whose_object_was_lost_is_not_committed_after_the_audit() {
+    tell(|cluster, servers| {
+        const LEFT: usize = 100_000;
+        let (host, metas) = (cluster.clients[1], cluster.hosts_of(Some(Role::Meta)));
+        let user = User::start(cluster, host);
+        let file = user.run(cluster, async |client| {
+            client.paths(&Caller::root()).open("/1", OpenFlags::READ).await.unwrap().id()
+        });
+        let copy = |host| cluster.servers[host].drive.after_power_loss(&mut cluster.world.rng);
+        let old: Vec<_> = servers.iter().map(copy).collect();
+        let stored = |cluster: &Cluster| -> u64 {
+            servers.iter().map(|host| cluster.servers[host].drive.fragment_bytes()).sum()
+        };
+        let before = stored(cluster);
+
+        cluster.part(&[host], servers);
+        let mut truncated = user.begin(async move |client| {
+            let set = SetAttr { size: Some(LEFT as u64), ..SetAttr::default() };
+            client.set_attr(&Caller::root(), file, set).await.map(drop)
+        });
+        cluster.world.run_for(1000);
+        cluster.part(&[host], &metas);
+        cluster.reunite(&[host], servers);
+        cluster.world.run_for(6000);
+        assert!(stored(cluster) > before + LEFT as u64, "nothing was moved");
+
+        servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
+        await_health(cluster, 20_000);
+        cluster.reunite(&[host], &metas);
+        assert!(cluster.world.run_until(20_000, || truncated.try_recv() == Ok(Ok(()))));
+        let read = as_new_client(cluster, async |client| {
+            let file = client.paths(&Caller::root()).open("/1", OpenFlags::READ).await.unwrap();
+            file.read(0, 1 << 20).await
+        });
+        assert!(read.unwrap() == contents(1)[..LEFT]);
+    });
+}
+
+/// Restarts a server in one of so many failure domains.
+fn put_in_a_domain(cluster: &mut Cluster, host: Host, domains: usize) {
+    cluster.kill(host);
+    cluster.domains.insert(host, format!("rack{}", cluster.world.rng.usize(..domains)));
+    cluster.start(host);
+}
+
+/// Forgets a server that has been drained or, if it does not get empty, takes it back.
+fn end_drain(cluster: &mut Cluster, host: Host) {
+    cluster.world.run_for(15_000);
+    let name = cluster.world.name(host).to_owned();
+    let is_empty = status(cluster).servers.iter().any(|it| it.node.name == name && it.holds == 0);
+    cluster.operate(host, if is_empty { Verb::Forget } else { Verb::Resume });
+    if is_empty {
+        cluster.kill(host);
+        cluster.domains.remove(&host);
+    }
+}
+
+#[test]
+fn files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks() {
+    let story = |seed| {
+        let cluster = &mut Cluster::boot(seed);
+        for host in cluster.hosts_of(Some(Role::Object)) {
+            put_in_a_domain(cluster, host, 1 + seed as usize % 4);
+        }
+        await_health(cluster, 60_000);
+        // By file: how many servers it must survive, and whether a domain.
+        let mut promises = BTreeMap::<u8, (usize, bool)>::new();
+        for _ in 0..8 {
+            let mut staying = cluster.domains.clone();
+            let one = *staying.keys().nth(cluster.world.rng.usize(..staying.len())).unwrap();
+            let drains = staying.len() == 12 || cluster.world.rng.u8(..5) < 2;
+            if drains {
+                cluster.operate(one, Verb::Drain);
+                staying.remove(&one);
+            } else {
+                cluster.add_server(Role::Object);
+                put_in_a_domain(cluster, *cluster.servers.keys().last().unwrap(), 5);
+                staying = cluster.domains.clone();
+            }
+            cluster.world.run_for(1500);
+            let domains = BTreeSet::from_iter(staying.values()).len();
+            for number in (promises.len() as u8..).take(6) {
+                as_new_client(cluster, async move |client| save(client, number).await);
+                promises.insert(number, (losses_to_survive(staying.len()), domains >= 3));
+            }
+            if drains {
+                end_drain(cluster, one);
+            }
+
+            let mut servers = Vec::from_iter(cluster.domains.clone());
+            cluster.world.rng.shuffle(&mut servers);
+            let mut lose = |lost: Vec<Host>, survives: fn(&(usize, bool)) -> bool| {
+                await_health(cluster, 60_000);
+                let files =
+                    Vec::from_iter(promises.keys().copied().filter(|it| survives(&promises[it])));
+                lost.iter().for_each(|&host| cluster.kill(host));
+                as_new_client(cluster, async |client| read(client, files).await);
+                lost.iter().for_each(|&host| cluster.start(host));
+            };
+            let rack = servers.iter().filter(|(_, domain)| *domain == servers[0].1);
+            lose(rack.map(|it| it.0).collect(), |&(_, domain)| domain);
+            lose(servers[..2].iter().map(|it| it.0).collect(), |&(servers, _)| servers == 2);
+            lose(vec![servers[1].0], |&(servers, _)| servers >= 1);
+            await_health(cluster, 60_000);
+        }
+    };
+    (0..4).for_each(|seed| assert_eq!(panics::catch(|| story(seed)), Ok(()), "seed {seed}"));
+}
+
+#[test]
+fn calls_that_can_get_no_new_session_give_up_together() {
+    let mut cluster = Cluster::boot(0);
+    let host = cluster.clients[0];
+    let user = User::start(&mut cluster, host);
+    user.run(&mut cluster, async |client| client.session().close().await);
+    cluster.part(&[host], &cluster.hosts_of(None));
+    let mut failed = user.begin(async |client| {
+        let stat = async |_| client.stat(&Caller::root(), shoal_proto::FileId::ROOT).await.is_err();
+        futures_util::future::join_all((0..5).map(stat)).await
+    });
+    assert!(cluster.world.run_until(130_000, || failed.try_recv() == Ok(vec![true; 5])));
 }

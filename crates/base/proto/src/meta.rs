@@ -258,6 +258,9 @@ pub enum Change {
     Swept(Vec<ObjectId>),
     /// To the [`QUOTA_MASTER`](crate::quota::QUOTA_MASTER), which then tells the others. Answer: `Done`.
     SetLimit(SetLimit),
+    /// From an audit: compactions that began under a map before this epoch may have lost their
+    /// objects, and must not be committed behind its back. Level 3. Answer: `Done`.
+    BarCompactions { epoch: u64 },
 }
 
 /// A file must be watched for the [`READER_GRACE`](crate::timeouts::READER_GRACE) before it can be
@@ -370,6 +373,21 @@ pub enum CommitMode {
     /// The same bytes in fewer extents: times and size stay. Refused with `EAGAIN` unless the
     /// segment is still at this version.
     Compact { segment: u64, version: u64 },
+    /// The same, begun under the map of `epoch`. Refused with `ESTALE` if that is
+    /// [barred](Change::BarCompactions). Level 3.
+    CompactSince { segment: u64, version: u64, epoch: u64 },
+}
+
+impl CommitMode {
+    /// The segment and the version of a compaction.
+    pub fn compacted(self) -> Option<(u64, u64)> {
+        match self {
+            Self::Write => None,
+            Self::Compact { segment, version } | Self::CompactSince { segment, version, .. } => {
+                Some((segment, version))
+            }
+        }
+    }
 }
 
 /// Each [`Query`] and [`Change`] says which of these it gets.
@@ -623,7 +641,7 @@ impl Body {
                 Change::Commit { .. } => "commit",
                 Change::Lock { .. } => "lock",
                 Change::Split { .. } => "split",
-                Change::Swept(_) => "collect",
+                Change::Swept(_) | Change::BarCompactions { .. } => "collect",
                 Change::SetLimit(_) => "setquota",
             },
         }

@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use crate::NodeId;
+use crate::data::Placement;
 use crate::group::{Group, Groups, MAX_WIDTH, losses_to_survive};
-use crate::map::{Node, Role};
+use crate::map::{ClusterMap, Node, Role};
 
 /// From this many failure domains on, an object must survive the loss of one.
 pub const ENOUGH_DOMAINS: usize = 3;
@@ -50,6 +51,14 @@ pub fn must_survive_a_domain(nodes: &Nodes, groups: &[Group]) -> bool {
     are_enough(servers().map(|node| &*node.domain))
         && (are_enough(servers().filter(|node| node.stays()).map(|node| &*node.domain))
             || are_enough(groups.iter().flat_map(|group| Spread::of(nodes, group).domains())))
+}
+
+/// Whether an object could be read without any one domain, once its owners have all its fragments.
+pub fn survives_a_domain(map: &ClusterMap, placement: Placement) -> bool {
+    map.groups.get(placement.group).is_some_and(|group| {
+        let lost = Spread::of(&map.nodes, group).worst_loss(placement.positions);
+        lost + usize::from(placement.needed) <= placement.fragments().into()
+    })
 }
 
 /// Whether there are [`ENOUGH_DOMAINS`] different ones among these.

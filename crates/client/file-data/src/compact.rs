@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use shoal_proto::Errno;
 use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, Source};
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
 
 use crate::batch::Batch;
@@ -25,10 +26,15 @@ impl Data {
     /// file, so it may run beside writes that have some yet to commit. Nor does it give up its own:
     /// the caller must [`abandon`](Self::abandon) what it may have stored in vain.
     pub async fn compact(&self, link: &impl Link, due: &Scattered) -> Result<(), Errno> {
-        let Some(batch) = self.rewrite(link, due, u64::MAX).await? else { return Ok(()) };
-        match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
-            Ok(_) | Err(Errno::WouldBlock) => Ok(()),
-            Err(errno) => Err(errno),
+        loop {
+            let epoch = self.0.objects.map().epoch;
+            let Some(batch) = self.rewrite(link, due, u64::MAX).await? else { return Ok(()) };
+            match link.commit(Commit { abandon_below: 0, ..batch.finish().await? }).await {
+                Ok(_) | Err(Errno::WouldBlock) => return Ok(()),
+                // An audit has barred it, and a write may be waiting for the room.
+                Err(Errno::Stale) if self.0.objects.gets_map_after(epoch).await => {}
+                Err(errno) => return Err(errno),
+            }
         }
     }
 
@@ -49,7 +55,11 @@ impl Data {
         if chosen.is_empty() || segment.version > version {
             return Ok(None);
         }
-        let mode = CommitMode::Compact { segment: index, version: segment.version };
+        let (map, segment, version) = (self.0.objects.map(), index, segment.version);
+        let mode = match map.level.active >= Level::SAFEGUARDS {
+            true => CommitMode::CompactSince { segment, version, epoch: map.epoch },
+            false => CommitMode::Compact { segment, version },
+        };
         self.copy(link, page.attr.layout, mode, &chosen).await.map(Some)
     }
 

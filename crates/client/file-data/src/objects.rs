@@ -152,6 +152,12 @@ impl Objects {
         result
     }
 
+    /// Whether there is a map later than `epoch`, now or within about a second.
+    pub async fn gets_map_after(&self, epoch: u64) -> bool {
+        self.cluster.await_map(epoch + 1).await;
+        self.map().epoch > epoch
+    }
+
     fn has_seen_an_outage(&self) -> bool {
         self.health.lock().has_seen_an_outage(&self.map(), Instant::now())
     }

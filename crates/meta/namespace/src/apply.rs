@@ -360,6 +360,10 @@ impl Writer<'_> {
             }
             Step::RemoveStripe(dir) => self.remove(self.existing(dir)),
             Step::Swept(objects) => objects.iter().for_each(|id| GARBAGE.delete(self.store, id)),
+            Step::BarCompactions(epoch) => {
+                let earlier = COMPACTION_BAR.get(self.store, &()).unwrap_or(0);
+                COMPACTION_BAR.put(self.store, &(), &epoch.max(earlier));
+            }
             Step::Reclaim(file) => self.reclaim(file),
             Step::SetLimit(set) => {
                 let limit = set.apply(self.view().limit(set.account));

@@ -17,7 +17,7 @@ use shoal_state_machine::Store;
 
 use crate::segment::{Draft, Root, Totals};
 use crate::step::Obstacle;
-use crate::tables::{GARBAGE, OBJECTS, SEGMENTS};
+use crate::tables::{COMPACTION_BAR, GARBAGE, OBJECTS, SEGMENTS};
 use crate::{Inode, View};
 
 /// A segment with more extents is due for compaction. Records of 47,008 bytes from many writers
@@ -105,7 +105,12 @@ pub fn check(
     if commit.min_size > MAX_FILE_BYTES || !commit.extents.iter().all(fits) {
         return Err(Errno::TooLarge.into());
     }
-    if let CommitMode::Compact { segment, version } = commit.mode {
+    if let CommitMode::CompactSince { epoch, .. } = commit.mode
+        && COMPACTION_BAR.get(view.0, &()).is_some_and(|bar| epoch < bar)
+    {
+        return Err(Errno::Stale.into());
+    }
+    if let Some((segment, version)) = commit.mode.compacted() {
         if view.root(inode, segment).is_none_or(|now| now.version != version) {
             return Err(Errno::WouldBlock.into());
         }
@@ -147,7 +152,7 @@ pub fn fits_its_segments(view: View<'_>, inode: &Inode, commit: &Commit) -> bool
     for (index, bytes) in laid.chain(commit.holes.iter().map(|hole| (index(hole.start), 0))) {
         *growth.entry(index).or_insert(INLINE_BYTES) += bytes + EXTENT_BYTES;
     }
-    let is_compaction = matches!(commit.mode, CommitMode::Compact { .. });
+    let is_compaction = commit.mode.compacted().is_some();
     let limit = if is_compaction { MOST_BYTES.1 } else { MOST_BYTES.0 };
     let inline = commit.extents.iter().filter(|extent| extent.is_inline() && !is_compaction);
     let inlining: BTreeSet<_> = inline.map(|extent| index(extent.offset)).collect();

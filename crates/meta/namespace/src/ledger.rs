@@ -273,7 +273,7 @@ impl Ledger {
 
 /// How many bytes a compaction lays where there were none, as it does in a segment with very many holes.
 fn filled_holes(view: View<'_>, inode: &Inode, commit: &Commit) -> u64 {
-    let CommitMode::Compact { segment, .. } = commit.mode else { return 0 };
+    let Some((segment, _)) = commit.mode.compacted() else { return 0 };
     let bytes = |extent: &Extent| extent.offset..extent.offset.saturating_add(extent.bytes());
     let mut new = RangeSet::from_iter(commit.extents.iter().map(bytes).filter(|it| !it.is_empty()));
     if let Some(root) = view.root(inode, segment) {

@@ -105,6 +105,7 @@ pub enum Step {
     /// Deletes some more of the rows that a truncation, a hole or reaping has left of this file.
     Reclaim(FileId),
     SetLimit(SetLimit),
+    BarCompactions(u64),
 }
 
 /// Attributes to set, already judged.
@@ -224,6 +225,7 @@ impl Step {
             | Self::Pin(_)
             | Self::Watch(_)
             | Self::Swept(_)
+            | Self::BarCompactions(_)
             | Self::SetLimit(_)
             | Self::Reclaim(_) => Ok(()),
         }

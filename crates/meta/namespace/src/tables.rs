@@ -50,6 +50,8 @@ pub const OBJECTS: Table<ObjectId, (Object, u64)> = Table::new(b'o');
 pub const ABANDONED: Table<(FileId, SessionId), u64> = Table::new(b'w');
 /// Objects that extents once referred to, until they are deleted.
 pub const GARBAGE: Table<ObjectId, Object> = Table::new(b'g');
+/// The epoch of the earliest map under which a compaction may have begun.
+pub const COMPACTION_BAR: Table<(), u64> = Table::new(b'C');
 
 /// What the inodes of one user, group and project count for.
 pub const USAGE: Table<[Account; 3], ([Account; 3], Amount)> = Table::new(b'U');
@@ -256,6 +258,7 @@ fn it_is_encoded_as_listed() {
     check(OBJECTS);
     check(ABANDONED);
     check(GARBAGE);
+    check(COMPACTION_BAR);
     check(USAGE);
     check(ALLOWANCES);
     check(QUOTA_ROUND);

@@ -222,7 +222,10 @@ impl Credit {
     fn jobs_with_room(&self) -> impl Iterator<Item = JobId> {
         let share = self.window / self.owed.len().max(1) as u64;
         let is_short = move |job: &JobId| self.owed.get(job).is_none_or(|&owed| owed < share);
-        let jobs = self.lines.keys().copied().take_while(|_| self.granted < 2 * self.window);
+        // The window may have shrunk since a job took all of it.
+        let counted = || self.owed.values().map(|&owed| owed.min(self.window)).sum::<u64>();
+        let has_room = self.granted < 2 * self.window || counted() < 2 * self.window;
+        let jobs = self.lines.keys().copied().take_while(move |_| has_room);
         jobs.filter(move |job| !self.is_scarce() || is_short(job))
     }
 
@@ -281,10 +284,31 @@ mod tests {
     }
 
     #[test]
+    fn a_job_has_its_share_though_another_holds_a_window_that_has_since_shrunk() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        credit.window *= 4;
+        assert_eq!(ask(&mut credit, now, 1, 0..100).len(), 32);
+        credit.window /= 4;
+        assert_eq!(ask(&mut credit, now, 2, 100..200).len(), 4);
+    }
+
+    #[test]
     fn any_number_of_jobs_overdraw_by_one_window_at_most() {
         let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
         let each = (0..100).map(|job| ask(&mut credit, now, job as u16, job..job + 1).len());
         assert_eq!(each.sum::<usize>(), 16);
+    }
+
+    #[test]
+    fn a_window_of_silent_sessions_holds_up_their_own_job_for_about_a_second() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        assert_eq!(ask(&mut credit, now, 1, 0..9).len(), 8);
+        let now = now + shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
+        credit.expire(now, |_| true);
+        shoal_testkit::known_bug::always("silent-clients-stall-their-own-job", || {
+            let is_granted = ask(&mut credit, now, 1, 8..9) == [8];
+            is_granted.then_some(()).ok_or("a live session still waits after 2 s".into())
+        });
     }
 
     #[test]

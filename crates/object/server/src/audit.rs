@@ -4,7 +4,8 @@
 //! which are all away, emptied or rolled back. The managers call for an audit where that may be.
 //!
 //! A shard knows only what is committed. So its writers are first made to commit, or an object that
-//! was stored before the outage could be committed after the audit, and never be missed.
+//! was stored before the outage could be committed after the audit, and never be missed. A
+//! compaction takes no lock and cannot be asked, so those that are under way are barred instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,10 +14,11 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shoal_erasure::Failure;
 use shoal_proto::data::{Object, PlacementGroupId};
+use shoal_proto::level::Level;
 use shoal_proto::map::ClusterMap;
-use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query, Row, Table};
+use shoal_proto::meta::{Answer, Change, Intent, PAGE_ITEMS, Query, Row, Table};
 use shoal_proto::object::{Audit, Cursor, Depth, Part, Request};
-use shoal_proto::{NodeId, ShardId};
+use shoal_proto::{Caller, NodeId, ShardId};
 use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
@@ -41,7 +43,8 @@ pub async fn run(server: &Server, session: &Session) {
             let Some(map) = server.map() else { break };
             let outage = map.groups.list.iter().filter_map(|group| group.unaudited_since).max();
             if flushed.get(&shard) == Some(&outage)
-                || flush_writers(session, shard, &mut rows).await.is_some()
+                || (bar_compactions(session, &map, shard, outage.unwrap_or(0)).await
+                    && flush_writers(session, shard, &mut rows).await.is_some())
             {
                 flushed.insert(shard, outage);
                 if let Some(audit) = audit(server, session, &map, shard, &mut rows).await {
@@ -51,6 +54,14 @@ pub async fn run(server: &Server, session: &Session) {
         }
         sleep(PAUSE + REST_PER_ROW * rows).await;
     }
+}
+
+/// Returns whether the audit may go on.
+async fn bar_compactions(session: &Session, map: &ClusterMap, shard: ShardId, epoch: u64) -> bool {
+    let bar =
+        || session.change(shard, Caller::root(), Vec::new(), Change::BarCompactions { epoch });
+    map.level.active < Level::SAFEGUARDS
+        || timeout(TIMEOUT, bar()).await.is_ok_and(|outcome| outcome.result.is_ok())
 }
 
 /// Returns `None` if the shard does not answer, or a writer is silent and not yet evicted.

@@ -14,7 +14,7 @@ use shoal_proto::data::{Object, ObjectId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Depth, Part, Request};
-use shoal_proto::{FileId, HashMap, NodeId};
+use shoal_proto::{FileId, HashMap, NodeId, spread};
 use shoal_session::Session;
 use tokio::time::sleep;
 
@@ -36,6 +36,8 @@ pub struct Objects {
     pub degraded_objects: u64,
     /// Those that lacked a fragment at first, and had it when they were looked at again.
     pub mended_objects: u64,
+    /// Those that would not survive the loss of some failure domain, though there are enough.
+    pub exposed_objects: u64,
     /// Objects that are stored, and that no file refers to. They are collected in time.
     pub orphan_objects: u64,
     /// Those that must be kept for now: a writer that is not yet evicted may commit them, or a
@@ -43,11 +45,24 @@ pub struct Objects {
     pub pending_objects: u64,
     /// The inodes of some of the missing objects.
     pub damaged_files: BTreeSet<FileId>,
+    /// The inodes of some of the exposed objects. A copy of such a file is not exposed.
+    pub exposed_files: BTreeSet<FileId>,
     /// Object servers that did not answer. What they hold counts as not found.
     pub silent_servers: BTreeSet<String>,
 }
 
 impl Objects {
+    fn count_exposed<'a>(&mut self, map: &ClusterMap, referred: impl Iterator<Item = &'a Tally>) {
+        if !spread::must_survive_a_domain(&map.nodes, &map.groups.list) {
+            return;
+        }
+        for tally in referred.filter(|it| !spread::survives_a_domain(map, it.object.placement)) {
+            self.exposed_objects += 1;
+            let files = tally.references.iter().map(|id| id.file);
+            self.exposed_files.extend(files.take(EXAMPLES - self.exposed_files.len()));
+        }
+    }
+
     /// Counts a live object that lacked a fragment at the first look.
     fn count_suspect(&mut self, files: impl Iterator<Item = FileId>, tally: &Tally) {
         if tally.is_whole() {
@@ -108,6 +123,7 @@ pub async fn check(
         silent: RefCell::default(),
     };
     let map = latest_map(session).await;
+    objects.count_exposed(&map, search.referred.borrow().values());
     let in_use =
         map.groups.servers.keys().filter(|id| map.nodes.get(id).is_some_and(|it| !it.gone));
     join_all(in_use.map(|&id| search.ask(&map, id, search.take_inventory(&map, id, depth)))).await;

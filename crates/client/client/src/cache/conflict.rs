@@ -35,7 +35,10 @@ impl Cache {
                 self.give_up_inode(*file, false);
             }
             Change::Commit { capability, .. } => self.give_up_inode(capability.file, false),
-            Change::Lock { .. } | Change::Swept(_) | Change::SetLimit(_) => {}
+            Change::Lock { .. }
+            | Change::Swept(_)
+            | Change::BarCompactions { .. }
+            | Change::SetLimit(_) => {}
         }
     }
 

@@ -242,3 +242,19 @@ fn one_of_two_hosts_can_be_replaced_by_another() {
         assert!(host.into_iter().all(|id| site.forget(id)) && site.is_healthy());
     }
 }
+
+#[test]
+fn an_object_that_the_release_before_has_crowded_is_a_problem() {
+    let mut site = Site::new(1, &[0, 1, 2].repeat(2));
+    site.node(NodeId(1)).draining = true;
+    site.settle();
+    assert!(site.forget(NodeId(1)));
+    site.settle();
+    assert!(site.written.iter().all(|it| spread::survives_a_domain(&site.map, it.placement)));
+
+    let earlier = Placement { group: PlacementGroupId(0), positions: 0b11111, needed: 4 };
+    assert!(!spread::survives_a_domain(&site.map, earlier));
+    shoal_testkit::known_bug::always("old-objects-stay-crowded", || {
+        if site.is_healthy() { Err("the cluster is healthy".into()) } else { Ok(()) }
+    });
+}

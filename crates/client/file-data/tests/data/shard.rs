@@ -97,7 +97,7 @@ impl File {
     fn apply(&mut self, commit: &Commit) -> Result<Committed, Errno> {
         self.refusal.take().map_or(Ok(()), Err)?;
         let old_size = self.size;
-        if matches!(commit.mode, CommitMode::Compact { version, .. } if version != self.altered) {
+        if commit.mode.compacted().is_some_and(|(_, version)| version != self.altered) {
             return Err(Errno::WouldBlock);
         }
         let all = 0..old_size.max(commit.min_size).div_ceil(SEGMENT_BYTES);

@@ -95,6 +95,7 @@ impl Setting<'_> {
                 planner.here(Step::SetLimit(*set))
             }
             Change::Swept(objects) => planner.here(Step::Swept(objects.clone())),
+            Change::BarCompactions { epoch } => planner.here(Step::BarCompactions(*epoch)),
         })
     }
 

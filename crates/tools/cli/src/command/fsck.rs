@@ -64,6 +64,7 @@ impl fmt::Display for Shown<'_> {
             (objects.missing_objects, "missing objects"),
             (objects.degraded_objects, "objects that lack a fragment"),
             (objects.mended_objects, "objects mended during the check"),
+            (objects.exposed_objects, "objects that would not survive the loss of a domain"),
             (objects.orphan_objects, "orphan objects"),
             (objects.pending_objects, "of those still open to a writer or a reader"),
         ];
@@ -71,6 +72,9 @@ impl fmt::Display for Shown<'_> {
         tree.flaws.iter().try_for_each(|flaw| writeln!(f, "{flaw}"))?;
         for file in &objects.damaged_files {
             writeln!(f, "inode {file} has lost data; `find MOUNT -inum {file}` gives its name")?;
+        }
+        for file in &objects.exposed_files {
+            writeln!(f, "inode {file} would not survive the loss of a domain; a copy of it would")?;
         }
         objects.silent_servers.iter().try_for_each(|name| writeln!(f, "{name} did not answer"))
     }
