@@ -456,8 +456,8 @@ fn calls_that_can_get_no_new_session_give_up_together() {
     user.run(&mut cluster, async |client| client.session().close().await);
     cluster.part(&[host], &cluster.hosts_of(None));
     let mut failed = user.begin(async |client| {
-        let stat = async |_| client.stat(&Caller::root(), shoal_proto::FileId::ROOT).await.is_err();
-        futures_util::future::join_all((0..5).map(stat)).await
+        let stat = async |id| client.stat(&Caller::root(), shoal_proto::FileId(id)).await.is_err();
+        futures_util::future::join_all((1..=5).map(stat)).await
     });
     assert!(cluster.world.run_until(130_000, || failed.try_recv() == Ok(vec![true; 5])));
 }
