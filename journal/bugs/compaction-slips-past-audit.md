@@ -8,6 +8,7 @@ replaced the good object with the lost one, and `shoal status` stayed healthy.
 **Cause.** An audit first has the shard's writers commit. A compaction takes no lock, so it is no writer; nor is a pack's keeper.
 
 **Fix.** A compaction's commit says under which map it began. An audit first logs a bar at the shard, which from then on refuses those from before the outage. The compaction is then made again.
+A shard takes no bar beyond its own map, or one client could end compaction for good.
 
 **Test.** `a_compaction_whose_object_was_lost_is_not_committed_after_the_audit`.
 

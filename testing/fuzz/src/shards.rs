@@ -59,6 +59,7 @@ impl<'a> World<'a> {
                 name_key,
                 shards: SHARDS,
                 level: shoal_proto::level::Levels::OURS.newest,
+                epoch: 1,
                 capability_key: KEY,
                 squash_root: false,
                 thresholds: shoal_shard::Thresholds::SHIPPED,

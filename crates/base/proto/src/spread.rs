@@ -105,18 +105,36 @@ impl<'a> Spread<'a> {
         self.0.into_iter().flat_map(Site::domains)
     }
 
-    pub fn width(&self) -> usize {
-        self.0.len()
-    }
-
     /// How many of `positions` are lost with the domain that has most of them now.
     pub fn worst_loss(&self, positions: u16) -> usize {
         let lost = |with: &Site<'_>| self.among(positions).filter(|it| it.now == with.now).count();
         self.among(positions).map(lost).max().unwrap_or(0)
     }
 
-    /// Of the `candidates`, in their order, those that an object with so much parity may take.
-    pub fn pick(&self, parity: usize, candidates: impl Iterator<Item = u8>) -> u16 {
+    /// How many of its first positions may have an object with a single parity fragment.
+    pub fn head(&self) -> usize {
+        let home = |at: usize| self.0[at].home.unwrap_or(self.0[at].now);
+        let is_apart = |at| (0..at).all(|other| home(other) != home(at));
+        let is_long = self.0.len() == LONGEST_HEAD && (0..LONGEST_HEAD).all(is_apart);
+        if is_long { LONGEST_HEAD } else { HEAD }
+    }
+
+    /// Of the `candidates`, in their order, those that an object with so much parity may take. If
+    /// too few domains are left for a code, exiled positions count only at home: the object is then
+    /// safe once the exile has ended, and the cluster is not healthy before.
+    pub fn pick(&self, parity: usize, candidates: impl Iterator<Item = u8> + Clone) -> u16 {
+        let apart = self.pick_apart(parity, candidates.clone());
+        if apart.count_ones() as usize > parity + 1 {
+            return apart;
+        }
+        let mut returned = self.clone();
+        for (position, site) in (0..).zip(&mut returned.0) {
+            site.now = site.home.filter(|_| self.is_exiled(position)).unwrap_or(site.now);
+        }
+        returned.pick_apart(parity, candidates)
+    }
+
+    fn pick_apart(&self, parity: usize, candidates: impl Iterator<Item = u8>) -> u16 {
         let reach = if parity < MOST_PARITY { HEAD } else { MAX_WIDTH };
         candidates.map(usize::from).filter(|&at| at < reach).fold(0, |taken, at| {
             let fits = self.0[at].domains().all(|it| self.count(taken, it) < parity.max(1));
@@ -145,7 +163,7 @@ impl<'a> Spread<'a> {
     /// Whether a lost server's position was rebuilt where it is crowded, for want of a better place.
     pub fn is_exiled(&self, position: u8) -> bool {
         let Site { now, home } = self.0[usize::from(position)];
-        home.is_some_and(|home| home != now) && self.is_crowded(position, HEAD)
+        home.is_some_and(|home| home != now) && self.is_crowded(position, self.head())
     }
 
     fn count(&self, positions: u16, domain: &str) -> usize {

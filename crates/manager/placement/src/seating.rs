@@ -130,6 +130,7 @@ impl<'a> Seating<'a> {
     fn is_at_rest(&self) -> bool {
         self.servers.values().all(|server| server.is_up)
             && self.groups.iter().all(|group| group.catching_up == 0)
+            && !(0..self.groups.len()).any(|id| self.has_an_exile(id))
     }
 
     /// As wide as can be, while a server is left over to rebuild a lost one's fragments on, and
@@ -248,12 +249,12 @@ impl<'a> Seating<'a> {
             seated.sort_by(|(_, a), (_, b)| b.fill(0).total_cmp(&a.fill(0)));
 
             let head = self.head(&spread);
-            let rescue = seated.iter().filter(|_| self.is_spread).find_map(|&(position, owner)| {
-                let in_head = usize::from(position) < head;
-                let is_exposed =
-                    spread.is_exiled(position) || (in_head && spread.is_crowded(position, head));
-                let moves =
-                    is_exposed.then(|| self.way_out(id, position, Some(owner.domain)))??;
+            // Exiles come first: the only server that one can go to must get no other position.
+            let exiled = seated.iter().filter(|&&(at, _)| spread.is_exiled(at));
+            let in_head = seated.iter().filter(|&&(at, _)| usize::from(at) < head);
+            let exposed = exiled.chain(in_head.filter(|&&(at, _)| spread.is_crowded(at, head)));
+            let rescue = exposed.filter(|_| self.is_spread).find_map(|&(position, owner)| {
+                let moves = self.way_out(id, position, Some(owner.domain))?;
                 moves.iter().all(|(_, heir)| self.servers[heir].is_inviting).then_some(moves)
             });
             let evening = |&(position, owner): &(u8, &&Server)| {
@@ -296,6 +297,11 @@ impl<'a> Seating<'a> {
         })
     }
 
+    fn has_an_exile(&self, id: usize) -> bool {
+        let mut displaced = self.groups[id].displaced.iter();
+        self.is_spread && displaced.any(|&(position, _)| self.spread(id).is_exiled(position))
+    }
+
     fn is_gone(&self, server: NodeId) -> bool {
         self.map.nodes.get(&server).is_some_and(|node| node.gone)
     }
@@ -306,8 +312,7 @@ impl<'a> Seating<'a> {
 
     /// How many of a group's first positions are to be in different domains.
     fn head(&self, spread: &Spread<'_>) -> usize {
-        let is_long = spread.width() == LONGEST_HEAD && spread.worst_loss(u16::MAX) == 1;
-        if is_long { LONGEST_HEAD } else { self.names.len().clamp(HEAD, LONGEST_HEAD) }
+        spread.head().max(self.names.len().min(LONGEST_HEAD))
     }
 
     fn allows(&self, spread: &Spread<'a>, moves: &[(u8, Domain)]) -> bool {

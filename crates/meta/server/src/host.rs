@@ -140,6 +140,7 @@ impl Host {
                 // The manager agent tells each replica of both, perhaps only after it has begun to lead.
                 shards: 0,
                 level: Default::default(),
+                epoch: 0,
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,
                 thresholds,

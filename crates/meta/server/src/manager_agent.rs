@@ -248,9 +248,10 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
     /// Repeated, since replicas come and go, leaders change, and a full queue drops an input.
     fn brief_replicas(&self) {
         let level = self.kept.as_ref().map(|kept| kept.map.level.active).unwrap_or_default();
+        let epoch = self.kept.as_ref().map_or(0, |kept| kept.map.epoch);
         for status in self.replicas.statuses() {
             let brief = |input| drop(self.replicas.submit(status.group, Queue::Control, input));
-            brief(Input::Map { shards: self.shards, level });
+            brief(Input::Map { epoch, shards: self.shards, level });
             if self.host.told(shard_of(status.group)).fences < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));
             }

@@ -213,6 +213,11 @@ impl Turn<'_, '_> {
         if barrier > self.namespace.fences().version {
             return self.reply(asker, Err(Refusal::Overloaded), []);
         }
+        // A bar beyond every map would end compaction for good.
+        if matches!(body, Body::Change(_, Change::BarCompactions { epoch }) if epoch > self.config.epoch)
+        {
+            return self.reply(asker, Err(shoal_proto::Errno::WouldBlock.into()), []);
+        }
         let is_operators = is_inspection
             || matches!(
                 body,

@@ -65,6 +65,8 @@ pub struct Config {
     pub shards: u16,
     /// The active one, as far as is known.
     pub level: Level,
+    /// The map's, as far as is known.
+    pub epoch: u64,
     pub capability_key: CapabilityKey,
     /// Whether a client's root counts as nobody.
     pub squash_root: bool,
@@ -90,6 +92,7 @@ pub enum Input {
     UnheardSessions,
     /// There are now at least this many shards, and at least this level is active.
     Map {
+        epoch: u64,
         shards: u16,
         level: Level,
     },
@@ -188,7 +191,8 @@ impl Machine for Shard {
             input => (input, None),
         };
         match (input, self.turn(cx)) {
-            (Input::Map { shards, level }, _) => {
+            (Input::Map { epoch, shards, level }, _) => {
+                self.config.epoch = self.config.epoch.max(epoch);
                 self.config.shards = self.config.shards.max(shards);
                 self.config.level = self.config.level.max(level);
             }

@@ -258,3 +258,48 @@ fn an_object_that_the_release_before_has_crowded_is_a_problem() {
         if site.is_healthy() { Err("the cluster is healthy".into()) } else { Ok(()) }
     });
 }
+
+#[test]
+fn a_lost_fourth_host_is_missed_for_what_the_release_before_has_put_on_four() {
+    let mut site = Site::new(1, &[0, 0, 1, 2, 3]);
+    for (group, _) in site.map.groups.iter() {
+        let placement = Placement { group, positions: 0b1111, needed: 3 };
+        site.written.push(Written { placement, servers: 1, domain: true });
+    }
+    site.set_gone(NodeId(5), true);
+    site.settle();
+    assert!(!site.forget(NodeId(5)));
+    site.add(4);
+    site.settle();
+    assert!(site.forget(NodeId(5)) && site.is_healthy());
+}
+
+#[test]
+fn writes_go_on_when_two_domains_of_three_have_been_rebuilt_in_the_third() {
+    let mut site = Site::new(1, &[0, 0, 0, 0, 1, 2]);
+    [5, 6].into_iter().for_each(|id| site.set_gone(NodeId(id), true));
+    site.settle();
+    let before = site.written.len();
+    site.write();
+    assert_eq!(site.written.len(), before + 1);
+}
+
+#[test]
+fn a_lost_server_can_be_replaced_in_its_own_domain() {
+    for sizes in [&[5, 1, 1][..], &[5, 2, 1], &[7, 1, 1], &[6, 1, 1, 1], &[4, 4, 4]] {
+        let domains = (0..).zip(sizes).flat_map(|(domain, &size)| vec![domain; size]);
+        let domains = Vec::from_iter(domains);
+        for (lost, &domain) in (1..).map(NodeId).zip(&domains) {
+            let mut site = Site::new(1, &[0]);
+            for &domain in &domains[1..] {
+                site.add(domain);
+                site.settle();
+            }
+            site.set_gone(lost, true);
+            site.settle();
+            site.add(domain);
+            site.settle();
+            assert!(site.is_healthy() && site.forget(lost), "{lost} of {sizes:?}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use shoal_file_data::{Link, SegmentPage};
 use shoal_proto::data::{Extent, Layout, Object, SEGMENT_BYTES, Segment, Source};
-use shoal_proto::meta::{Commit, CommitMode, Committed, Scattered};
+use shoal_proto::meta::{Commit, Committed, Scattered};
 use shoal_proto::*;
 
 #[derive(Clone, Default)]

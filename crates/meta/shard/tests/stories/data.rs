@@ -164,3 +164,10 @@ fn a_change_that_may_not_linger_takes_along_those_that_do() {
     world.tick();
     assert!(world.poll(&first).is_some() && world.poll(&second).is_some());
 }
+
+#[test]
+fn compactions_cannot_be_barred_beyond_the_present_map() {
+    let mut world = World::new(1, 1);
+    assert!(world.change(Change::BarCompactions { epoch: u64::MAX }).is_err());
+    assert_eq!(world.change(Change::BarCompactions { epoch: 1 }), Ok(Answer::Done));
+}

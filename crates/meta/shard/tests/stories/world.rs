@@ -129,6 +129,7 @@ fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Sha
         name_key: NAME_KEY,
         shards,
         level: level::Levels::OURS.newest,
+        epoch: 1,
         capability_key: CAPABILITY_KEY,
         squash_root: false,
         thresholds,
@@ -168,7 +169,7 @@ impl World {
     }
 
     pub fn tell_of_shards(&mut self, id: ShardId, shards: u16) {
-        self.input(id, Input::Map { shards, level: level::Levels::OURS.newest });
+        self.input(id, Input::Map { epoch: 1, shards, level: level::Levels::OURS.newest });
     }
 
     /// The others do not hear of it.
@@ -349,6 +350,7 @@ impl World {
             | Change::SetXattr { file, .. }
             | Change::Lock { file, .. }
             | Change::Split { dir: file, .. } => file.shard(),
+            Change::BarCompactions { .. } => ShardId(0),
             Change::Swept(objects) => objects[0].file.shard(),
             Change::SetLimit(_) => quota::QUOTA_MASTER,
         };
