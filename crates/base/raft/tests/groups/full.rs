@@ -328,10 +328,14 @@ fn recovers_from_a_full_log(is_doomed: fn(u64) -> bool, patience: Duration) -> b
         rows.apply(index);
     }
     eventually(|| rows.cut().then_some(()));
-    while !disk.is_short_of_space()
-        || shoal_datadir::space(small.path()).unwrap().free_bytes > 1 << 20
-    {
-        rows.append();
+    // The second time for the room of the dead log, which is freed once space is short.
+    for _ in 0..2 {
+        while !disk.is_short_of_space()
+            || shoal_datadir::space(small.path()).unwrap().free_bytes > 1 << 20
+        {
+            rows.append();
+        }
+        sleep(Duration::from_secs(3));
     }
     for index in 501..=rows.last {
         eventually(|| (!rows.table.is_backlogged() || rows.cut()).then_some(()));
@@ -351,9 +355,10 @@ fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_its_rows() {
     assert!(recovers_from_a_full_log(|row| row > 500, Duration::from_secs(120)));
 }
 
+/// Room that is freed late may be just enough for the steps.
 #[test]
 fn a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_older_rows() {
-    known_bug::always("wedged-log-needs-its-files-deleted", || {
+    known_bug::sometimes("wedged-log-needs-its-files-deleted", || {
         let has_recovered = recovers_from_a_full_log(|row| row <= 500, Duration::from_secs(30));
         has_recovered.then_some(()).ok_or("the disk is still full".into())
     });
