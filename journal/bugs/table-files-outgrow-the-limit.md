@@ -8,6 +8,7 @@ Rank 1. Breaks P11, P54. Fixed.
 
 **Fix.** The table keeps open at most half of the files that accepted connections leave to the process. Blob files are copied together once they are 64 more than four times what the table's size needs.
 After the same 300 flushes the tables had 36 to 48 files.
+raft-engine panics if it gets a descriptor for a new file and none for the folder. A new file is now refused unless there is a second, and the log waits. That narrows the window without closing it, and has no test.
 
 **Test.** `a_table_keeps_few_files_open_and_merges_the_small_ones`, in `crates/base/raft/tests/groups/reading.rs`.
 
