@@ -130,7 +130,8 @@ impl Originals {
                 Some(digest) => (*digest, self.copies.lock().get(digest).cloned()),
                 None => (*DIGEST_OF_ZEROS, Some(Bytes::from_static(&ZEROS))),
             };
-            self.keep(offset, lay(page, original.1.as_deref().unwrap_or(&ZEROS)));
+            // The kernel may zero what a page has beyond its size, as it writes the rest back.
+            self.keep(offset, lay(page, &ZEROS));
             original
         };
         let all = (offset..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
@@ -229,8 +230,17 @@ mod tests {
 
     #[test]
     fn a_store_undoes_no_cut() {
-        assert_eq!(fetched(b"....").write_back(0, b"a...").merge(b"..", true).unwrap(), b"a.");
-        assert_eq!(fetched(b"....").write_back(0, b"...a").merge(b"..", true), Err(Errno::Io));
+        let merge = |ours| fetched(b"........").write_back(0, ours).merge(b"....", true);
+        assert_eq!(merge(b"a.......").unwrap(), b"a...");
+        assert_eq!(merge(b".......a"), Err(Errno::Io));
+    }
+
+    #[test]
+    fn zeros_that_the_kernel_has_put_beyond_its_size_are_no_stores() {
+        let originals = fetched(b"....new");
+        assert_eq!(originals.write_back(0, b"a...").merge(b"....new", false).unwrap(), b"a...");
+        let merged = originals.write_back(0, b"b...\0\0\0").merge(b"a...new", false);
+        assert_eq!(merged.unwrap(), b"b...new");
     }
 
     #[test]

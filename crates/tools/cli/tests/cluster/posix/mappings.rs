@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use shoal_testkit::{cluster, known_bug};
 
 use super::locks::range;
-use super::page_cache::{number_at, open};
+use super::page_cache::{beside, number_at, open};
 use super::readers::overwrite;
 use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
 
@@ -294,4 +294,28 @@ fn a_late_reply_to_a_chmod_drops_no_stores_into_what_has_been_added_since() {
     });
     mapping.0.flush().unwrap();
     assert!(fs::read(&there).unwrap()[PAGE..] == [b's'; PAGE]);
+}
+
+#[test]
+fn stores_into_the_last_page_undo_no_write_that_makes_the_file_longer() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let file = open(&cluster.mount(0).join("file"));
+    file.set_len(8).unwrap();
+    let (mut mapping, mut seen) = (map(&file), Ok(()));
+    let store = || {
+        mapping[0] = mapping[0].wrapping_add(1);
+        file.metadata().unwrap();
+    };
+    beside(store, || {
+        for offset in (8..PAGE as u64).step_by(8) {
+            file.write_all_at(&offset.to_le_bytes(), offset).unwrap();
+            if number_at(&file, offset) != offset {
+                seen = Err(format!("the write at {offset} was undone"));
+            }
+        }
+    });
+    known_bug::sometimes("zeros-in-a-mapped-last-page", || seen);
 }
