@@ -7,7 +7,7 @@ Rank 1. Breaks P5, P12. Fixed.
 **Cause.** Sessions were counted on from the last one in the log, and nothing compared the log with what the servers had seen.
 
 **Fix.** Two empty managers wait, [as any group does](two-empty-disks.md). A new leader changes nothing until it has heard the metadata servers, and stops while a heartbeat shows a later epoch, fence, session or shard than it has.
-A metadata server shows the map on its disk too. `shoal status` says so, and `shoal server vouch MANAGER` goes on beyond all that was seen. In case nobody shows it, each new leader skips a random count of
+A metadata server shows the map on its disk too. It logs that, since a review saw the next leader go on. `shoal status` says so, and `shoal server vouch MANAGER` goes on beyond all that was seen. In case nobody shows it, each new leader skips a random count of
 numbers below 2³², and ends the sessions among them. The first version of that hung every shard, which looked at each number that had settled.
 
 **Test.** `managers_with_two_empty_disks_stop_until_an_operator_accepts_the_loss`, the same with old disks, `managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_their_loss`, and the seeds from 6,000,000.

@@ -7,9 +7,11 @@ Rank 2. Breaks P12, P13. Partly fixed.
 **Cause.** Nothing on the three disks showed the loss.
 
 **Fix.** Leaders tell the managers what they have applied, with each heartbeat, and the managers log that once a second. No log that lacks such an entry is elected, and a leader that lacks one steps down.
+A review found that shards which went back while the managers were away had the objects of later files erased. So a server that is out of touch with them now refuses to judge objects or list garbage
+(`no_object_dies_on_the_word_of_shards_that_went_back_while_the_managers_were_away`). Below level 3 that guards only while they are away.
 The managers know nothing of the last 250 ms, nor of what was done while they were away. [No design closes that](../../docs/design/replication.md#more-than-one-bad-disk) unless each answer waits for a sync outside the group.
 
 **Test.** `a_shard_with_two_old_disks_waits_whichever_manager_leads`, `a_shard_that_went_back_while_the_managers_were_away_stops_when_they_return`, and the seeds from 6,000,000, which catch `ignore-the-witness`.
 `a_shard_with_two_old_disks_waits_even_if_the_managers_were_away_throughout` is expected to fail.
 
-**Cost.** It takes level 3. Each answer to a metadata server's heartbeat has a position for every shard, and the managers sync an entry every second. A server that starts while they are away votes 2 s later.
+**Cost.** It takes level 3. Each answer to a metadata server's heartbeat has a position for every shard, and the managers sync an entry every second. A server that starts while they are away votes 2 s later, and keeps up to 64 MiB of each log. No object is freed while they are away, and `shoal fsck` waits for them.

@@ -164,6 +164,24 @@ fn a_shard_with_two_old_disks_waits_even_if_the_managers_were_away_throughout() 
 }
 
 #[test]
+fn no_object_dies_on_the_word_of_shards_that_went_back_while_the_managers_were_away() {
+    tell(|cluster, writer, _| {
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        let old = copy(cluster, &metas);
+        writer.save(cluster);
+        // Too soon for the object servers to have found the new objects live.
+        cluster.world.run_for(1500);
+        kill_managers(cluster);
+        let own = swap(cluster, &metas, old);
+        cluster.world.run_for(20_000);
+        swap(cluster, &metas, own);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
+        let host = cluster.clients[2];
+        User::start(cluster, host).check(cluster);
+    });
+}
+
+#[test]
 fn shards_go_on_from_what_is_left_once_an_operator_accepts_the_loss() {
     tell(|cluster, writer, reader| {
         // Of four servers, some shards would have no member left.

@@ -8,7 +8,6 @@ use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
 use crate::faults::Faults;
-use crate::past::Reach;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
 use crate::upgrade;
@@ -54,14 +53,13 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
-    let witnesses = watch.witnesses(Reach::of(cluster, &state.ledger));
-    if let witnesses @ [_, ..] = &Vec::from_iter(witnesses.map(|(id, _)| id).take(3))[..] {
+    if watch.forgotten(state, cluster).is_some() {
         let manager = map.nodes.values().find(|node| node.role == Role::Manager);
         let remedy = lost_changes(manager.map_or("MANAGER", |node| &node.name));
-        let witnesses = cluster.names(witnesses);
         // No server is sent orders, so none would seem to answer.
-        problems =
-            vec![format!("managers: they know less than {witnesses}, so their group {remedy}")];
+        problems = vec![format!(
+            "managers: they know less than the servers have seen, so their group {remedy}"
+        )];
         let (epoch, level, shards, clients) = (map.epoch, map.level, Vec::new(), Vec::new());
         return Status {
             epoch,

@@ -142,7 +142,7 @@ impl<Ticket> Lead<Ticket> {
         }
         self.has_called_roll =
             self.has_called_roll || self.watch.has_called_roll(cx.now, &cluster.map);
-        let forgotten = self.forgotten(state, cluster);
+        let forgotten = self.watch.forgotten(state, cluster);
         if forgotten.is_some() || !self.has_called_roll {
             return self.hold_still(cx, state, cluster, forgotten);
         }
@@ -175,12 +175,6 @@ impl<Ticket> Lead<Ticket> {
         }
     }
 
-    /// How far the managers have been, if they have gone back.
-    fn forgotten(&self, state: &State, cluster: &Cluster) -> Option<Reach> {
-        let ours = Reach::of(cluster, &state.ledger);
-        self.watch.witnesses(ours).map(|(_, theirs)| theirs.join(ours)).reduce(Reach::join)
-    }
-
     /// Changes nothing, unless an operator vouches for managers that have gone back.
     fn hold_still(
         &mut self,
@@ -203,6 +197,10 @@ impl<Ticket> Lead<Ticket> {
                 self.waiting.extract_if(.., |(_, wish)| !wish.vouches_for_managers(cluster));
             cx.outputs.extend(unmet.map(|(ticket, _)| (ticket, Err(Refusal::NotReady))));
         }
+        let may_log = cluster.map.level.require(Level::SAFEGUARDS).is_ok();
+        if let Some(seen) = forgotten.filter(|seen| may_log && !state.shown.covers(*seen)) {
+            return self.propose(cx, Entry::Shown(seen), Vec::new());
+        }
         let voucher = self.waiting.iter().position(|(_, wish)| wish.vouches_for_managers(cluster));
         // Each server may know of something else, and one vouch should do for all.
         let has_heard_all = self.watch.awake(cx.now) >= DOWN_AFTER;
@@ -211,7 +209,8 @@ impl<Ticket> Lead<Ticket> {
         };
         let ours = Reach::of(cluster, &state.ledger);
         // Those that were not born may have been since.
-        let known_shards = if seen.epoch > ours.epoch { cluster.born() } else { ours.shards };
+        let known_shards =
+            if seen.epoch > ours.epoch { cluster.born() as u32 } else { ours.shards };
         let refusal = if seen.shards > known_shards {
             Refusal::ShardsForgotten
         } else if (seen.session, seen.fences) == (ours.session, ours.fences) {
@@ -261,7 +260,7 @@ impl<Ticket> Lead<Ticket> {
         Call { ticket, asker, request }: Call<Ticket>,
     ) -> Option<(Ticket, Reply)> {
         let is_busy = self.waiting.len().max(self.inquiries.len()) >= MAX_WAITING;
-        let has_gone_back = self.forgotten(state, cluster).is_some();
+        let has_gone_back = self.watch.forgotten(state, cluster).is_some();
         let mut wait = |ticket, wish| {
             self.waiting.push((ticket, wish));
             None
@@ -394,7 +393,7 @@ impl<Ticket> Lead<Ticket> {
         if !Reach::of(cluster, &state.ledger).covers(shown) {
             self.watch.objections.insert(id, Objection::Later(shown));
         }
-        match self.forgotten(state, cluster) {
+        match self.watch.forgotten(state, cluster) {
             Some(_) => Err(Refusal::NotReady),
             None => Ok(Box::new(orders)),
         }

@@ -4,6 +4,7 @@
 //! use epochs again for other maps, and undo moves of data. So they stop until their disks are back,
 //! or an operator accepts the loss.
 
+use serde::{Deserialize, Serialize};
 use shoal_proto::SessionId;
 use shoal_proto::manager::{Heartbeat, Report};
 
@@ -11,18 +12,18 @@ use crate::cluster::Cluster;
 use crate::state::Ledger;
 
 /// How far the managers have come, in all that only ever rises.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     pub epoch: u64,
     pub fences: u64,
     pub session: SessionId,
-    pub shards: usize,
+    pub shards: u32,
 }
 
 impl Reach {
     pub fn of(cluster: &Cluster, ledger: &Ledger) -> Self {
         let (epoch, fences) = (cluster.map.epoch, ledger.fences.version);
-        Self { epoch, fences, session: ledger.last_opened, shards: cluster.shards.len() }
+        Self { epoch, fences, session: ledger.last_opened, shards: cluster.shards.len() as u32 }
     }
 
     /// How far a heartbeat shows that they have been.
@@ -32,7 +33,7 @@ impl Reach {
             reach.session = report.sessions.iter().copied().max().unwrap_or_default();
             for replica in &report.replicas {
                 reach.fences = reach.fences.max(replica.fences);
-                reach.shards = reach.shards.max(usize::from(replica.shard.0) + 1);
+                reach.shards = reach.shards.max(u32::from(replica.shard.0) + 1);
             }
         }
         reach

@@ -13,12 +13,14 @@ use shoal_proto::{SessionId, codec};
 use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
+use crate::past::Reach;
 use crate::reasons::Reasons;
 use crate::watch::Silence;
 
 const CLUSTER_KEY: &[u8] = b"c";
 const COMMITS_KEY: &[u8] = b"e";
 const LEDGER_KEY: &[u8] = b"l";
+const SHOWN_KEY: &[u8] = b"p";
 const SILENCES_KEY: &[u8] = b"q";
 const REASONS_KEY: &[u8] = b"r";
 const SESSION_PREFIX: u8 = b's';
@@ -34,6 +36,8 @@ pub enum Entry {
     Leap(SessionId, u64),
     /// From [`Level::SAFEGUARDS`] on.
     Commits(Commits),
+    /// From [`Level::SAFEGUARDS`] on. Servers have seen the managers so far.
+    Shown(Reach),
 }
 
 /// All that the leader has decided since its last entry.
@@ -56,6 +60,8 @@ pub struct State {
     pub reasons: Reasons,
     /// A second behind the leader's.
     pub commits: Commits,
+    /// So that a next leader stays stopped, though it has not heard the server that knows better.
+    pub shown: Reach,
     pub sessions: BTreeMap<SessionId, OpenSession>,
     /// The same sessions, by their nonces.
     pub applicants: BTreeMap<Nonce, SessionId>,
@@ -86,6 +92,7 @@ impl State {
             silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
             reasons: store.get(REASONS_KEY).map(|row| decode(&row)).unwrap_or_default(),
             commits: store.get(COMMITS_KEY).map(|row| decode(&row)).unwrap_or_default(),
+            shown: store.get(SHOWN_KEY).map(|row| decode(&row)).unwrap_or_default(),
             ..Self::default()
         };
         store.scan(&[SESSION_PREFIX], &[SESSION_PREFIX + 1], &mut |_, row| {
@@ -112,6 +119,10 @@ impl State {
                     *last_opened = session;
                 }
                 store.put(LEDGER_KEY, &codec::encode(&self.ledger));
+            }
+            Entry::Shown(reach) => {
+                store.put(SHOWN_KEY, &codec::encode(&reach));
+                self.shown = reach;
             }
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));

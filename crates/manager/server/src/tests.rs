@@ -583,3 +583,14 @@ fn a_reason_outlasts_a_failover_and_ends_with_the_maintenance() {
     assert_eq!(world.operate("meta1", Verb::Maintain), Ok(Answer::Done));
     assert_eq!(world.ask(Identity::Guest, Request::Reasons), Ok(Answer::Reasons([].into())));
 }
+
+#[test]
+fn managers_that_have_gone_back_stay_stopped_under_a_leader_that_has_not_heard_the_witness() {
+    let mut world = World::formed(3);
+    world.servers.get_mut(&2).unwrap().seen.fences += 1;
+    assert_eq!(world.beat(2), Err(Refusal::NotReady));
+    world.silent = [0, 1, 2].into();
+    world.run(1);
+    world.fail_over();
+    assert_eq!(world.beat(0), Err(Refusal::NotReady));
+}

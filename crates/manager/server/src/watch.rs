@@ -16,7 +16,9 @@ use shoal_proto::timeouts::{
 };
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
+use crate::cluster::Cluster;
 use crate::past::Reach;
+use crate::state::State;
 
 /// A gap this long between two looks means that the leader itself was away.
 const ABSENCE: Duration = Duration::from_secs(1);
@@ -146,12 +148,14 @@ impl Watch {
         self.servers.insert(heartbeat.id, (at, heartbeat));
     }
 
-    /// The servers that have seen the managers beyond `ours`, and how far.
-    pub fn witnesses(&self, ours: Reach) -> impl Iterator<Item = (NodeId, Reach)> {
-        self.objections.iter().filter_map(move |(&server, objection)| match *objection {
-            Objection::Later(theirs) if !ours.covers(theirs) => Some((server, theirs)),
-            _ => None,
-        })
+    /// How far the managers have been, if they have gone back.
+    pub fn forgotten(&self, state: &State, cluster: &Cluster) -> Option<Reach> {
+        let ours = Reach::of(cluster, &state.ledger);
+        let seen = self.objections.values().fold(ours.join(state.shown), |seen, it| match *it {
+            Objection::Later(theirs) => seen.join(theirs),
+            Objection::OtherFormation => seen,
+        });
+        Some(seen).filter(|seen| *seen != ours)
     }
 
     /// Whether it has heard enough metadata servers to have learnt if the managers have gone back.

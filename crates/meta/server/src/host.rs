@@ -2,6 +2,8 @@
 //! for more than a moment.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::vec::Drain;
 
@@ -10,7 +12,7 @@ use shoal_config::NodeConfig;
 use shoal_node::Peers;
 use shoal_proto::load::Delays;
 use shoal_proto::manager::Commits;
-use shoal_proto::meta::{Answer, Body, FromShard, Refusal, Reply, ToShard};
+use shoal_proto::meta::{Answer, Body, FromShard, Query, Refusal, Reply, ToShard};
 use shoal_proto::{Errno, NodeId, ShardId, codec};
 use shoal_raft::{GroupId, Message, Owner, Queue, Rejected, Replicas, Witness};
 use shoal_relay::{Inbound, Outbound, Relay, Shards};
@@ -30,13 +32,17 @@ pub fn shard_of(group: GroupId) -> ShardId {
 /// Takes from the relay. The replicas own the relay, so it must not own them.
 pub struct Intake {
     replicas: OnceLock<Weak<Replicas<Shard>>>,
+    /// Whether the managers have just said how far the shards have come. Without that a shard may
+    /// be serving its past, and would call the objects of all later files dead.
+    pub may_condemn: AtomicBool,
     room: shoal_shard::Room,
     squashes_root: bool,
 }
 
 impl Intake {
     pub fn new(squashes_root: bool) -> Self {
-        Self { replicas: OnceLock::new(), room: Default::default(), squashes_root }
+        let (replicas, may_condemn, room) = Default::default();
+        Self { replicas, may_condemn, room, squashes_root }
     }
 
     pub fn connect(&self, replicas: &Arc<Replicas<Shard>>) {
@@ -46,6 +52,12 @@ impl Intake {
 
 impl Shards for Intake {
     fn deliver(&self, shard: ShardId, inbound: Inbound) -> Result<(), Refusal> {
+        if let Inbound::Request(_, request, _) | Inbound::Shared(_, request, ..) = &inbound
+            && matches!(request.body, Body::Query(Query::Judge(_) | Query::Garbage))
+            && !self.may_condemn.load(SeqCst)
+        {
+            return Err(Refusal::Overloaded);
+        }
         // Requests that are already taken wait for releases and for peers, so those go first. So do
         // renewals, or a long queue would let leases lapse, and so grow.
         let (queue, input) = match inbound {
@@ -106,6 +118,7 @@ pub struct Host {
 pub enum Testimony {
     Awaited,
     Absent,
+    Silent,
     Given(Commits),
 }
 
@@ -165,6 +178,7 @@ impl Owner for Host {
         match &*self.testimony.lock() {
             Testimony::Awaited => Witness::Awaited,
             Testimony::Absent => Witness::Absent,
+            Testimony::Silent => Witness::Silent,
             Testimony::Given(commits) => {
                 Witness::Saw(commits.get(&shard_of(group)).copied().unwrap_or_default())
             }

@@ -74,6 +74,6 @@ pub async fn serve(
     let prober = manager_agent.prober().clone();
     let measuring = monitor.run(endpoint.env(), &prober, &replicas, &server_disk);
     let peers = host.peers.serve(&listener, &replicas);
-    tokio::join!(biased; peers, manager_agent.run(&monitor), measuring, calls, maps);
+    tokio::join!(biased; peers, manager_agent.run(&monitor, &intake), measuring, calls, maps);
     Ok(())
 }

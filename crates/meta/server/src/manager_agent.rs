@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_config::NodeConfig;
 use shoal_proto::level::Level;
@@ -16,7 +17,7 @@ use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::ServerDisk;
-use crate::host::{Host, Testimony, Told, group_of, shard_of};
+use crate::host::{Host, Intake, Testimony, Told, group_of, shard_of};
 use crate::monitor::Monitor;
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
@@ -86,7 +87,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.reporter.prober()
     }
 
-    pub async fn run(mut self, monitor: &Monitor) {
+    pub async fn run(mut self, monitor: &Monitor, intake: &Intake) {
         loop {
             self.replicas.platform().expect_surge(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.host.meter.export(&self.host.relay);
@@ -101,9 +102,13 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             }
             if let Some(orders) = orders {
                 self.heard.clear();
+                let has_commits = matches!(commits, Some(Some(_)));
                 self.obey(orders, commits.flatten());
+                // Only now, when a leader that lacks one of them steps down before its next input.
+                intake.may_condemn.store(has_commits || !self.is_witnessed(), SeqCst);
                 self.brief_replicas();
             } else {
+                intake.may_condemn.store(false, SeqCst);
                 self.do_without_testimony();
                 if let Some(later) = self.gossip.ask_around().await {
                     self.keep(later);
@@ -148,7 +153,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
     fn do_without_testimony(&self) {
         let mut testimony = self.host.testimony.lock();
         if matches!(*testimony, Testimony::Awaited) {
-            *testimony = Testimony::Absent;
+            *testimony = if self.is_witnessed() { Testimony::Silent } else { Testimony::Absent };
         }
     }
 

@@ -304,8 +304,10 @@ impl Consensus {
     fn compact(&mut self, now: Time) {
         let durable = self.table.checkpoint().index.min(self.raft.raft_log.applied);
         // A full disk keeps no log for others: its table may have no other room to grow in.
+        let may_keep = self.witness == Witness::Silent && !self.disk.is_short_of_space();
+        let everyone_has = if may_keep { 0 } else { self.everyone_has };
         let unneeded =
-            if self.disk.is_full() { durable } else { self.everyone_has.max(self.horizon.index()) };
+            if self.disk.is_full() { durable } else { everyone_has.max(self.horizon.index()) };
         let index = durable.min(unneeded).min(self.pinned(now).unwrap_or(u64::MAX));
         self.raft.mut_store().compact(index);
         let committed = self.raft.raft_log.committed;

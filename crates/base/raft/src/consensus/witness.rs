@@ -13,8 +13,10 @@ use super::{Consensus, timing};
 pub enum Witness {
     /// It is being asked. Meanwhile the replica elects nobody.
     Awaited,
-    /// There is none, or it did not answer.
     Absent,
+    /// It has yet to answer, and is waited for no longer. The log is kept as for a member that is
+    /// away, to be compared with its word.
+    Silent,
     /// This entry was committed. With an index of 0 none is demanded, but no earlier term may be used.
     Saw(Position),
 }
@@ -45,7 +47,7 @@ impl Consensus {
     pub(super) fn satisfies_witness(&self, last: Position) -> bool {
         match self.witness {
             Witness::Awaited => false,
-            Witness::Absent => true,
+            Witness::Absent | Witness::Silent => true,
             Witness::Saw(entry) => entry.index == 0 || last >= entry,
         }
     }
