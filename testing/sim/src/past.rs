@@ -111,10 +111,12 @@ fn a_shard_with_two_empty_disks_waits_even_if_the_managers_are_away() {
     tell(|cluster, writer, reader| {
         let (victims, own) = lose_the_majority(cluster, writer, |_, hosts| empty(hosts));
         // Long enough for them to get a map.
-        cluster.world.run_for(200);
+        cluster.world.run_for(1000);
         kill_managers(cluster);
-        cluster.kill(victims[0]);
-        cluster.start(victims[0]);
+        // So that they forget the managers' word.
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        let same = copy(cluster, &metas);
+        swap(cluster, &metas, same);
         read_across(cluster, reader, &victims, own);
     });
 }
