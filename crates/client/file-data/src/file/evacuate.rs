@@ -5,7 +5,7 @@
 
 use futures_util::future::{join_all, try_join_all};
 use shoal_proto::Errno;
-use shoal_proto::data::ObjectId;
+use shoal_proto::data::{MAX_PACK_BYTES, ObjectId};
 use shoal_proto::meta::Scattered;
 
 use super::{FileData, Link};
@@ -58,7 +58,10 @@ impl Data {
         }));
         let copies = Vec::from_iter(copies.await?.into_iter().flatten());
         let joiners = copies.iter().filter_map(|(.., batch)| Some((batch, batch.share_bytes()?)));
-        let (joiners, lens): (Vec<_>, Vec<_>) = joiners.unzip();
+        // A file takes its other small extents along, so they may be far more than the old pack held.
+        let mut room = MAX_PACK_BYTES as usize;
+        let fits = |(_, len): &(_, usize)| room.checked_sub(*len).map(|left| room = left).is_some();
+        let (joiners, lens): (Vec<_>, Vec<_>) = joiners.filter(fits).unzip();
         if self.would_pack(&lens) {
             Batch::pack_together(self, &joiners).await;
         }

@@ -140,3 +140,26 @@ async fn there_is_no_pack_of_few_bytes_or_of_files_that_need_not_wait_or_without
         assert_all_hold(&servers, &shards, &sizes).await;
     }
 }
+
+/// A file that leaves a pack takes its other small extents along.
+#[tokio::test(start_paused = true)]
+async fn files_that_have_grown_too_large_for_one_pack_still_leave_theirs() {
+    let (servers, first, step) = (busy_servers(12), 40 * KIB, 10 * KIB);
+    let shards = save_together(&servers, &[first; 4]).await;
+    let pack = shards[0].objects()[0].stored();
+    assert!(shards.iter().all(|shard| shard.objects()[0].stored() == pack));
+    let sizes = [first + 70 * step; 4];
+    for (id, shard) in (1..).zip(&shards) {
+        let (handle, bytes) = (Handle::open(&servers, shard), noise(id, sizes[0]));
+        for offset in (first..sizes[0]).step_by(step) {
+            handle.save(offset, &bytes[offset..][..step]).await;
+        }
+    }
+    let keeper = servers.client(Settings::default()).for_freeing();
+    let files = Vec::from_iter(shards.iter().map(|it| (Handle::of(&keeper, it).file, it.clone())));
+    keeper.evacuate(pack.id, &files).await.unwrap();
+    for object in shards.iter().flat_map(Shard::objects) {
+        assert!(object.is_well_formed() && object.stored() != pack, "{object:?}");
+    }
+    assert_all_hold(&servers, &shards, &sizes).await;
+}
