@@ -14,7 +14,8 @@ third.
 
 **Test.** `a_descriptor_tells_of_its_own_inode_whatever_has_become_of_the_name_just_looked_up`,
 `a_name_that_is_exchanged_for_files_and_directories_is_never_absent_or_without_links`. Only the first failed before the fix: the
-second race needs a starved thread. They replace a test that required `ESTALE` and `ENOENT` of `fstat`.
+second race needs a starved thread. `a_starved_program_never_finds_a_name_absent_that_is_exchanged` has such, and failed in two of
+three runs before the fix. They replace a test that required `ESTALE` and `ENOENT` of `fstat`.
 
 **Cost.** One look into `/proc` when an inode is found nameless. A daemon that may not look there shows no links in that race, as
 ext4 can.

@@ -47,7 +47,7 @@ pub struct Descriptor {
 
 /// What `/proc` would tell of each system call that is under way.
 #[derive(Default)]
-struct ModelThreads(Mutex<HashMap<u32, (Purpose, Option<PathCall>)>>);
+pub(crate) struct ModelThreads(Mutex<HashMap<u32, (Purpose, Option<PathCall>)>>);
 
 impl Threads for ModelThreads {
     fn purpose(&self, thread: u32) -> Option<Purpose> {

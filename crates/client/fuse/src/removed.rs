@@ -83,3 +83,30 @@ impl Volume {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use shoal_proto::{Entry, Name};
+
+    use super::*;
+    use crate::Options;
+    use crate::model::ModelThreads;
+    use crate::walks::Found;
+
+    /// Only the lookups after a plain retry fetch the attributes that a second try is answered from.
+    #[tokio::test]
+    async fn a_stat_walks_again_though_an_rmdir_before_it_has_had_a_second_try() {
+        let volume = Volume::new(&Options::default(), Arc::new(ModelThreads::default()));
+        let (thread, name) = (17, Name::new("dir").unwrap());
+        let (entry, inode) = (Entry { file: FileId(7), kind: Kind::Directory }, INodeNo(7));
+        volume.walks.retry(thread, Retry::Displace(name.clone()));
+        for answer in [Err(Errno::Stale), Ok(true)] {
+            let mut trail = volume.walks.take(thread);
+            trail.extend(FileId::ROOT, &name, Some(Found { entry, inode }));
+            let walker = Walker { caller: Caller::root(), thread, trail };
+            assert_eq!(volume.had_a_name(&walker, inode).await, answer);
+        }
+    }
+}

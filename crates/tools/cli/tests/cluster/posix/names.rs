@@ -17,7 +17,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
 
 use super::users::as_user;
-use super::{errno, on_both, remount};
+use super::{Daemon, errno, on_both, remount};
 use crate::library::ROOT;
 
 /// A lookup and no more.
@@ -27,6 +27,14 @@ fn hold(path: &Path) -> File {
 
 fn exchange(one: &Path, other: &Path) -> nix::Result<()> {
     renameat2(AT_FDCWD, one, AT_FDCWD, other, RenameFlags::RENAME_EXCHANGE)
+}
+
+/// Exchanges `name` for a new file or directory, and removes what it took out.
+fn replace_name(root: &Path, new: &str) {
+    let new = root.join(new);
+    if fastrand::bool() { fs::create_dir(&new) } else { fs::write(&new, "") }.unwrap();
+    exchange(&new, &root.join("name")).unwrap();
+    fs::remove_dir(&new).or_else(|_| fs::remove_file(&new)).unwrap();
 }
 
 /// Runs `story` while each mount but the first does `meddle` over and over, given its root and a
@@ -145,13 +153,7 @@ fn a_name_that_is_exchanged_for_files_and_directories_is_never_absent_or_without
     let cluster = cluster!(mounts: 4);
     let name = cluster.mount(0).join("name");
     fs::create_dir(&name).unwrap();
-    let replace = |root: &Path, new: &str| {
-        let new = root.join(new);
-        if fastrand::bool() { fs::create_dir(&new) } else { fs::write(&new, "") }.unwrap();
-        exchange(&new, &root.join("name")).unwrap();
-        fs::remove_dir(&new).or_else(|_| fs::remove_file(&new)).unwrap();
-    };
-    beside_rivals(&cluster, replace, || {
+    beside_rivals(&cluster, replace_name, || {
         for _ in 0..3000 {
             let seen = fs::metadata(&name).unwrap();
             assert_eq!((seen.nlink(), seen.mtime() > 0), (1 + u64::from(seen.is_dir()), true));
@@ -348,4 +350,32 @@ fn directories_that_are_held_and_exchanged_can_be_opened_through_a_symlink_that_
             File::open(dir).unwrap();
         }
     });
+}
+
+/// The name can change on both tries of one `stat` only if the program waits long for a processor.
+#[test]
+fn a_starved_program_never_finds_a_name_absent_that_is_exchanged() {
+    let cluster = cluster!(mounts: 4);
+    let name = cluster.mount(0).join("name");
+    fs::create_dir(&name).unwrap();
+    // SAFETY: it takes no arguments.
+    let processor = unsafe { libc::sched_getcpu() }.to_string();
+    let repeat = |condition: &str| {
+        let script = format!("while {condition}; do :; done");
+        let mut shell = Command::new("taskset");
+        Daemon(shell.args(["-c", &processor, "bash", "-c", &script]).arg(&name).spawn().unwrap())
+    };
+    let schedule = |programs: &[Daemon], policy| {
+        for program in programs {
+            let pid = program.0.id().to_string();
+            Command::new("chrt").args([policy, "-p", "0", &pid]).output().unwrap();
+        }
+    };
+    let (_spinner, starved) = (repeat(":"), [r#"[ -e "$0" ]"#; 48].map(repeat));
+    thread::sleep(Duration::from_secs(1));
+    schedule(&starved, "--idle");
+    beside_rivals(&cluster, replace_name, || thread::sleep(Duration::from_secs(15)));
+    schedule(&starved, "--other");
+    let status = |it: &Daemon| fs::read_to_string(format!("/proc/{}/status", it.0.id())).unwrap();
+    assert_eq!(starved.iter().filter(|it| status(it).contains("(zombie)")).count(), 0);
 }
