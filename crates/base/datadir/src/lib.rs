@@ -164,13 +164,8 @@ pub fn pledged(path: &Path) -> io::Result<Option<Level>> {
     Ok(highest_mark(path, PLEDGE_PREFIX)?.map(Level))
 }
 
-/// From when this returns, no build that cannot read `level` can claim the directory. It has a mark
-/// for each level that it may hold, whether it was new at this one or has come through the others.
+/// From when this returns, no build that cannot read `level` can claim the directory.
 pub fn pledge(path: &Path, level: Level) -> io::Result<()> {
-    let earlier = (Levels::OURS.oldest.0..=Levels::OURS.newest.0).filter(|it| *it < level.0);
-    for earlier in earlier {
-        File::create(path.join(format!("{PLEDGE_PREFIX}{earlier}")))?;
-    }
     mark(path, &format!("{PLEDGE_PREFIX}{level}"))
 }
 
