@@ -48,7 +48,7 @@ pub fn claim(dir: &Path) -> Result<(), Error> {
 /// A directory of ours that others may write to will do if they have not, and cannot any more.
 fn close(path: &Path, found: &Metadata) -> Result<(), Error> {
     let is_all_ours = || {
-        let is_foreign = |it: DirEntry| it.metadata().is_ok_and(|it| is_strangers(&it));
+        let is_foreign = |it: DirEntry| it.metadata().is_ok_and(|it| may_be_planted(&it));
         fs::read_dir(path).is_ok_and(|entries| !entries.flatten().any(is_foreign))
     };
     let is_everybodys = || {
@@ -62,6 +62,12 @@ fn close(path: &Path, found: &Metadata) -> Result<(), Error> {
         true => Ok(()),
         false => Err(Error::Foreign(path.into())),
     }
+}
+
+/// Whoever may write to a directory can move a name of ours into it, or link to a file of ours.
+fn may_be_planted(entry: &Metadata) -> bool {
+    let is_shared = !entry.is_dir() && (entry.nlink() > 1 || entry.mode() & 0o002 != 0);
+    is_strangers(entry) || entry.is_symlink() || is_shared
 }
 
 fn is_strangers(found: &Metadata) -> bool {

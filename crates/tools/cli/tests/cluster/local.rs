@@ -145,6 +145,28 @@ fn a_folder_that_a_stranger_could_have_prepared_is_refused() {
     assert_eq!(fs::read_dir(path("ours")).unwrap().count(), 0);
 }
 
+/// Whoever may write to a directory can move a name of ours into it, or link to a file of ours.
+#[test]
+fn an_open_folder_with_links_or_open_files_of_our_own_in_it_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name);
+    let open = |name: &str| fs::set_permissions(path(name), fs::Permissions::from_mode(0o777));
+    for dir in ["soft/log", "hard/log", "writable/run"] {
+        fs::create_dir_all(path(dir)).and_then(|()| open(dir)).unwrap();
+    }
+    let record = "writable/run/meta0.pid";
+    ["victim", record].iter().for_each(|name| fs::write(path(name), "").unwrap());
+    symlink(path("victim"), path("soft/log/meta0.log")).unwrap();
+    fs::hard_link(path("victim"), path("hard/log/meta0.log")).unwrap();
+    open(record).unwrap();
+    let is_refused = |name| {
+        let shape = shoal_testkit::Shape::SMALLEST;
+        let made = shoal_local::Cluster::create("shoal".as_ref(), &path(name), shape);
+        made.is_err_and(|it| it.to_string().contains("others share it"))
+    };
+    assert_eq!(["soft", "hard", "writable"].map(is_refused), [true; 3]);
+}
+
 #[test]
 fn an_open_folder_with_nothing_of_a_strangers_in_it_is_closed_and_used() {
     let (scratch, program) = (tempfile::tempdir().unwrap(), Path::new("shoal"));
