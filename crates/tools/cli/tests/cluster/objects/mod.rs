@@ -118,8 +118,12 @@ fn log_files(cluster: &TestCluster, server: &str) -> Vec<PathBuf> {
 }
 
 fn used_bytes(cluster: &TestCluster, server: &str) -> u64 {
+    allocated_bytes(&log_files(cluster, server))
+}
+
+fn allocated_bytes(files: &[PathBuf]) -> u64 {
     let blocks = |path: &PathBuf| fs::metadata(path).map_or(0, |file| file.blocks());
-    log_files(cluster, server).iter().map(blocks).sum::<u64>() * 512
+    files.iter().map(blocks).sum::<u64>() * 512
 }
 
 fn all_used_bytes(cluster: &TestCluster) -> u64 {

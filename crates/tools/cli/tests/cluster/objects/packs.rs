@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 
 use futures_util::future::try_join_all;
 use shoal_erasure::Servers;
+use shoal_proto::data::ObjectId;
 use shoal_proto::object::{Depth, Part, Request};
 use shoal_proto::timeouts::READER_GRACE;
+use shoal_proto::{FileId, NodeId};
 use shoal_testkit::cluster;
 
 use super::space::cost;
@@ -91,13 +93,38 @@ fn a_pack_s_space_comes_back_when_most_of_its_files_are_deleted_and_the_rest_sta
     assert_whole_once_healthy(&cluster);
 }
 
+/// On all servers, in whole pages and with labels. `None` if one does not answer.
+fn bytes_of_packs_and_moved_files(user: &User) -> Option<u64> {
+    let session = user.client.session();
+    let (map, servers) = (session.map(), Servers::new(session.endpoint()));
+    let held_by = |&server: &NodeId| {
+        let inventory = Request::Inventory { after: None, depth: Depth::Index };
+        let (parts, rest) =
+            user.runtime.block_on(servers.at(&map, server).list(&inventory)).ok()?;
+        assert!(rest.is_none());
+        let counts =
+            |id: ObjectId| id.file == FileId::NONE || id.serial >= ObjectId::FIRST_FREEING_SERIAL;
+        let objects = parts.into_iter().map(|part| part.object).filter(|it| counts(it.id));
+        Some(
+            objects
+                .map(|it| u64::from(it.fragment_bytes() + 256).next_multiple_of(4096))
+                .sum::<u64>(),
+        )
+    };
+    map.groups.servers.keys().map(held_by).sum()
+}
+
 /// By itself each of these would be three copies of three pages, and eight more than the whole pack.
 #[test]
 fn the_small_files_that_are_left_in_a_pack_take_less_room_than_it_did_even_on_full_disks() {
     const BYTES: u64 = 9 << 10;
     let cluster = cluster!(object: 7);
-    reconfigure(&cluster, |config| config.capacity_bytes = Some(8 * MIB));
     write_together_of(&cluster, BYTES);
+    // Servers begin new log files when they restart, so these never hold anything but the pack.
+    let servers = cluster.names(Role::Object);
+    let logs = Vec::from_iter(servers.iter().flat_map(|server| log_files(&cluster, server)));
+    reconfigure(&cluster, |config| config.capacity_bytes = Some(8 * MIB));
+    let room = all_used_bytes(&cluster);
     let user = User::of(&cluster);
     let (before, mut numbers) = (cost(&user, 0), FILES..);
     let mut fill = |bytes| while user.write(numbers.next().unwrap(), 0, bytes).is_ok() {};
@@ -110,5 +137,10 @@ fn the_small_files_that_are_left_in_a_pack_take_less_room_than_it_did_even_on_fu
     });
     let after = Vec::from_iter((0..8).map(|number| cost(&user, number)));
     assert!(after.iter().all(|it| (8 * BYTES..before).contains(it)), "{before}, then {after:?}");
+    // The filling files do not count: what their refused writes left goes, and repairs take its room.
+    eventually("room", 2 * READER_GRACE + TIMEOUT, || {
+        let moved = bytes_of_packs_and_moved_files(&user);
+        moved.is_some_and(|moved| allocated_bytes(&logs) + moved < room - room / 3)
+    });
     (0..8).for_each(|it| User::of(&cluster).check(it, it, BYTES).unwrap());
 }
