@@ -233,6 +233,10 @@ mod tests {
         let merge = |ours| fetched(b"........").write_back(0, ours).merge(b"....", true);
         assert_eq!(merge(b"a.......").unwrap(), b"a...");
         assert_eq!(merge(b".......a"), Err(Errno::Io));
+        // A cut within the store's own word may have taken a part of the store.
+        for ours in [b"a...", b"...a"] {
+            assert_eq!(fetched(b"....").write_back(0, ours).merge(b"..", true), Err(Errno::Io));
+        }
     }
 
     #[test]

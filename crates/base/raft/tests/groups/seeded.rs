@@ -170,8 +170,8 @@ fn one_who_has_missed_moves_is_never_elected_by_those_who_have_forgotten_them() 
 }
 
 /// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
-/// that table alone had some entries, as with seed 2670, is there nothing to do but wait, until
-/// the old disk is replaced by the latest.
+/// that table alone had some entries, as with seeds 75 and 2670, is there nothing to do but wait,
+/// until the old disk is replaced by the latest.
 #[test]
 fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
     let mut has_waited = false;
@@ -198,6 +198,7 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.crash(node);
             heal(&mut cluster);
             if is_last_copy {
+                assert!(seed > 150 || seed == 75, "no other early seed has this excuse");
                 assert!(apart > 1700, "the log is kept for a member that is away no longer");
                 assert_eq!((cluster.run(60_000), &cluster.breach), (0, &None));
                 assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Table(Vec::new())));
