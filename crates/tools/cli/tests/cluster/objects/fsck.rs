@@ -109,7 +109,15 @@ fn a_shard_whose_every_disk_was_rolled_back_leaves_dangling_names() {
     for server in &servers {
         fs::rename(cluster.scratch(server), cluster.node(server).place.path()).unwrap();
     }
-    cluster.up();
+    // The managers have seen those shards further on, so they stop until the loss is accepted.
+    servers.iter().for_each(|server| cluster.local().start(server).unwrap());
+    eventually("the operator has done as told", TIMEOUT, || {
+        let (status, _) = outcome(&cluster, "status");
+        for advice in status["problems"].to_string().split("accept the loss with `shoal ").skip(1) {
+            let _told_again = cluster.shoal(advice.split_once('`').unwrap().0).output();
+        }
+        status["healthy"] == true
+    });
     let is_lost =
         |home: &&ShardId| map.shards[usize::from(home.0)].iter().all(|it| victim.contains(it));
     let lost = homes.iter().filter(is_lost).count();

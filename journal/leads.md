@@ -1,0 +1,28 @@
+# Leads
+
+Each of these was only read, or seen once. None has a test yet. Each wants a reproduction and then a cure, or the evidence that it is no bug.
+
+## In the fixes of release 0.3
+
+- `Folder::restore` puts the table that was set aside back for *all* groups when one needs it, and deletes the current one. They borrow again, so a loss takes two more faults.
+- If a log file in the middle is missing, `drop_stray_files` deletes the sound ones before it. Release 0.2 left them, so putting the file back was a cure.
+- A follower drops its stale table even where that cannot make room. The cure for a livelock in that path rests on seeds, and has no story.
+- Seed 7000019 once had a truncation answer `ENOSPC`, on a build that has since changed.
+- Moving files out of a pack allows only for their shares, though they may have grown. Any client can use the 1% of room that is kept for such moves.
+- `moved.rs` holds a mount's one turn while it waits for a user's threads, so that user can make others wait 10 s in moved directories.
+- With `squash_root` and a top directory that nobody may read, the cure of [stale-mode-race](bugs/stale-mode-race.md) is off, with no word.
+- The digests of a mapped file's pages have no bound.
+- The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
+- No planted bug shows that the fault harness catches stale pages of a mapping.
+
+## From the reviews of ff69997
+
+- With one metadata server gone and two others restarted, calls wait until it returns. A stall of 15.3 s under [losses of power](power-loss.md) is unexplained.
+- `shoal status` does not name a client's bad link. `drain --wait` may wait for ever.
+- [A bad table that was copied](divergence.md) outvotes the sound third. [An evicted holder's late change](eviction.md) is barred only for the next holder's node.
+- A listing's snapshots are bounded in number, not in bytes. Memory still rose at the end of [the soak](soak.md).
+- A log batch of over 2 GiB, and a server with no descriptor to be had, now have guards but no test.
+- A lost table beside an old disk, with the third member far behind, waits for good.
+- `fsync` through a writable descriptor, and another mount's writes. io_uring's close of a registered descriptor.
+- [A reader passes over a live writer whose relay has died](write-locks.md). [An `open` beside another client's close](second-reading.md) may keep the older version.
+- A lock on a directory holds on one node only. `link` mostly gives `ENOENT` while its source is being replaced.
