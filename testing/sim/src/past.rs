@@ -10,8 +10,9 @@ use tokio::sync::oneshot;
 
 use crate::absence::{kill_managers, read_back, tell};
 use crate::cluster::Cluster;
+use crate::eviction::open;
 use crate::server::Drive;
-use crate::slips::{copy, empty, swap};
+use crate::slips::{copy, empty, restart, swap};
 use crate::user::User;
 use crate::world::Host;
 
@@ -77,6 +78,46 @@ fn a_file_system_that_was_founded_on_bare_mount_points_harms_no_disk_that_return
 #[test]
 fn managers_that_get_their_disks_back_in_turn_lose_none_of_them() {
     boot_before_mounting(&[Role::Manager], |_| {});
+}
+
+/// A settled cluster, with a writer and a reader.
+fn settle() -> (Cluster, [User; 2]) {
+    let mut cluster = Cluster::boot(0);
+    cluster.world.run_for(15_000);
+    let users = [0, 1].map(|at| cluster.clients[at]).map(|host| User::start(&mut cluster, host));
+    (cluster, users)
+}
+
+#[test]
+fn what_is_saved_while_every_object_server_lacks_its_disk_is_there_once_they_have_them() {
+    known_bug::always("bare-object-servers-take-objects", || {
+        let (mut cluster, [writer, reader]) = settle();
+        let (cluster, bytes) = (&mut cluster, &[1; 100_000]);
+        writer.save(cluster);
+        let objects = cluster.hosts_of(Some(Role::Object));
+        let own = swap(cluster, &objects, empty(&objects));
+        cluster.world.run_for(10_000);
+        let mut saved = writer.begin(async |client| {
+            let file = open(client, "/later").await;
+            file.write(0, bytes).await.and(file.sync().await)
+        });
+        cluster.world.run_for(10_000);
+        swap(cluster, &objects, own);
+        cluster.world.run_for(30_000);
+        reader.check(cluster);
+        // To refuse it would be right.
+        if saved.try_recv().expect("it has stalled").is_err() {
+            return Ok(());
+        }
+        let mut read =
+            reader.begin(async |client| open(client, "/later").await.read(0, bytes.len()).await);
+        cluster.world.run_for(150_000);
+        match read.try_recv().expect("it has stalled") {
+            Ok(read) if read == bytes[..] => Ok(()),
+            Ok(_) => panic!("it reads wrong bytes"),
+            Err(errno) => Err(format!("a file that was synced gives {errno:?}")),
+        }
+    });
 }
 
 /// One metadata server misses a save, and all the others then get the drives that `spares` made
@@ -149,10 +190,8 @@ fn a_shard_that_went_back_while_the_managers_were_away_stops_when_they_return() 
 #[test]
 fn a_shard_with_two_old_disks_waits_even_if_the_managers_were_away_throughout() {
     known_bug::always("two-old-disks", || {
-        let cluster = &mut Cluster::boot(0);
-        cluster.world.run_for(15_000);
-        let [writer, reader] = [0, 1].map(|at| cluster.clients[at]);
-        let [writer, reader] = [writer, reader].map(|host| User::start(cluster, host));
+        let (mut cluster, [writer, reader]) = settle();
+        let cluster = &mut cluster;
         kill_managers(cluster);
         lose_the_majority(cluster, &writer, copy);
         let mut found =
@@ -211,6 +250,34 @@ fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_t
         cluster.world.run_for(1000);
         swap(cluster, &managers, old);
         assert!(new_session(cluster).is_some_and(|session| session != forgotten));
+    });
+}
+
+#[test]
+fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
+    known_bug::always("old-managers-stop-the-right-ones", || {
+        let (mut cluster, [writer, reader]) = settle();
+        let cluster = &mut cluster;
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        let old = copy(cluster, &managers);
+        // The old disks lack this session, and no server is left to show that.
+        assert!(new_session(cluster).is_some());
+        writer.save(cluster);
+        let own = swap(cluster, &managers, old);
+        // That changes the map.
+        restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
+        cluster.world.run_for(10_000);
+        swap(cluster, &managers, own);
+        cluster.world.run_for(60_000);
+        if new_session(cluster).is_some() {
+            return Ok(());
+        }
+        assert_status_says(cluster, "shoal server vouch manager");
+        cluster.operate(managers[0], Verb::Vouch);
+        cluster.world.run_for(10_000);
+        assert!(new_session(cluster).is_some());
+        reader.check(cluster);
+        Err("with every disk back, no session is opened until an operator vouches".into())
     });
 }
 

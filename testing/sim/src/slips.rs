@@ -54,7 +54,7 @@ pub fn strike(cluster: &mut Cluster) -> Fault {
     fault
 }
 
-fn restart(cluster: &mut Cluster, hosts: &[Host]) {
+pub fn restart(cluster: &mut Cluster, hosts: &[Host]) {
     hosts.iter().for_each(|&host| cluster.kill(host));
     hosts.iter().for_each(|&host| cluster.start(host));
 }

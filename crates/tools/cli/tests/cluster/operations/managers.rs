@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::process::Child;
 
+use serde_json::json;
 use shoal_config::NodeConfig;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, HEARTBEAT_PERIOD};
 use shoal_testkit::{Role, cluster, eventually, run};
@@ -87,19 +88,39 @@ fn status_names_the_holder_of_a_contended_lock_and_evict_frees_it() {
 
 #[test]
 fn a_leader_that_cannot_reach_the_managers_does_not_hold_up_an_eviction() {
-    let cluster = cluster!(mounts: 2);
-    let path = &cluster.node("meta0").config;
-    let config = NodeConfig::load(path).unwrap();
-    // Nothing listens at the mounts' addresses.
-    let managers = vec![cluster.node("mount0").address.to_string()];
-    NodeConfig { managers, ..config }.save(path).unwrap();
-    cluster.restart("meta0");
-    run(&mut cluster.shoal("status --wait 60"));
-    assert_eq!(server(&cluster, "meta0")["leads"], 2);
+    with_own_network(|| {
+        let cluster = cluster!(mounts: 2);
+        cluster.kill("meta0");
+        let meta = cluster.node("meta0").address.ip();
+        let managers = cluster.local().of_role(Role::Manager).map(|it| it.address.ip().to_string());
+        let managers = Vec::from_iter(managers).join(", ");
+        let rule = format!("ip saddr {meta} ip daddr {{ {managers} }} drop");
+        let chain = format!("chain input {{ type filter hook input priority 0; {rule}; }}");
+        run(Command::new("nft").arg(format!("table ip cut {{ {chain}; }}")));
+        cluster.restart("meta0");
+        let cut = "packets are lost or slow between meta0 and manager0, manager1, manager2";
+        eventually("the cut is the only problem", Duration::from_secs(60), || {
+            let status = cluster.shoal("status --json").output().unwrap();
+            serde_json::from_slice::<Value>(&status.stdout).unwrap()["problems"] == json!([cut])
+        });
+        assert_eq!(server(&cluster, "meta0")["leads"], 2);
 
-    let (_holder, mut waiter, blocker) = contend(&cluster);
-    run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
-    eventually("the lock is freed", TIMEOUT, || waiter.try_wait().unwrap().is_some());
+        let (_holder, mut waiter, blocker) = contend(&cluster);
+        run(&mut cluster.shoal(&format!("evict {}", blocker["session"])));
+        eventually("the lock is freed", TIMEOUT, || waiter.try_wait().unwrap().is_some());
+    });
+}
+
+/// The rules of the firewall that `test` makes touch nothing else, and end with its processes.
+fn with_own_network(test: impl FnOnce() + Send) {
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: the table of descriptors stays shared.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
+            run(Command::new("ip").args(["link", "set", "lo", "up"]));
+            test();
+        });
+    });
 }
 
 #[test]
