@@ -9,6 +9,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
+| [Object servers without their disks take new objects, which the disks then hide](bare-object-servers-take-objects.md) | P6, P13 | **open** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **partly fixed** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **partly fixed** |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
@@ -64,6 +65,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **partly fixed** |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **partly fixed** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **partly fixed** |
+| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | **open** |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
 | [On Linux 6.1.176 a `chmod` and an `execve` hung past `SIGKILL`](chmod-beside-exec-hangs.md) | P7, P53 | fixed |
@@ -84,6 +86,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | [A rename that had timed out landed later](late-rename.md) | P11, P13 | fixed |
 | [A node took a live directory for removed](live-directory-dead.md) | P2, P22 | fixed |
 | [`shoal local` refused folders that no stranger had touched](local-refuses-open-folders.md) |  | fixed |
+| [`shoal local` trusted links that a stranger could have moved into an open folder](local-trusts-moved-links.md) | P50 | fixed |
 | [`mount -t shoal -o kernel_cache=N` mounted, and said that it had failed](mount-helper-fails-kernel-cache.md) | P59 | fixed |
 | [`mount -t shoal` succeeded without mounting](mount-helper-false-success.md) | P59 | fixed |
 | [Nobody found a manager that had moved](moved-manager-is-unheard.md) | P44, P63 | fixed |
@@ -119,6 +122,7 @@ Rare and of little harm, or the kernel may allow no cure.
 |---|---|---|
 | [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **partly fixed** |
 | [A part of one large write outlived its mount](large-write-in-part.md) | P10 | **partly fixed** |
+| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **open** |
 | [Silent clients hold up their own job's closes for 10 s](silent-clients-stall-their-own-job.md) | P16, P48 | **open** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **partly fixed** |
 | [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **partly fixed** |
@@ -128,8 +132,10 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A late reply to a `chmod` dropped stores](chmod-drops-stores.md) | P34 | fixed |
 | [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | fixed |
 | [An empty manager held a level's entries before its pledge](entries-before-pledge.md) | P71 | fixed |
+| [A sparse pack was never emptied if its files had grown](grown-files-stay-in-their-pack.md) | P67 | fixed |
 | [A very long `--wait` panicked](long-wait-panics.md) |  | fixed |
 | [A new shard knew of no limit at first](new-shard-has-no-limits.md) | P55 | fixed |
 | [A shell lost writes to a number that the library had taken](preloaded-shell-descriptor.md) | P58 | fixed |
 | [The end of a domain's maintenance ended its drains](resume-ends-drains.md) | P63 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
+| [`lstat` of a name gave no links, after the same thread's `rmdir`](stat-after-rmdir-has-no-links.md) | P2 | fixed |
