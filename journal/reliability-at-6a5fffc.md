@@ -1,22 +1,25 @@
-# Reliability
+# Reliability at 6a5fffc
 
-Every run of 6a5fffc by somebody who wrote none of the file system but [the fixes](../../journal/last-round-check.md) that this check led to.
-[design/checking.md](../design/checking.md) tells how the promises are checked, and what no check covers.
+This was the page of results until [95 bugs](bugs/README.md) were found in ff69997. It began with "No run lost data". **We take that back as a claim about Shoal:** these runs
+saw no loss, but many of those bugs lose saved data, and these checks missed them. [The present results](../docs/results/reliability.md) have their own page.
 
-**No run lost data. Two gave a wrong answer.** Both have had cures, but with a starved appender [the first can still happen](../../journal/last-round-check.md#zeros-after-an-append), in another form. The runs marked *after* had the first cure, and a change to RocksDB's cache.
+Every run of 6a5fffc by somebody who wrote none of the file system but [the fixes](last-round-check.md) that this check led to.
+[design/checking.md](../docs/design/checking.md) tells how the promises are checked, and what no check covers.
+
+**Two runs gave a wrong answer.** Both have had cures, but with a starved appender [the first can still happen](last-round-check.md#zeros-after-an-append), in another form. The runs marked *after* had the first cure, and a change to RocksDB's cache.
 The second cure has had only its own seed and 800 new ones, which all passed.
 
 | failed | what happened |
 |---|---|
-| **`cached-readers`, seed 1007, preloaded** | One read had zeros past the end of a file that another client had cut, while the reader's own mount appended. [Cured in part](../../journal/last-round-check.md#zeros-after-an-append). |
+| **`cached-readers`, seed 1007, preloaded** | One read had zeros past the end of a file that another client had cut, while the reader's own mount appended. [Cured in part](last-round-check.md#zeros-after-an-append). |
 | **Seed 2030034** | A `stat` of an open file had a new mode with an old count of links. Cured. |
 | **The recovery storm's 5 s**, after | The slowest close took 5.87 s, at a load average of 114 to 190. It was run once, and not on a quiet machine. |
-| `cached-readers`, seed 1031, after | One read showed three quarters of an append of its own mount's that was under way. [That is allowed](../use/semantics.md#the-page-cache), but the judge does not allow it, and was left as it is. |
-| Seed 4531027 | The judge said that a reader passed over a writer too soon. A trace showed that the writer had been silent for the whole deadline. [The judge was mended](../../journal/last-round-check.md#two-seeds), and the seed passes. |
+| `cached-readers`, seed 1031, after | One read showed three quarters of an append of its own mount's that was under way. [That is allowed](../docs/use/semantics.md#the-page-cache), but the judge does not allow it, and was left as it is. |
+| Seed 4531027 | The judge said that a reader passed over a writer too soon. A trace showed that the writer had been silent for the whole deadline. [The judge was mended](last-round-check.md#two-seeds), and the seed passes. |
 | `scarce-locks`, after | The busy machine once could not fill the shard in time, so 10 of its 12 faults were dealt. Its record broke no promise. |
 | A planted bug | `overlapping-writes` missed `forget-a-writer` in 18 faults. The simulator catches it. |
 
-In these runs `overlapping-writes` excused a cached read that was torn across two pages. [It no longer does](../../journal/readers.md#half-of-a-write), so it can fail.
+In these runs `overlapping-writes` excused a cached read that was torn across two pages. [It no longer does](readers.md#half-of-a-write), so it can fail.
 
 ## Real processes
 
@@ -72,7 +75,7 @@ It caught a lock that is not called back and a late commit laid on top, and miss
 
 ## By the authors
 
-After the first cure, `make test-kernel` passed on Linux 6.1, and no promise was broken by [six losses of power and four partitions](../../journal/power-loss.md#every-promise-with-losses-of-power-and-partitions) on separate machines.
-[hard-cases.md](hard-cases.md) has losses of power at full scale.
+After the first cure, `make test-kernel` passed on Linux 6.1, and no promise was broken by [six losses of power and four partitions](power-loss.md#every-promise-with-losses-of-power-and-partitions) on separate machines.
+[hard-cases.md](../docs/results/hard-cases.md) has losses of power at full scale.
 
-The journal also has [the check before this one](../../journal/final-check.md#2b759f7), [older runs](../../journal/fault-runs.md), and [the bugs that they found](../../journal/bugs-found.md).
+The journal also has [the check before this one](final-check.md#2b759f7), [older runs](fault-runs.md), and [the bugs that they found](bugs-found.md).
