@@ -139,3 +139,4 @@ Rare and of little harm, or the kernel may allow no cure.
 | [The end of a domain's maintenance ended its drains](resume-ends-drains.md) | P63 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
 | [`lstat` of a name gave no links, after the same thread's `rmdir`](stat-after-rmdir-has-no-links.md) | P2 | fixed |
+| [A test of split directories failed when its directory split](test-splits-in-mid-count.md) |  | fixed |

@@ -208,6 +208,8 @@ async fn checking_permissions_in_a_split_directory_costs_no_request() {
     const FILES: u64 = 10;
     let cluster = cluster!(mounts: 1, meta: 4);
     let (observer, dir) = (cluster.client().await, filled_directory(&cluster, 1000));
+    // So few names do not split it, and a later round's would, in the midst of the count.
+    xattr::set(&dir, "shoal.stripes", b"0").unwrap();
     // A machine too busy to finish a round within a lease gets another.
     for round in 0..100 {
         let path = |number| dir.join(format!("{round}.{number}"));
