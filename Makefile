@@ -54,6 +54,7 @@ demo: build
 
 # The tests mount file systems and act as other users, so they need root.
 test: lint test-tools previous
+	for bug in testing/sim/bugs/*.patch; do git apply --check $$bug || exit; done
 	$(ROCKSDB_ONCE) cargo test --workspace --locked --no-fail-fast
 
 # The release before this one, for the test of upgrades.

@@ -139,4 +139,4 @@ The test of twenty creates in flight holds them with a deaf client's lease, and 
 it counted 0 or 2 where it wants 1: it can look too late, and a resent create counts twice. Holding the creates by a stuck disk would need
 `strace` on every server, which we feared would bring elections, and counting in the mount would need a gauge that it lacks. We built neither.
 The test now discards a trial with a resend, and takes the best of up to ten. It fails if only 19 may be in flight, but could miss
-a serialisation that comes and goes.
+a serialisation that comes and goes. So a trial that fails is now repeated only if the kernel's account shows that the nodes waited for a CPU.

@@ -10,6 +10,7 @@ mod cluster;
 pub mod known_bug;
 mod room;
 mod squatter;
+mod starvation;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ pub use cluster::TestCluster;
 pub use room::Room;
 pub use shoal_local::{Node, Role, Shape};
 pub use squatter::with_squatter;
+pub use starvation::Starvation;
 
 /// Starts a healthy cluster, given any of `meta`, `object` and `mounts`. Only the tests of the
 /// `shoal` program's own package can use this, since cargo tells only them where the program is.

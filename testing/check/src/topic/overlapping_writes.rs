@@ -27,6 +27,9 @@ pub const READS_OF_UNSYNCED: &str = "reads of what another client had written an
 const UNCONFIRMED: &str = "changes of a shared file that may have been dropped with their client";
 const BETWEEN_FILES: Duration = Duration::from_secs(4);
 const READERS_LEAD: Duration = Duration::from_millis(300);
+/// So many in each era that any metadata server is likely to lead the shard of one.
+const QUIET_FILES: u64 = 4;
+const FIRST_QUIET_FILE: u64 = 1 << 20;
 
 /// Starts threads on each new file, even while those on the last wait for somebody's eviction.
 pub fn play(player: &mut Player) {
@@ -44,8 +47,27 @@ pub fn play(player: &mut Player) {
             // The second file of each era is written sparsely.
             let rng = Rng::with_seed(player.random.random());
             scope.spawn(move || work(actor, topic, 3 * era, true, rng));
+            for file in (0..QUIET_FILES).map(|it| FIRST_QUIET_FILE + era * QUIET_FILES + it) {
+                let stamp = player.random.random_range(1 << 52..1 << 60);
+                scope.spawn(move || linger(actor, file, stamp));
+            }
         }
     });
+}
+
+/// Writes a cell of its own, and later reads everybody's. In the other files a writer is soon made
+/// to commit, or closes, so a new leader seldom inherits bytes that are then read.
+fn linger(actor: &Actor, file: u64, stamp: u64) {
+    let path = path(Topic::OverlappingWrites, file);
+    let habit = habit(&path);
+    let mut descriptor = Descriptor::new(actor, &path, habit.cell_bytes);
+    if descriptor.call(Op::Open { writes: true }).seen.error.is_none() {
+        descriptor.call(Op::Write { first: actor.number.into(), len: 1, stamp });
+        sleep(2 * BETWEEN_FILES);
+        descriptor.call(Op::Read { first: 0, len: actor.company.into() });
+        sleep(BETWEEN_FILES);
+        descriptor.call(Op::Close);
+    }
 }
 
 /// Each file is filled an era ahead, and its readers open it before its writers. So a mount that
@@ -128,6 +150,7 @@ pub fn habit(path: &str) -> Habit {
     let file = path.rsplit('/').next().and_then(|file| file.parse().ok()).unwrap_or(0);
     match Topic::of(path) {
         Some((Topic::CachedReaders, _)) => Habit::dense(file),
+        _ if file >= FIRST_QUIET_FILE => Habit::dense(file),
         _ => Habit::new(file),
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use libc::{AT_FDCWD, ENOENT};
 use shoal_proto::timeouts::LEASE;
-use shoal_testkit::{TestCluster, cluster, eventually};
+use shoal_testkit::{Starvation, TestCluster, cluster, eventually};
 
 use crate::library::Counts;
 use crate::posix::page_cache::number_at;
@@ -123,15 +123,17 @@ async fn a_thread_that_answers_by_itself_has_its_leases_renewed() {
     let cluster = with_a_file();
     let (file, observer) = (cluster.mount(0).join("dir/file"), cluster.client().await);
     learn(|| assert_eq!(size(&file), Some(Ok(4))));
-    // On a busy machine a renewal may come late.
     for _ in 0..20 {
+        let starvation = Starvation::watch(&cluster);
         let (before, began) = (Counts::take(&observer).await, Instant::now());
         while began.elapsed() < 3 * LEASE {
             assert_eq!(size(&file), Some(Ok(4)));
         }
-        if Counts::take(&observer).await.since(&before).0.keys().eq(["renew"]) {
+        let requests = Counts::take(&observer).await.since(&before).0;
+        if requests.keys().eq(["renew"]) {
             return;
         }
+        starvation.must_explain(&format!("it took {requests:?}"));
     }
     panic!("its leases keep lapsing");
 }
@@ -143,6 +145,7 @@ fn the_names_of_a_listing_come_with_the_first_stat_of_one() {
     (1..NAMES)
         .for_each(|it| fs::write(cluster.mount(1).join(format!("dir/{it}")), "text").unwrap());
     eventually("a listing fits into a lease", Duration::from_secs(60), || {
+        let starvation = Starvation::watch(&cluster);
         // A new thread knows nothing.
         let (dir, began) = (cluster.mount(0).join("dir"), Instant::now());
         let long_listing = thread::spawn(move || {
@@ -151,6 +154,9 @@ fn the_names_of_a_listing_come_with_the_first_stat_of_one() {
             waits(|| assert!(paths.iter().all(|path| size(path) == Some(Ok(4)))))
         });
         let (waits, is_in_time) = (long_listing.join().unwrap(), began.elapsed() < LEASE / 2);
+        if is_in_time && waits >= NAMES / 10 {
+            starvation.must_explain(&format!("it waited {waits} times"));
+        }
         is_in_time && waits < NAMES / 10
     });
 }

@@ -17,7 +17,7 @@ use shoal_proto::meta::{Intent, Query};
 use shoal_proto::timeouts::LEASE;
 use shoal_proto::{Caller, Name};
 use shoal_session::Session;
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{Starvation, TestCluster, cluster, eventually, run};
 use tokio::task::spawn_blocking;
 
 use crate::library::{Counts, ROOT, reports};
@@ -172,18 +172,19 @@ async fn most_in_flight(cluster: &TestCluster, launcher: &Launcher, name: &str) 
 }
 
 /// The deaf client holds them for only a lease, in which a slow machine may not get them all there,
-/// or not look. So too few prove nothing, unless it is so every time.
+/// or not look.
 #[tokio::test(flavor = "multi_thread")]
 async fn twenty_ranks_of_one_mount_have_twenty_creates_in_flight_in_one_directory() {
     let cluster = cluster!(mounts: 1);
     for (launcher, expected) in [(Launcher::default(), 1), (preloaded(), 20)] {
         let mut most = None;
         for trial in 0..10 {
-            most =
-                most_in_flight(&cluster, &launcher, &format!("{expected}.{trial}")).await.max(most);
+            let starvation = Starvation::watch(&cluster);
+            most = most_in_flight(&cluster, &launcher, &format!("{expected}.{trial}")).await;
             if most >= Some(expected) {
                 break;
             }
+            starvation.must_explain(&format!("{most:?} were in flight"));
         }
         assert_eq!(most, Some(expected));
     }
