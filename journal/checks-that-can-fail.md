@@ -53,3 +53,12 @@ failed 60 s later. A guard by progress alone would let it crawl for ever, so the
 `shoal check` became `shoal-check`. The disks and the network in memory could have moved to a crate under `testing/`, but the unit tests of `rpc` and
 `object` would then meet two copies of their own crate. They went behind the feature `fakes`. That alone did nothing: Cargo gives a crate
 every feature that any package of the build asks for, and a plain `cargo build --release` built the simulator too. Hence `default-members`.
+
+## Again, for release 0.3
+
+- **`overlapping-writes` often missed `forget-a-writer`.** That was chance. The bug shows only if the forgotten writer has unflushed bytes when its shard changes leader, and another
+  reads them before it commits. In those files writers were recalled, or closed, within moments. Now some files get one cell from each client, lie quiet for 8 s, and are then read.
+  With the bug planted, the old load broke 1 file in four faults and none in one. The new load broke 7 in four faults, and 3 and 5 in one.
+- **`plant` took any failure for a catch.** It now wants a seed, a broken promise or a test to be named, and the same check to pass without the bug. `make test` checks that each patch still applies.
+- **Three tests took the best of many trials,** as each trial has to fit into a lease. One that fails is now repeated only if the nodes have waited 100 ms for a CPU, in sum.
+  So they are strict on a quiet machine, and no stricter than before on a busy one.
