@@ -5,9 +5,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## In the fixes of release 0.3
 
 - **One copy out of a mapping matched no single write,** in [seed 120](../docs/results/reliability.md) of the independent recorder. The page was probably replaced in mid-copy, as can happen on a local disk. The bytes were not kept, so that is not proven.
-- `Folder::restore` puts the table that was set aside back for *all* groups when one needs it, and deletes the current one. They borrow again, so a loss takes two more faults.
-- If a log file in the middle is missing, `drop_stray_files` deletes the sound ones before it. Release 0.2 left them, so putting the file back was a cure.
-- A follower drops its stale table even where that cannot make room. The cure for a livelock in that path rests on seeds, and has no story.
 - Seed 7000019 once had a truncation answer `ENOSPC`, on a build that has since changed.
 - Moving files out of a pack allows only for their shares, though they may have grown. Any client can use the 1% of room that is kept for such moves.
 - `moved.rs` holds a mount's one turn while it waits for a user's threads, so that user can make others wait 10 s in moved directories.

@@ -6,8 +6,8 @@ Rank 2. Breaks P67. Fixed.
 
 **Cause.** raft-engine kept its oldest dead files for reuse and deleted later ones. At a start it passes over all files before such a gap.
 
-**Fix.** Files are not used again, so they go in order. Those before a gap are deleted at each start, which frees what the release before has left.
+**Fix.** Files are not used again, so they go in order. Those before a gap are deleted [once every replica is whole](missing-file-deletes-others.md), which frees what the release before has left.
 
-**Test.** `log_files_before_a_gap_are_deleted_at_a_start`, in `crates/base/raft/tests/groups/reading.rs`.
+**Test.** `dead_log_files_before_a_gap_are_deleted_once_the_replicas_are_whole`, in `crates/base/raft/tests/groups/reading.rs`.
 
 **Cost.** That of [new log files](slow-read-discards-log.md).

@@ -72,6 +72,8 @@ pub enum Staging {
     /// It is another group's turn, or room is being freed.
     Later,
     /// Not unless rows are dropped.
+    InPlace,
+    /// Not even then: something else has filled the disk.
     NoRoom,
 }
 

@@ -283,7 +283,8 @@ impl Table for MemoryTable {
         match self.disk.0.lock().snapshots {
             Snapshots::Any => Staging::Now,
             Snapshots::OneCopy if self.applied.is_empty() => Staging::Now,
-            _ => Staging::NoRoom,
+            Snapshots::OneCopy => Staging::InPlace,
+            Snapshots::None => Staging::NoRoom,
         }
     }
 

@@ -51,9 +51,9 @@ impl Consensus {
         }
         let is_due = self.applied.is_empty() && snapshot.membership.voters.contains(&self.me);
         let staging = self.table.ask_to_stage(is_due);
-        if staging == Staging::NoRoom {
+        if matches!(staging, Staging::InPlace | Staging::NoRoom) {
             self.incoming = None;
-            if self.applied.is_empty() {
+            if self.applied.is_empty() || staging == Staging::NoRoom {
                 tracing::warn!(group = %self.group, "has no room for its table; waiting");
                 self.table.unstage();
                 self.intake.closed_until = now + timing::NO_ROOM;

@@ -180,8 +180,9 @@ impl Read for Cursor {
         LAST_READ.set(number(path, APPENDED).or(Some(0)));
         let count = file.read_at(bytes, self.position).unwrap_or_else(|error| {
             let reason = format!("{}: {error}", path.display());
+            let is_in_use = path.starts_with(self.folder.path(Part::Log));
             match error.raw_os_error() {
-                Some(libc::EIO) => self.folder.suspect(Part::Log, reason),
+                Some(libc::EIO) if is_in_use => self.folder.suspect(Part::Log, reason),
                 _ => restart(reason),
             }
         });

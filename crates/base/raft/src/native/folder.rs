@@ -27,7 +27,7 @@ const FORMAT: u32 = 7;
 
 /// Written to find out whether a disk that has failed works again.
 const TRIAL: &str = "trial";
-/// Holds the last damaged log and table, and these empty files.
+/// Holds the damaged logs and tables, and these empty files.
 const DAMAGED: &str = "damaged";
 /// Every group has been whole since, so they are only for whoever wants to know what happened.
 const REPLACED: &str = "replaced";
@@ -35,6 +35,8 @@ const REPLACED: &str = "replaced";
 const UNREADABLE: &str = "unreadable";
 /// The next start is to put them back.
 const RESTORE: &str = "restore";
+/// They hold all that the present ones do, and are taking their place.
+const MERGED: &str = "merged";
 /// How long a start waits for a file that the disk would not read.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -46,7 +48,7 @@ pub enum Part {
 }
 
 impl Part {
-    const ALL: [Self; 2] = [Self::Log, Self::Table];
+    pub const ALL: [Self; 2] = [Self::Log, Self::Table];
 
     fn name(self) -> &'static str {
         match self {
@@ -82,8 +84,8 @@ impl Folder {
         if !folder.dir.was_stamped() && Part::ALL.iter().any(|&part| folder.path(part).exists()) {
             folder.set_aside(Part::Log, "it does not say whose it is")?;
         }
-        if folder.damaged(RESTORE).exists() {
-            folder.restore()?;
+        if folder.damaged(MERGED).exists() {
+            folder.put_back()?;
         }
         for part in Part::ALL {
             if let Ok(reason) = fs::read(folder.sentence(part)) {
@@ -111,6 +113,12 @@ impl Folder {
 
     fn damaged(&self, name: &str) -> PathBuf {
         self.dir.path().join(DAMAGED).join(name)
+    }
+
+    /// Where the part goes each time that it is set aside.
+    pub fn asides(&self, part: Part) -> impl Iterator<Item = PathBuf> {
+        let first = self.damaged(part.name());
+        [first.clone()].into_iter().chain((2..).map(move |it| first.with_extension(it.to_string())))
     }
 
     /// Restarts, to read the part again, or to come back without it if this was the second reading.
@@ -146,6 +154,7 @@ impl Folder {
     pub fn set_aside(&self, part: Part, reason: &str) -> io::Result<()> {
         if self.damaged(REPLACED).exists() {
             self.free_what_is_aside();
+            unless_missing(fs::remove_file(self.damaged(UNREADABLE)))?;
             fs::remove_file(self.damaged(REPLACED))?;
         }
         fs::create_dir_all(self.dir.path().join(DAMAGED))?;
@@ -153,21 +162,12 @@ impl Folder {
         if part == Part::Log {
             self.set_aside(Part::Table, "its log is damaged")?;
         }
-        let mut aside = self.damaged(part.name());
-        if aside.exists() {
-            // The first is still needed.
-            aside.set_extension("later");
-        }
-        tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
-        if self.path(part).exists() {
-            unless_missing(fs::remove_dir_all(&aside))?;
-            fs::rename(self.path(part), aside)?;
-        }
         if is_unreadable(reason) {
             File::create(self.damaged(UNREADABLE))?;
-        } else {
-            unless_missing(fs::remove_file(self.damaged(UNREADABLE)))?;
         }
+        let aside = self.asides(part).find(|path| !path.exists()).expect("they never end");
+        tracing::error!(reason, ?part, aside = %aside.display(), "damaged; starting without it");
+        unless_missing(fs::rename(self.path(part), aside))?;
         unless_missing(fs::remove_file(self.suspicion(part)))?;
         unless_missing(fs::remove_file(self.sentence(part)))?;
         self.dir.sync()
@@ -181,10 +181,14 @@ impl Folder {
         self.needs.lock().insert(group, need);
     }
 
+    pub fn greatest_need(&self) -> Need {
+        self.needs.lock().values().copied().max().unwrap_or(Need::Unmet)
+    }
+
     /// The greatest of the groups' needs, if what is aside has yet to be replaced.
     pub fn need(&self) -> Option<Need> {
         let is_open = self.has_replaced_damage() && !self.damaged(REPLACED).exists();
-        is_open.then(|| self.needs.lock().values().copied().max().unwrap_or(Need::Unmet))
+        is_open.then(|| self.greatest_need())
     }
 
     /// Frees what is aside if its room is wanted, and no group may need it.
@@ -204,29 +208,57 @@ impl Folder {
         }
     }
 
-    /// Restarts with what is aside, if the disk would not read it and now does. An earlier table
-    /// goes with any log, but an earlier log is put back only in place of an empty one.
-    pub fn restore_if_readable(&self, is_log_empty: impl Fn() -> bool) {
+    /// Restarts with what is aside, if the disk would not read it and now does.
+    pub fn restore_if_readable(&self) {
         let [log, table] = Part::ALL.map(|part| self.damaged(part.name()));
         if self.damaged(UNREADABLE).exists()
             && table.exists()
+            && self.has_room_to_restore()
             && files_in(&log).chain(files_in(&table)).all(|path| is_readable(&path))
             && self.need() == Some(Need::Unmet)
-            && (!log.exists() || is_log_empty())
             && File::create(self.damaged(RESTORE)).is_ok()
         {
             restart("what was set aside can be read again");
         }
     }
 
-    fn restore(&self) -> io::Result<()> {
+    fn has_room_to_restore(&self) -> bool {
+        let parts = Part::ALL.into_iter().filter(|part| self.damaged(part.name()).exists());
+        self.room.can_flush(parts.map(|part| bytes_in(&self.path(part))).sum(), 0)
+    }
+
+    /// See [`super::restore`]. It is asked once, so no failure in `merge` is met at every start.
+    pub fn restore_if_asked(&self, merge: impl Fn() -> Result<(), OpenError>) -> io::Result<()> {
+        if fs::remove_file(self.damaged(RESTORE)).is_err() {
+            return Ok(());
+        }
+        let no_room = io::Error::from(ErrorKind::StorageFull);
+        let merged = if self.has_room_to_restore() { merge() } else { Err(no_room.into()) };
+        let Err(error) = merged else {
+            File::create(self.damaged(MERGED))?;
+            File::open(self.damaged(""))?.sync_all()?;
+            return self.put_back();
+        };
+        tracing::error!(%error, "cannot put back what was set aside");
+        if matches!(error, OpenError::Damaged(reason) if !is_unreadable(&reason)) {
+            unless_missing(fs::remove_file(self.damaged(UNREADABLE)))?;
+        }
+        Ok(())
+    }
+
+    fn put_back(&self) -> io::Result<()> {
         for part in Part::ALL.into_iter().filter(|part| self.damaged(part.name()).exists()) {
             tracing::warn!(?part, "putting back what was set aside");
             unless_missing(fs::remove_dir_all(self.path(part)))?;
             fs::rename(self.damaged(part.name()), self.path(part))?;
         }
         self.dir.sync()?;
-        fs::remove_dir_all(self.dir.path().join(DAMAGED))
+        for mark in [UNREADABLE, REPLACED, MERGED] {
+            unless_missing(fs::remove_file(self.damaged(mark)))?;
+        }
+        // Unless a part was set aside twice.
+        let _ = fs::remove_dir(self.damaged(""));
+        Ok(())
     }
 }
 
@@ -235,7 +267,15 @@ pub fn is_unreadable(error: &str) -> bool {
     error.contains("Input/output error")
 }
 
-fn files_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub fn is_out_of_space(error: &str) -> bool {
+    error.contains("No space left")
+}
+
+pub fn bytes_in(dir: &Path) -> u64 {
+    files_in(dir).filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+}
+
+pub fn files_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 

@@ -1,6 +1,6 @@
 //! All groups' logs in one raft-engine, so that one sync serves whatever any of them has waiting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::ops::Range;
@@ -21,13 +21,15 @@ use super::folder::{Folder, OpenError, Part, restart};
 use super::surge::Surge;
 
 use crate::GroupId;
-use crate::disk::{Discard, Entry, Log, LogHead, LogWrite};
+use crate::disk::{Discard, Entry, Log, LogHead, LogWrite, Need, Position};
 
 const HEAD_KEY: &[u8] = b"head";
 /// Old files are freed once the log is this large, or takes an eighth of the disk.
 const MOST_LOG_BYTES: u64 = 256 << 20;
 /// A sync takes no more writes once it has this much. The engine refuses a batch of 2 GiB.
 const MOST_BATCH_BYTES: usize = 256 << 20;
+/// raft-engine makes room for the whole range that it is asked for, however few entries fit.
+const MOST_ENTRIES: u64 = 4096;
 
 pub struct SharedLog {
     files: Arc<Files>,
@@ -41,6 +43,8 @@ struct Files {
     purging: Mutex<()>,
     /// Entries have been dropped since dead files were last looked for.
     is_cut: AtomicBool,
+    /// Files before a gap, which the engine passes over. See [`check_for_holes`].
+    strays: Mutex<Vec<PathBuf>>,
     bytes_written: AtomicU64,
     surge: Arc<Surge>,
     folder: Arc<Folder>,
@@ -65,9 +69,10 @@ impl MessageExt for ByIndex {
 
 impl SharedLog {
     pub fn open(folder: Arc<Folder>, surge: Arc<Surge>) -> Result<Self, OpenError> {
-        let engine = RwLock::new(Some(open_engine(&folder, &surge)?));
+        let dir = folder.path(Part::Log);
         let files = Arc::new(Files {
-            engine,
+            engine: RwLock::new(Some(open_engine(&folder, &surge, &dir)?)),
+            strays: strays_in(&dir)?.into(),
             purging: Mutex::default(),
             is_cut: true.into(),
             bytes_written: 0.into(),
@@ -93,19 +98,13 @@ impl SharedLog {
         self.files.bytes_written.load(Relaxed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        let engine = self.files.engine();
-        engine.raft_groups().into_iter().all(|group| {
-            let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode::<LogHead>(&bytes));
-            engine.last_index(group).is_none()
-                && head.is_none_or(|head| head.is_ok_and(|head| head.base.index == 0))
-        })
-    }
-
     /// Frees old files, moving the little that they still hold, if they are many or room is wanted.
     pub fn purge(&self) {
         let files = &*self.files;
         let (_purging, bytes) = (files.purging.lock(), files.engine().get_used_size() as u64);
+        if files.folder.greatest_need() == Need::Nothing {
+            files.strays.lock().drain(..).for_each(|path| _ = fs::remove_file(path));
+        }
         // The engine frees nothing until it has moved all that it means to, which may be most of the log.
         let outcome = if !files.folder.room.can_lend(bytes) {
             files.drop_dead_files()
@@ -122,10 +121,14 @@ fn log_bytes(folder: &Folder) -> u64 {
     (folder.room.total_bytes() / 8).clamp(1 << 20, MOST_LOG_BYTES)
 }
 
-fn open_engine(folder: &Arc<Folder>, surge: &Arc<Surge>) -> Result<Engine<LogFiles>, OpenError> {
+fn open_engine(
+    folder: &Arc<Folder>,
+    surge: &Arc<Surge>,
+    dir: &Path,
+) -> Result<Engine<LogFiles>, OpenError> {
     let file_bytes = ReadableSize(log_bytes(folder) / 8);
     let config = Config {
-        dir: folder.path(Part::Log).to_string_lossy().into_owned(),
+        dir: dir.to_string_lossy().into_owned(),
         target_file_size: file_bytes,
         // We choose when to purge.
         purge_threshold: file_bytes,
@@ -136,12 +139,113 @@ fn open_engine(folder: &Arc<Folder>, surge: &Arc<Surge>) -> Result<Engine<LogFil
         batch_compression_threshold: ReadableSize(0),
         ..Config::default()
     };
-    drop_stray_files(&folder.path(Part::Log))?;
+    drop_unborn_files(dir)?;
     let files = Arc::new(LogFiles::new(folder.clone(), surge.clone()));
-    Engine::open_with_file_system(config, files).map_err(|error| match error {
-        Error::Io(error) if error.raw_os_error().is_some() => OpenError::Io(error),
-        other => OpenError::Damaged(other.to_string()),
-    })
+    let engine = Engine::open_with_file_system(config, files.clone())?;
+    check_for_holes(&engine, &files, &strays_in(dir)?)?;
+    Ok(engine)
+}
+
+impl From<Error> for OpenError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Io(error) if error.raw_os_error().is_some() => Self::Io(error),
+            Error::TryAgain(reason) => Self::Io(io::Error::other(reason)),
+            other => Self::Damaged(other.to_string()),
+        }
+    }
+}
+
+/// A group's head, and its entries.
+fn bounds(engine: &Engine<LogFiles>, group: u64) -> Result<(LogHead, Range<u64>), Error> {
+    let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode(&bytes)).transpose();
+    let head = head.map_err(|error| Error::Corruption(error.to_string()))?;
+    let entries = engine.first_index(group).zip(engine.last_index(group));
+    Ok((head.unwrap_or_default(), entries.map_or(0..0, |(first, last)| first..last + 1)))
+}
+
+fn fetch(
+    engine: &Engine<LogFiles>,
+    group: u64,
+    range: &Range<u64>,
+    bytes: usize,
+) -> Result<Vec<Entry>, Error> {
+    let (end, mut entries) = (range.end.min(range.start + MOST_ENTRIES), Vec::new());
+    match engine.fetch_entries_to::<ByIndex>(group, range.start, end, Some(bytes), &mut entries)? {
+        0 => Err(Error::EntryNotFound),
+        _ => Ok(entries),
+    }
+}
+
+/// Fails if a file is missing that held live entries.
+///
+/// A gap in the files' numbers is no proof of that, since release 0.2 left gaps behind dead files.
+/// Nor does every loss show, so those files stay until every replica is whole, or the disk is full.
+fn check_for_holes(
+    engine: &Engine<LogFiles>,
+    files: &Arc<LogFiles>,
+    strays: &[PathBuf],
+) -> Result<(), Error> {
+    let mut groups = BTreeSet::from_iter(engine.raft_groups());
+    for stray in strays {
+        let items = Engine::dump_with_file_system(stray, files.clone())?.map_while(Result::ok);
+        // The engine keeps records of its own under the last number.
+        groups.extend(items.map(|item| item.raft_group_id).filter(|group| *group != u64::MAX));
+    }
+    for group in groups {
+        let (LogHead { base, committed, .. }, entries) = bounds(engine, group)?;
+        let lacks_its_end = engine.get(group, HEAD_KEY).is_none()
+            || base.index > 0 && committed >= entries.end.max(base.index + 1);
+        if entries.start > base.index + 1 || lacks_its_end && !strays.is_empty() {
+            return Err(Error::Corruption(format!(
+                "a file with entries of group {group} is missing"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Gives one log each group of which another has more. See [`super::restore`].
+pub fn merge(
+    folder: &Arc<Folder>,
+    surge: &Arc<Surge>,
+    from: &Path,
+    into: &Path,
+) -> Result<(), OpenError> {
+    let (from, into) = (open_engine(folder, surge, from)?, open_engine(folder, surge, into)?);
+    // All is read first, so that nothing is given up for what turns out to be damaged.
+    let ends = |engine: &Engine<LogFiles>| {
+        let end = |group| Ok((group, walk(engine, group, |_| Ok(()))?));
+        engine.raft_groups().into_iter().map(end).collect::<Result<BTreeMap<_, _>, Error>>()
+    };
+    let held = ends(&into)?;
+    for (group, _) in ends(&from)?.into_iter().filter(|(group, end)| Some(end) > held.get(group)) {
+        let mut batch = LogBatch::default();
+        batch.add_command(group, Command::Clean);
+        batch.put(group, HEAD_KEY.into(), codec::encode(&bounds(&from, group)?.0))?;
+        into.write(&mut batch, true)?;
+        walk(&from, group, |entries| {
+            batch.add_entries::<ByIndex>(group, entries)?;
+            into.write(&mut batch, true).map(drop)
+        })?;
+    }
+    Ok(())
+}
+
+/// Reads all of a group's entries, and says where its log ends.
+fn walk(
+    engine: &Engine<LogFiles>,
+    group: u64,
+    mut visit: impl FnMut(&[Entry]) -> Result<(), Error>,
+) -> Result<Position, Error> {
+    let (LogHead { base: mut end, .. }, stored) = bounds(engine, group)?;
+    while end.index + 1 < stored.end {
+        let entries = fetch(engine, group, &(end.index + 1..stored.end), 1 << 20)?;
+        visit(&entries)?;
+        let Entry { term, index, .. } = entries[entries.len() - 1];
+        end = Position { term, index };
+    }
+    Ok(end)
 }
 
 fn files_of(dir: &Path, queue: &str) -> io::Result<BTreeMap<u64, PathBuf>> {
@@ -169,25 +273,30 @@ fn locate(engine: &Engine<LogFiles>, group: u64) -> Result<(bool, Option<u64>), 
     Ok((unknown.start > first, file))
 }
 
-/// Deletes two kinds of file, in each of the engine's queues.
-///
 /// When a full disk has no room for a new file's header, the engine leaves that file empty and goes
-/// on in the one before. But it forgives a torn end only in the last. And it passes over all files
-/// before a gap in their numbers, and would never delete them.
-fn drop_stray_files(dir: &Path) -> io::Result<()> {
+/// on in the one before. But it forgives a torn end only in the last.
+fn drop_unborn_files(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     for queue in [APPENDED, MOVED] {
-        let mut files = files_of(dir, queue)?;
-        if let Some(last) = files.last_entry()
-            && fs::metadata(last.get())?.len() == 0
+        if let Some((_, last)) = files_of(dir, queue)?.pop_last()
+            && fs::metadata(&last)?.len() == 0
         {
-            fs::remove_file(last.remove())?;
+            fs::remove_file(last)?;
         }
-        let is_first = |number: &&u64| !files.contains_key(&number.wrapping_sub(1));
-        let first = files.keys().rev().find(is_first).copied().unwrap_or_default();
-        files.range(..first).try_for_each(|(_, path)| fs::remove_file(path))?;
     }
     Ok(())
+}
+
+/// The files before the last gap in their numbers.
+fn strays_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut strays = Vec::new();
+    for queue in [APPENDED, MOVED] {
+        let files = files_of(dir, queue)?;
+        let is_first = |number: &&u64| !files.contains_key(&number.wrapping_sub(1));
+        let first = files.keys().rev().find(is_first).copied().unwrap_or_default();
+        strays.extend(files.range(..first).map(|(_, path)| path.clone()));
+    }
+    Ok(strays)
 }
 
 impl Files {
@@ -219,9 +328,9 @@ impl Files {
                 batch.put(group, HEAD_KEY.into(), head)?;
             }
         }
-        let mut dead = Vec::new();
+        let (dir, mut dead) = (self.folder.path(Part::Log), Vec::new());
         for (queue, until) in [(MOVED, if has_moved { 0 } else { u64::MAX }), (APPENDED, oldest)] {
-            let mut files = files_of(&self.folder.path(Part::Log), queue)?;
+            let mut files = files_of(&dir, queue)?;
             // The last is being written, or is empty and the one before it is.
             while files
                 .pop_last()
@@ -234,7 +343,7 @@ impl Files {
             engine.write(&mut batch, true)?;
             drop(slot.take());
             let reopened = dead.iter().try_for_each(fs::remove_file).map_err(OpenError::from);
-            let reopened = reopened.and_then(|()| open_engine(&self.folder, &self.surge));
+            let reopened = reopened.and_then(|()| open_engine(&self.folder, &self.surge, &dir));
             *slot = Some(reopened.unwrap_or_else(|error| restart(error)));
         }
         self.is_cut.store(false, Relaxed);
@@ -300,32 +409,14 @@ struct GroupLog {
 
 impl Log for GroupLog {
     fn recover(&self) -> (LogHead, Range<u64>) {
-        let (files, group) = (&self.shared.files, self.writer.group);
-        let (engine, folder) = (files.engine(), &files.folder);
-        let head = engine.get(group, HEAD_KEY).map(|bytes| codec::decode(&bytes));
-        let head = head.transpose().unwrap_or_else(|error| folder.suspect(Part::Log, error));
-        let entries = engine.first_index(group).zip(engine.last_index(group));
-        (head.unwrap_or_default(), entries.map_or(0..0, |(first, last)| first..last + 1))
+        let files = &self.shared.files;
+        let bounds = bounds(&files.engine(), self.writer.group);
+        bounds.unwrap_or_else(|error| files.folder.suspect(Part::Log, error))
     }
 
     fn read(&self, range: Range<u64>, bytes: usize) -> Vec<Entry> {
-        // raft-engine makes room for the whole range, however few entries fit.
-        const MOST_ENTRIES: u64 = 4096;
         let (files, group) = (&self.shared.files, self.writer.group);
-        let end = range.end.min(range.start + MOST_ENTRIES);
-        let fetch = || {
-            let (engine, mut entries) = (files.engine(), Vec::new());
-            match engine.fetch_entries_to::<ByIndex>(
-                group,
-                range.start,
-                end,
-                Some(bytes),
-                &mut entries,
-            )? {
-                0 => Err(Error::EntryNotFound),
-                _ => Ok(entries),
-            }
-        };
+        let fetch = || fetch(&files.engine(), group, &range, bytes);
         // The engine finds the entries first, and reads them afterwards. A purge may move them in
         // between, so only a read with none beside it says anything of the disk.
         let fetch_alone = |_| {

@@ -11,6 +11,7 @@ mod layer;
 mod log;
 mod overlay;
 mod reclaim;
+mod restore;
 mod room;
 mod surge;
 mod table;
@@ -30,7 +31,7 @@ use shoal_proto::NodeId;
 use shoal_rpc::Env;
 
 pub use self::folder::OpenError;
-use self::folder::{Folder, Part};
+use self::folder::{Folder, Part, is_out_of_space};
 use self::headroom::Headroom;
 use self::log::SharedLog;
 use self::surge::Surge;
@@ -58,9 +59,10 @@ struct NativeDisk {
 
 impl Native {
     /// Opens the folder, or sets it up. A damaged log or table is set aside, and the node starts
-    /// without it. If damage shows later, the process starts itself again to the same end.
+    /// without it. If damage shows later, the process starts itself again to the same end. On a disk
+    /// with nothing free, it waits.
     pub fn open(path: &Path, cluster: &str, node: NodeId) -> Result<Self, OpenError> {
-        let folder = Arc::new(Folder::open(path, cluster, node)?);
+        let folder = Arc::new(await_room(path, || Folder::open(path, cluster, node))?);
         let disk = Arc::new(NativeDisk::open(folder)?);
         let env = Env::system(None);
         let (clock, weak) = (env.clone(), Arc::downgrade(&disk));
@@ -115,6 +117,7 @@ fn spawn<T: Send + 'static>(
 impl NativeDisk {
     fn open(folder: Arc<Folder>) -> Result<Self, OpenError> {
         let surge = Arc::new(Surge::new(folder.room.total_bytes()));
+        restore::run_if_asked(&folder, &surge)?;
         // The log is first, since it takes the table with it.
         let log =
             open_or_replace(&folder, Part::Log, |folder| SharedLog::open(folder, surge.clone()))?;
@@ -133,6 +136,8 @@ fn open_or_replace<T>(
     part: Part,
     open: impl Fn(Arc<Folder>) -> Result<T, OpenError>,
 ) -> Result<Arc<T>, OpenError> {
+    let dir = folder.path(part).with_file_name("");
+    let open = |folder: Arc<Folder>| await_room(&dir, || open(folder.clone()));
     let mut opened = open(folder.clone());
     if let Err(OpenError::Damaged(reason)) = &opened {
         folder.prepare_second_reading(part, reason);
@@ -140,10 +145,26 @@ fn open_or_replace<T>(
     }
     match opened {
         Err(OpenError::Damaged(reason)) => {
-            folder.set_aside(part, &reason)?;
+            await_room(&dir, || Ok(folder.set_aside(part, &reason)?))?;
             open(folder.clone()).map(Arc::new)
         }
         opened => opened.map(Arc::new),
+    }
+}
+
+/// A server that left for want of room would not be back when there is some.
+fn await_room<T>(dir: &Path, attempt: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
+    loop {
+        match attempt() {
+            Err(error) if is_out_of_space(&error.to_string()) => {
+                tracing::error!(%error, "the disk is full; waiting for room");
+            }
+            outcome => return outcome,
+        }
+        // Each attempt leaves empty files.
+        let free_bytes = || shoal_datadir::space(dir).unwrap_or_default().free_bytes;
+        let before = free_bytes();
+        (0..30).inspect(|_| thread::sleep(Duration::from_secs(1))).find(|_| free_bytes() > before);
     }
 }
 

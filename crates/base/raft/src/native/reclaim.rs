@@ -25,7 +25,7 @@ pub fn run(disk: &Weak<NativeDisk>) {
         if disk.folder.need() != Some(Need::Unmet) {
             restore_due = began + timing::LENDER_SILENCE;
         } else if began >= restore_due {
-            disk.folder.restore_if_readable(|| disk.log.is_empty());
+            disk.folder.restore_if_readable();
             restore_due = began + timing::LENDER_SILENCE + 5 * began.elapsed();
         }
         if !disk.folder.room.is_wanted() {

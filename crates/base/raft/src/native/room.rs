@@ -174,7 +174,13 @@ impl Room {
     }
 
     /// See [`crate::disk::Table::ask_to_stage`].
-    pub fn ask_to_stage(&self, now: Instant, group: GroupId, is_due: bool) -> Staging {
+    pub fn ask_to_stage(
+        &self,
+        now: Instant,
+        group: GroupId,
+        is_due: bool,
+        table_bytes: impl Fn() -> u64,
+    ) -> Staging {
         let (available, reserve) = (self.available_bytes.load(Relaxed), self.reserve_bytes());
         let mut turn = self.turn.lock();
         match turn.holder(now) {
@@ -201,7 +207,8 @@ impl Room {
             return Staging::Later;
         }
         turn.holder = None;
-        Staging::NoRoom
+        // One group's rows may be too few, where all groups' together are enough.
+        if available + table_bytes() >= reserve { Staging::InPlace } else { Staging::NoRoom }
     }
 
     pub fn end_turn(&self, group: GroupId) {

@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{
-    DB, ErrorKind, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
+    DB, ErrorKind, FlushOptions, IteratorMode, ReadOptions, ReadTier, Snapshot, WriteBatch,
+    WriteOptions,
 };
 use serde::{Deserialize, Serialize};
 use shoal_proto::codec;
@@ -26,7 +27,9 @@ use shoal_state_machine::{Read, Store, Visitor};
 
 use super::admission::{Admission, Verdict};
 use super::files::LAST_READ;
-use super::folder::{Folder, OpenError, Part, is_unreadable, restart};
+use super::folder::{
+    Folder, OpenError, Part, bytes_in, files_in, is_out_of_space, is_unreadable, restart,
+};
 use super::layer::{Key, Layer};
 use super::overlay::Overlay;
 use super::surge::Surge;
@@ -74,24 +77,12 @@ impl SharedTable {
         if folder.room.is_full() {
             drop_notes(&folder.path(Part::Table));
         }
-        match DB::open(&options(folder.room.total_bytes()), folder.path(Part::Table)) {
-            Ok(db) => Ok(Self { db, admission: Mutex::default(), surge, folder }),
-            Err(error) if error.kind() == ErrorKind::IOError && !is_damage(&error) => {
-                Err(std::io::Error::other(error).into())
-            }
-            Err(error) => Err(OpenError::Damaged(error.into_string())),
-        }
+        let db = open(&folder, &folder.path(Part::Table))?;
+        Ok(Self { db, admission: Mutex::default(), surge, folder })
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        let mut rows = self.db.raw_iterator();
-        let mut next = Some(0u32);
-        std::iter::from_fn(move || {
-            rows.seek(next?.to_be_bytes());
-            let group = u32::from_be_bytes(*rows.key()?.first_chunk()?);
-            next = group.checked_add(1);
-            Some(GroupId(group))
-        })
+        groups(&self.db)
     }
 
     pub fn group(self: &Arc<Self>, group: GroupId) -> impl Table + use<> {
@@ -230,12 +221,70 @@ impl SharedTable {
     }
 }
 
+fn open(folder: &Folder, dir: &Path) -> Result<DB, OpenError> {
+    let mut options = options(folder.room.total_bytes());
+    // Without its file `CURRENT`, RocksDB would begin anew, and delete all the others.
+    options.create_if_missing(files_in(dir).all(|it| it.extension() != Some("sst".as_ref())));
+    Ok(DB::open(&options, dir)?)
+}
+
+impl From<rocksdb::Error> for OpenError {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            ErrorKind::IOError if !is_damage(&error) => std::io::Error::other(error).into(),
+            _ => Self::Damaged(error.into_string()),
+        }
+    }
+}
+
+fn groups(db: &DB) -> impl Iterator<Item = GroupId> {
+    let mut rows = db.raw_iterator();
+    let mut next = Some(0u32);
+    std::iter::from_fn(move || {
+        rows.seek(next?.to_be_bytes());
+        let group = u32::from_be_bytes(*rows.key()?.first_chunk()?);
+        next = group.checked_add(1);
+        Some(GroupId(group))
+    })
+}
+
+/// Gives one table each group of which another knows more. See [`super::restore`].
+pub fn merge(folder: &Folder, from: &Path, into: &Path) -> Result<(), OpenError> {
+    let (from, into) = (open(folder, from)?, open(folder, into)?);
+    // All is read first, so that nothing is given up for what turns out to be damaged.
+    for db in [&from, &into] {
+        db.iterator(IteratorMode::Start).try_for_each(|row| row.map(drop))?;
+    }
+    let reach = |db: &DB, group| {
+        let record = db.get(key(group, RECORD, &[]))?.map(|bytes| codec::decode::<Record>(&bytes));
+        let record = record.transpose().map_err(|error| OpenError::Damaged(error.to_string()))?;
+        let Applied { position, membership, .. } = record.unwrap_or_default().applied;
+        Ok::<_, OpenError>(position.max(membership.since))
+    };
+    let mut unlogged = WriteOptions::default();
+    unlogged.disable_wal(true);
+    for group in groups(&from) {
+        if reach(&from, group)? > reach(&into, group)? {
+            let (first, end) = (key(group, 0, &[]), key(group, RECORD + 1, &[]));
+            let (mut batch, mut range) = (WriteBatch::default(), ReadOptions::default());
+            batch.delete_range(&first, &end);
+            into.write_opt(batch, &unlogged)?;
+            range.set_iterate_range(first.to_vec()..end.to_vec());
+            // The record comes last, so a crash leaves the group empty.
+            for row in from.iterator_opt(IteratorMode::Start, range) {
+                row.and_then(|(key, value)| into.put_opt(key, value, &unlogged))?;
+            }
+        }
+    }
+    Ok(into.flush()?)
+}
+
 /// Deletes what RocksDB has written only for people to read, which is room enough to open it.
 fn drop_notes(dir: &Path) {
-    for file in fs::read_dir(dir).into_iter().flatten().flatten() {
-        let name = file.file_name();
-        if ["LOG", "OPTIONS-"].iter().any(|notes| name.to_string_lossy().starts_with(notes)) {
-            let _ = fs::remove_file(file.path());
+    for path in files_in(dir) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if ["LOG", "OPTIONS-"].iter().any(|notes| name.starts_with(notes)) {
+            let _ = fs::remove_file(&path);
         }
     }
 }
@@ -251,7 +300,7 @@ fn is_damage(error: &rocksdb::Error) -> bool {
 /// RocksDB gets over a full disk by itself. After any other failure to write it refuses all writes
 /// until it is opened again.
 fn is_lasting(error: &rocksdb::Error) -> bool {
-    error.kind() == ErrorKind::IOError && !error.as_ref().contains("No space left")
+    error.kind() == ErrorKind::IOError && !is_out_of_space(error.as_ref())
 }
 
 self_cell::self_cell! {
@@ -513,7 +562,9 @@ impl Table for GroupTable {
     }
 
     fn ask_to_stage(&mut self, is_due: bool) -> Staging {
-        self.view.shared.folder.room.ask_to_stage(Instant::now(), self.view.group, is_due)
+        let folder = &self.view.shared.folder;
+        let table_bytes = || bytes_in(&folder.path(Part::Table));
+        folder.room.ask_to_stage(Instant::now(), self.view.group, is_due, table_bytes)
     }
 
     fn stage(&mut self, rows: &[Row]) {

@@ -182,12 +182,13 @@ fn survives_a_kill(test: &str, is_freed: bool) {
     let synced: u64 = String::from_utf8_lossy(&output.stderr).parse().expect("it was killed");
 
     let folder = small.0.path().join("data");
+    let ballast = small.0.path().join("ballast");
+    let opening = thread::spawn(move || open(&folder, "ours", 1).unwrap().disk());
     if !is_freed {
-        // It may refuse to start while the disk is full, but must give nothing up.
-        drop(open(&folder, "ours", 1));
-        fs::remove_file(small.0.path().join("ballast")).unwrap();
+        sleep(Duration::from_secs(2));
+        fs::remove_file(ballast).unwrap();
     }
-    let disk = open(&folder, "ours", 1).unwrap().disk();
+    let disk = opening.join().unwrap();
     assert!(disk.log(GroupId(1), Waker::noop().clone()).recover().1.contains(&synced));
     assert!(!disk.has_replaced_damage());
 }
@@ -200,6 +201,17 @@ fn a_log_survives_a_kill_and_a_start_on_a_full_disk() {
 #[test]
 fn a_log_survives_a_kill_after_its_disk_has_been_full() {
     survives_a_kill("a_log_survives_a_kill_after", true);
+}
+
+#[test]
+fn a_start_on_a_disk_with_nothing_free_waits_for_room() {
+    let small = SmallDisk::mount();
+    let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
+    io::copy(&mut io::repeat(0), &mut File::create(&ballast).unwrap()).unwrap_err();
+    let opening = thread::spawn(move || open(&folder, "ours", 1).unwrap().disk());
+    sleep(Duration::from_secs(2));
+    fs::remove_file(ballast).unwrap();
+    assert!(!opening.join().unwrap().has_replaced_damage());
 }
 
 /// Hard to compress.

@@ -211,13 +211,94 @@ fn a_log_with_a_flipped_bit_at_the_end_of_an_older_file_is_set_aside() {
 }
 
 #[test]
-fn log_files_before_a_gap_are_deleted_at_a_start() {
+fn dead_log_files_before_a_gap_are_deleted_once_the_replicas_are_whole() {
     let small = SmallDisk::mount();
     save(small.path());
+    append(&mut *log(&*disk(small.path()), GROUP), 41, 10, 1);
+    wait_until_closed(&small.path().join("data"));
     let before = files(small.path(), "log", "raftlog");
     fs::remove_file(&before[1]).unwrap();
-    let _disk = disk(small.path());
-    assert_eq!(files(small.path(), "log", "raftlog"), before[2..]);
+    let disk = disk(small.path());
+    assert!(before[0].exists() && !disk.has_replaced_damage());
+    disk.note_need(GROUP, Need::Nothing);
+    eventually(|| (files(small.path(), "log", "raftlog") == before[2..]).then_some(()));
+}
+
+/// Takes a file away for one start, and then puts it back as the guide says.
+fn survives_the_absence_of(root: &Path, file: &Path) {
+    let (data, hidden) = (root.join("data"), root.join("hidden"));
+    fs::rename(file, &hidden).unwrap();
+    assert!(disk(root).has_replaced_damage(), "{file:?}");
+    wait_until_closed(&data);
+    fs::rename(hidden, data.join("damaged").join(file.strip_prefix(&data).unwrap())).unwrap();
+    fs::write(data.join("damaged/restore"), []).unwrap();
+    assert_whole(&*disk(root));
+    wait_until_closed(&data);
+}
+
+#[test]
+fn nothing_is_deleted_for_a_missing_file_so_it_can_be_put_back() {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let logs = files(small.path(), "log", "raftlog");
+    for file in [&small.path().join("data/table/CURRENT"), &logs[1], &logs[0]] {
+        survives_the_absence_of(small.path(), file);
+    }
+}
+
+#[test]
+fn a_group_that_is_logged_only_before_a_missing_file_is_not_forgotten() {
+    let small = SmallDisk::mount();
+    save(small.path());
+    let mut busy = log(&*disk(small.path()), GroupId(2));
+    (1..=30).for_each(|index| append(&mut *busy, index, 100_000, 1));
+    drop(busy);
+    wait_until_closed(&small.path().join("data"));
+    survives_the_absence_of(small.path(), &files(small.path(), "log", "raftlog")[4]);
+}
+
+#[test]
+fn what_one_group_has_gained_is_kept_when_a_part_is_put_back_for_another() {
+    const OTHER: GroupId = GroupId(2);
+    let advance = |disk: &dyn Disk, index: u64| {
+        append(&mut *log(disk, OTHER), index, 10, 1);
+        let mut table = disk.table(OTHER);
+        table.stage(&[(index.to_string().into(), "".into())]);
+        table.install(&Applied { position: Position { term: 1, index }, ..Applied::default() });
+    };
+    for extension in ["raftlog", "blob"] {
+        let prepare = |root: &Path| {
+            save(root);
+            advance(&*disk(root), 1);
+            wait_until_closed(&root.join("data"));
+            fs::write(root.join("bad"), extension).unwrap();
+        };
+        let story = |root: &Path, start| {
+            if start == 2 {
+                // Spares the wait for a second reading.
+                for note in ["data/log", "data/table"].map(|part| root.join(part)) {
+                    let _ = fs::rename(
+                        note.with_extension("suspected"),
+                        note.with_extension("condemned"),
+                    );
+                }
+                fs::remove_file(root.join("bad")).unwrap();
+            }
+            let disk = disk(root);
+            if start == 2 {
+                advance(&*disk, 2);
+                disk.note_need(GROUP, Need::Unmet);
+            }
+            if start < 3 {
+                eventually(|| None::<()>);
+            }
+            assert_whole(&*disk);
+            let table = disk.table(OTHER);
+            assert!(table.get(b"2").is_some() && table.get(b"1").is_none());
+            assert_eq!(log(&*disk, OTHER).recover().1, 2..3);
+        };
+        assert_eq!(tell("what_one_group_has_gained", prepare, story), 3);
+    }
 }
 
 #[test]

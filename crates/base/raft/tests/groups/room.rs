@@ -23,6 +23,21 @@ fn a_member_with_no_room_for_two_tables_drops_the_old_and_catches_up() {
 }
 
 #[test]
+fn a_member_keeps_its_old_table_while_dropping_it_would_make_no_room() {
+    let mut cluster = three();
+    cluster.run(5000);
+    let (lines, old) = (cluster.saved_lines(2), cluster.copy_disk(2));
+    cluster.run(5000);
+    cluster.crash(2);
+    old.set_room_for(Snapshots::None);
+    cluster.restart_on(2, old.clone());
+    cluster.run(20_000);
+    assert!((lines / 2..=lines * 3 / 2).contains(&cluster.saved_lines(2)));
+    old.set_room_for(Snapshots::OneCopy);
+    cluster.settle();
+}
+
+#[test]
 fn a_newcomer_with_no_room_says_so_and_holds_up_nothing() {
     let (mut cluster, disk) = (Cluster::found(1, 4, &[0, 1, 2]), MemoryDisk::default());
     disk.set_room_for(Snapshots::None);
