@@ -3,7 +3,7 @@
 //! It is an `O_PATH` descriptor. So it takes no open, works also if the file has no name, and stays good if
 //! the program closes its own.
 
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -13,13 +13,12 @@ use shoal_proto::FileId;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use crate::moved::{by_number, own_mounts};
 use crate::threads::first_argument;
 use crate::volume::Volume;
 
 /// How many of a file's oldest openers may lend us their descriptor.
 const OPENERS_SEARCHED: usize = 4;
-/// `FILEID_INO64_GEN`.
-const FUSE_HANDLE_TYPE: u32 = 0x81;
 
 /// A file as `stat` tells it from others.
 #[derive(Clone, Copy)]
@@ -44,7 +43,7 @@ impl Volume {
             let of_openers = || openers.into_iter().find_map(|it| wanted.borrow(it, None));
             wanted.open_by_number(inode).or_else(of_openers)
         };
-        spawn_blocking(of_others).await.ok()?
+        spawn_blocking(self.moves.as_ours(of_others)).await.ok()?
     }
 }
 
@@ -62,21 +61,9 @@ impl Identity {
         likeliest.into_iter().chain(all).filter_map(ours).find(|it| self.is(it))
     }
 
-    /// Needs nobody's descriptor, but `CAP_DAC_READ_SEARCH`. We keep no directory open: the mount would be busy.
+    /// Needs nobody's descriptor. We keep no directory open: the mount would be busy.
     fn open_by_number(self, inode: INodeNo) -> Option<OwnedFd> {
-        let mount = shoal_mounts::mounts().ok()?.into_iter().find(|it| it.device == self.device)?;
-        let root =
-            open(mount.mountpoint, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        // A `file_handle`: its length and its type, the halves of the number, and the generation.
-        let mut handle = [12, FUSE_HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
-        let flags = libc::O_PATH | libc::O_CLOEXEC;
-        // SAFETY: the handle is as long as it says, and a descriptor that is returned is ours alone.
-        let descriptor = unsafe {
-            let found =
-                libc::open_by_handle_at(root.as_raw_fd(), handle.as_mut_ptr().cast(), flags);
-            (found >= 0).then(|| OwnedFd::from_raw_fd(found))
-        };
-        descriptor.filter(|it| self.is(it))
+        by_number(&own_mounts(self.device).next()?.0, inode).filter(|it| self.is(it))
     }
 }
 

@@ -108,6 +108,13 @@ pub struct Inode {
     pub attr_for: Duration,
 }
 
+impl Inode {
+    /// The kernel may keep nothing.
+    pub fn fleeting(attr: FileAttr) -> Self {
+        Self { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO }
+    }
+}
+
 pub struct Opened {
     pub handle: FileHandle,
     pub flags: FopenFlags,

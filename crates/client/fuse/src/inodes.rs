@@ -133,6 +133,19 @@ impl Inodes {
         self.numbers(dir).filter_map(|it| Some(it.place.as_ref()?.1.clone())).collect()
     }
 
+    /// Where the kernel may have `name` in `dir`, but for where it has a directory that `is_right`.
+    pub fn places_unless(
+        &self,
+        dir: FileId,
+        name: &Name,
+        is_right: impl Fn(INodeNo, FileId) -> bool,
+    ) -> Vec<Place> {
+        let places = self.numbers(dir).map(|it| (it.inode, name.clone()));
+        places
+            .filter(|it| self.places.get(it).is_none_or(|&it| !is_right(it, self.file(it))))
+            .collect()
+    }
+
     /// The number for a reply that shows `entry` in `place`.
     pub fn show(&mut self, entry: Entry, place: Place) -> INodeNo {
         let own = INodeNo(entry.file.0);

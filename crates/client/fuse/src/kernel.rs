@@ -9,15 +9,15 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr, Request, RequestId, TimeOrNow, WriteFlags,
+    BsdFileFlags, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, KernelConfig, LockOwner,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
+    RequestId, TimeOrNow, WriteFlags,
 };
 use shoal_client::Sought;
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
-use shoal_proto::{Caller, Entry, Errno, Kind, Rights};
+use shoal_proto::{Caller, Entry, Errno, Kind};
 
 use crate::backlog::Payload;
 use crate::convert::{self, permissions};
@@ -35,6 +35,7 @@ use crate::{Runtimes, acl, inodes, locks, xattrs};
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // A symlink never changes, and its id is never another's.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
@@ -147,8 +148,6 @@ impl Filesystem for Kernel {
         }
         // This has a cached read ask, once the attributes have run out.
         agreed.set(InitFlags::FUSE_AUTO_INVAL_DATA, is_cached);
-        // This has the kernel heed ACLs in its own checks, but would also turn those on.
-        agreed.set(InitFlags::FUSE_POSIX_ACL, self.names.volume.is_kernel_guard);
         let refused = |what| io::Error::other(format!("the kernel refused {what}"));
         config.add_capabilities(agreed).map_err(|_| refused("its own capabilities"))?;
         config.set_max_write(convert::IO_BYTES).map_err(|_| refused("large writes"))?;
@@ -229,15 +228,6 @@ impl Filesystem for Kernel {
             let mut changed = volume.set_attr(&walker.caller, inode, handle, set).await?;
             volume.send_change(walker.thread, inode, &mut changed.attr, size.is_some()).await;
             Ok(changed)
-        });
-    }
-
-    fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
-        self.names.serve_walker(request, reply, move |volume, walker| async move {
-            volume.enter_directory(&walker, inode).await?;
-            let rights = Rights(wanted.bits() as u8);
-            let checked = volume.client().access(&walker.caller, volume.file(inode), rights).await;
-            volume.unless_removed(&walker, inode, checked).await.map(drop)
         });
     }
 
@@ -494,7 +484,10 @@ impl Filesystem for Kernel {
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.names.serve_walker(request, reply, move |volume, walker| async move {
             volume.enter_directory(&walker, dir).await?;
-            let directory = OpenDirectory::open(&volume, walker.caller, volume.file(dir)).await?;
+            // We read nothing, and must get in though root is squashed.
+            let opener =
+                volume.moves.caller(walker.thread).map_or(walker.caller, |_| Caller::root());
+            let directory = OpenDirectory::open(&volume, opener, volume.file(dir)).await?;
             let handle = volume.directories.insert(directory.into());
             Ok(Opened { handle, flags: FopenFlags::empty() })
         });

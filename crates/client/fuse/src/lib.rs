@@ -78,8 +78,7 @@ pub struct Options {
     pub config: PathBuf,
     /// Lets in users other than the daemon's. Only root may, unless `/etc/fuse.conf` says so.
     pub allow_other: bool,
-    /// The node runs one user's job, so there is nobody to guard: the kernel checks no permissions,
-    /// and nothing that a user holds is limited. We and the servers check as ever.
+    /// The node runs one user's job, so nothing that a user holds is limited.
     pub single_user: bool,
     /// How much of our memory one unprivileged user's open directories may take.
     pub listing_bytes: usize,
@@ -102,16 +101,6 @@ impl Default for Options {
             threads: 1,
             flags: Vec::new(),
         }
-    }
-}
-
-impl Options {
-    /// Whether the kernel must check permissions too: for other users' sake, or because it is to
-    /// walk paths or open devices without asking.
-    fn is_kernel_guard(&self) -> bool {
-        (self.allow_other && !self.single_user)
-            || !self.kernel_cache.is_zero()
-            || self.flags.contains(&MountOption::Dev)
     }
 }
 
@@ -145,18 +134,16 @@ impl Mount {
                 tracing::warn!(%error, "no file for writes to wait in: too many at once will fail")
             }
         }
-        let is_kernel_guard = volume.is_kernel_guard;
-        if is_kernel_guard {
-            threads::warn_if_blind();
-        }
+        threads::warn_if_blind();
         config.mount_options = options.flags;
         if volume.check_writable().is_err() {
             config.mount_options.retain(|it| ![MountOption::RW, MountOption::RO].contains(it));
             config.mount_options.push(MountOption::RO);
         }
-        config.mount_options.extend(is_kernel_guard.then_some(MountOption::DefaultPermissions));
         let source = options.config.canonicalize()?;
         config.mount_options.extend([
+            // Otherwise the kernel would take a step to `..` without a word.
+            MountOption::DefaultPermissions,
             MountOption::FSName(source.to_string_lossy().into()),
             // fuser would pass a `MountOption::Subtype` only to fusermount, not to the kernel.
             MountOption::CUSTOM(format!("subtype={}", shoal_mounts::SUBTYPE)),

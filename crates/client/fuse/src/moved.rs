@@ -5,7 +5,7 @@
 //! only a call that holds none waits for it: one that is walking a path, or has come to its end.
 
 use std::ffi::OsStr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,20 +20,24 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::inodes::Place;
 use crate::removed::{Walker, unless_gone};
+use crate::threads::Purpose;
+use crate::users::User;
 use crate::volume::Volume;
 use crate::walks::Retry;
 
 /// How long the kernel may go on refusing a move. It does while the old parent is locked, and during
 /// any rename between two directories.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// For a call that may itself hold those locks. `ESTALE` has it let go of them, and begin anew.
+const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+/// The kind of file handle that has a FUSE inode's number, and its generation.
+const FILEID_INO64_GEN: u32 = 0x81;
 const PAUSE: Duration = Duration::from_millis(1);
 const STEP: OFlags =
     OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 #[derive(Default)]
 pub struct Moves {
-    /// Those who wait for this mostly find that the one before has done their work.
-    turn: tokio::sync::Mutex<()>,
     /// By our thread.
     under_way: Arc<Mutex<HashMap<u32, Move>>>,
 }
@@ -56,21 +60,40 @@ impl Moves {
     /// Makes `calls` on our own mount, which then wait for no other calls of ours. They move nothing.
     pub fn as_ours<T, F: FnOnce() -> T>(&self, calls: F) -> impl FnOnce() -> T + use<T, F> {
         let all = self.under_way.clone();
-        move || run_as_ours(&all, Caller::root(), |_| calls()).0
+        move || run_as_ours(&all, Caller::root(), |_| calls())
     }
 }
 
 impl Volume {
-    /// Before a step out of the directory `inode`, which may be to `..`. Returns once the kernel has it
-    /// in the right parent, or fails.
-    pub async fn follow(&self, walker: &Walker, inode: INodeNo) -> Result<(), Errno> {
-        if self.is_in_place(walker, inode).await? {
+    /// Before what may be a step out of `inode`, and so to its `..`.
+    pub async fn step_out(
+        &self,
+        walker: &Walker,
+        inode: INodeNo,
+        why: Purpose,
+    ) -> Result<(), Errno> {
+        let may_hold_locks = why == Purpose::Unknown && !walker.trail.is_second_try();
+        let patience = if may_hold_locks { SHORT_PATIENCE } else { PATIENCE };
+        match self.follow(&walker.caller, inode, patience).await {
+            Err(Errno::Stale) if may_hold_locks => {
+                Err(self.walks.retry(walker.thread, Retry::Plain))
+            }
+            followed => followed,
+        }
+    }
+
+    /// Returns once the kernel has the directory `inode` in the right parent, or fails.
+    async fn follow(
+        &self,
+        caller: &Caller,
+        inode: INodeNo,
+        patience: Duration,
+    ) -> Result<(), Errno> {
+        let is_done = || self.is_in_place(caller, inode);
+        if is_done().await? || Box::pin(self.bring(caller, inode, patience, is_done)).await? {
             return Ok(());
         }
-        if Box::pin(self.bring(walker, inode, || self.is_in_place(walker, inode))).await? {
-            return Ok(());
-        }
-        let parent = unless_gone(self.client().parent(&walker.caller, self.file(inode)).await)?;
+        let parent = unless_gone(self.client().parent(caller, self.file(inode)).await)?;
         let shown = self.inodes.lock().whereabouts(inode);
         let is_right = parent.is_none() || parent == shown.map(|it| it.0);
         is_right.then_some(()).ok_or(Errno::Stale)
@@ -82,7 +105,7 @@ impl Volume {
         let Some(entered) = self.inodes.lock().enter(inode) else { return Ok(()) };
         if !walker.trail.is_second_try()
             && self.is_by_name(walker, inode).await
-            && Box::pin(self.bring(walker, entered, async || Ok(false))).await?
+            && Box::pin(self.bring(&walker.caller, entered, PATIENCE, async || Ok(false))).await?
         {
             return Err(self.walks.retry(walker.thread, Retry::Plain));
         }
@@ -100,32 +123,35 @@ impl Volume {
     }
 
     /// A removed directory stays where it is.
-    async fn is_in_place(&self, walker: &Walker, inode: INodeNo) -> Result<bool, Errno> {
+    async fn is_in_place(&self, caller: &Caller, inode: INodeNo) -> Result<bool, Errno> {
         let Some((parent, name)) = self.inodes.lock().whereabouts(inode) else {
             return Ok(true);
         };
         let dir = self.file(inode);
-        let is_hidden = match self.client().lookup(&Caller::root(), parent, &name).await {
+        let asker =
+            if self.client().session().is_root_squashed() { caller } else { &Caller::root() };
+        let is_hidden = match self.client().lookup(asker, parent, &name).await {
             Ok(found) if found.file == dir => return Ok(true),
             Ok(_) | Err(Errno::NotFound | Errno::Stale) => false,
-            // The servers may squash root.
             Err(Errno::Denied) => true,
             Err(errno) => return Err(errno),
         };
-        let now = unless_gone(self.client().parent(&walker.caller, dir).await)?;
+        let now = unless_gone(self.client().parent(caller, dir).await)?;
         Ok(now.is_none() || (is_hidden && now == Some(parent)))
     }
 
     /// False if the kernel cannot be led to the directory's place, or keeps refusing the move.
     async fn bring<F: Future<Output = Result<bool, Errno>>>(
         &self,
-        walker: &Walker,
+        waiter: &Caller,
         inode: INodeNo,
+        patience: Duration,
         is_done: impl Fn() -> F,
     ) -> Result<bool, Errno> {
-        let (end, mut caller) = (Instant::now() + PATIENCE, Caller::root());
+        let (end, mut caller) = (Instant::now() + patience, Caller::root());
+        let user = self.users.get(waiter.uid);
         while Instant::now() < end {
-            let turn = self.moves.turn.lock().await;
+            let Ok(turn) = timeout_at(end, user.moving.lock()).await else { break };
             if is_done().await? {
                 return Ok(true);
             }
@@ -137,11 +163,9 @@ impl Volume {
             let Some(parent) = unless_gone(self.client().parent(&caller, dir).await)? else {
                 break;
             };
-            match self.try_move(walker, &caller, inode, (dir, parent), end).await {
+            match self.try_move(&user, &caller, inode, (dir, parent), end).await {
                 Ok(()) => return Ok(true),
-                Err(Errno::Denied) if caller.uid != walker.caller.uid => {
-                    caller = walker.caller.clone();
-                }
+                Err(Errno::Denied) if caller.uid != waiter.uid => caller = waiter.clone(),
                 // The locks were taken, or something has moved again.
                 Err(Errno::Stale | Errno::NotFound) => {}
                 Err(_) => break,
@@ -154,39 +178,48 @@ impl Volume {
 
     async fn try_move(
         &self,
-        walker: &Walker,
+        user: &User,
         caller: &Caller,
         inode: INodeNo,
         (mut dir, mut parent): (FileId, FileId),
         end: Instant,
     ) -> Result<(), Errno> {
-        let mut names = Vec::new();
+        let (mut names, mut stale) = (Vec::new(), Vec::new());
         while dir != FileId::ROOT {
-            names.push(self.name_of(walker, caller, parent, dir).await?);
+            let name = self.name_of(user, caller, parent, dir).await?;
+            // A kernel that keeps names would not ask for these.
+            if !self.kernel_cache.is_zero() {
+                let is_right =
+                    |shown, file| if names.is_empty() { shown == inode } else { file == dir };
+                stale.extend(self.inodes.lock().places_unless(parent, &name, is_right));
+            }
+            names.push(name);
             (dir, parent) = (parent, self.client().parent(caller, parent).await?);
         }
         let path =
             PathBuf::from_iter(names.iter().rev().map(|it| OsStr::from_bytes(it.as_bytes())));
         let (all, inodes) = (self.moves.under_way.clone(), self.inodes.clone());
-        let (device, caller) = (self.page_cache().device, caller.clone());
+        let (kernel, caller) = (self.page_cache().clone(), caller.clone());
         let walk = move || {
-            let (walked, shown) = run_as_ours(&all, caller, |thread| {
-                let aim = || _ = all.lock().get_mut(&thread).map(|it| it.inode = Some(inode));
-                walk_to(device, &Path::new("/").join(path), aim)
-            });
-            let shown = shown.filter(|_| walked.is_ok());
-            inodes.lock().settle(inode, shown.clone());
-            Some(walked.and(shown.map(drop).ok_or(Errno::Stale)))
+            stale.iter().for_each(|place| kernel.drop_name(place));
+            let walk = |thread| {
+                let (parent, name) = walk_to(kernel.device, &path)?;
+                aim(&mut all.lock(), thread, inode)?;
+                let found = step(&parent, name);
+                let shown = all.lock()[&thread].shown.clone().filter(|_| found.is_ok());
+                inodes.lock().settle(inode, shown.clone());
+                found.and(shown.map(drop).ok_or(Errno::Stale))
+            };
+            Some(run_as_ours(&all, caller, walk))
         };
         // It may wait for the kernel's locks.
-        let user = self.users.get(walker.caller.uid);
         timeout_at(end, user.run_blocking(walk)).await.ok().flatten().ok_or(Errno::Io)?
     }
 
     /// No shard keeps it with the directory. It is mostly one that the kernel knows.
     async fn name_of(
         &self,
-        walker: &Walker,
+        user: &User,
         caller: &Caller,
         parent: FileId,
         dir: FileId,
@@ -197,9 +230,8 @@ impl Volume {
                 return Ok(name);
             }
         }
-        let memory = &self.users.get(walker.caller.uid).listings;
         let mut listing =
-            self.client().list_within(memory, caller, parent, Attributes::Ignored).await?;
+            self.client().list_within(&user.listings, caller, parent, Attributes::Ignored).await?;
         while let Some(listed) = listing.next().await? {
             if listed.entry.file == dir {
                 return Ok(listed.name);
@@ -209,36 +241,72 @@ impl Volume {
     }
 }
 
-/// Also returns where the thread's last lookup has shown what it was to move.
 fn run_as_ours<T>(
     all: &Mutex<HashMap<u32, Move>>,
     caller: Caller,
     calls: impl FnOnce(u32) -> T,
-) -> (T, Option<Place>) {
+) -> T {
     let thread = rustix::thread::gettid().as_raw_pid() as u32;
     all.lock().insert(thread, Move { caller, inode: None, shown: None });
     let result = calls(thread);
-    (result, all.lock().remove(&thread).and_then(|it| it.shown))
+    all.lock().remove(&thread);
+    result
 }
 
-/// Has the kernel look up `path`, which is from the file system's root. May block.
-fn walk_to(device: (u32, u32), path: &Path, before_last: impl FnOnce()) -> Result<(), Errno> {
-    let way = own_mounts(device).find_map(|(top, root)| Some((top, path.strip_prefix(root).ok()?)));
+/// One thread at a time may move an inode.
+fn aim(all: &mut HashMap<u32, Move>, thread: u32, inode: INodeNo) -> Result<(), Errno> {
+    let is_free = all.values().all(|it| it.inode != Some(inode));
+    all.get_mut(&thread).filter(|_| is_free).map(|it| it.inode = Some(inode)).ok_or(Errno::Stale)
+}
+
+/// Has the kernel look up all but the last name of `path`, which is from the file system's root. May block.
+fn walk_to(device: (u32, u32), path: &Path) -> Result<(OwnedFd, &OsStr), Errno> {
+    let from_root = |(top, _): (OwnedFd, _)| {
+        let flags = libc::OPEN_TREE_CLONE | libc::OPEN_TREE_CLOEXEC | libc::AT_EMPTY_PATH as u32;
+        // A copy of the mount, which nothing covers, and whose root we can pass.
+        // SAFETY: the path is a C string, and the descriptor is new.
+        let copy = unsafe {
+            own(libc::syscall(libc::SYS_open_tree, top.as_raw_fd(), c"".as_ptr(), flags))
+        };
+        Some((by_number(&copy.unwrap_or(top), INodeNo::ROOT)?, path))
+    };
+    let from_top = |(top, root): (_, PathBuf)| {
+        Some((top, path.strip_prefix(root.strip_prefix("/").ok()?).ok()?))
+    };
+    let way =
+        own_mounts(device).find_map(from_root).or_else(|| own_mounts(device).find_map(from_top));
     let (mut dir, mut names) =
         way.map(|(top, rest)| (top, rest.iter())).ok_or(Errno::Unsupported)?;
     let last = names.next_back().ok_or(Errno::Unsupported)?;
-    let step = |dir: &OwnedFd, name| {
-        openat(dir, name, STEP, Mode::empty()).map_err(|errno| match errno {
-            rustix::io::Errno::ACCESS => Errno::Denied,
-            _ => Errno::Stale,
-        })
-    };
     for name in names {
         // Something else may be mounted on the way.
         dir = Some(step(&dir, name)?).filter(|it| is_on(device, it)).ok_or(Errno::Unsupported)?;
     }
-    before_last();
-    step(&dir, last).map(drop)
+    Ok((dir, last))
+}
+
+fn step(dir: &OwnedFd, name: &OsStr) -> Result<OwnedFd, Errno> {
+    openat(dir, name, STEP, Mode::empty()).map_err(|errno| match errno {
+        rustix::io::Errno::ACCESS => Errno::Denied,
+        _ => Errno::Stale,
+    })
+}
+
+/// Any inode that the kernel holds of the mount of `top`, by `O_PATH`. It takes `CAP_DAC_READ_SEARCH`, and a
+/// thread that runs [`Moves::as_ours`].
+pub fn by_number(top: &OwnedFd, inode: INodeNo) -> Option<OwnedFd> {
+    let top = openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let handle = [12, FILEID_INO64_GEN, (inode.0 >> 32) as u32, inode.0 as u32, 0];
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: `handle` is a `struct file_handle` with the 12 bytes that it says, and the descriptor is new.
+    unsafe { own(libc::syscall(libc::SYS_open_by_handle_at, top.as_raw_fd(), &handle, flags)) }
+}
+
+/// # Safety
+/// `returned` must be an error, or a descriptor that nobody else has.
+unsafe fn own(returned: libc::c_long) -> Option<OwnedFd> {
+    // SAFETY: promised by the caller.
+    (returned >= 0).then(|| unsafe { OwnedFd::from_raw_fd(returned as i32) })
 }
 
 /// The top of each mount of ours that we can reach, and its path from the file system's root. May block.

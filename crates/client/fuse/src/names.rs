@@ -25,8 +25,7 @@ impl Volume {
         let caller = &self.moves.caller(thread).unwrap_or(caller);
         let (dir, name) = (self.file(place.0), &place.1);
         if let Some(attr) = self.handoffs.retrace(thread, caller, dir, name) {
-            let inode = self.placed(&attr, place);
-            return Ok(Inode { name_for: Duration::ZERO, attr_for: Duration::ZERO, ..inode });
+            return Ok(Inode::fleeting(self.placed(&attr, place).attr));
         }
         let found = self.find(caller, thread, &mut trail, dir, name).await;
         let found_entry = found.as_ref().ok().map(|(entry, _)| *entry);
@@ -55,7 +54,7 @@ impl Volume {
         let is_twin = trail.has_twin(dir, name, entry.file);
         let needs_alias = is_twin || (entry.kind == Kind::Directory && trail.is_displacing(name));
         let mut access = None;
-        if entry.kind == Kind::Directory && self.is_kernel_guard {
+        if entry.kind == Kind::Directory {
             self.step_ahead(caller, thread, entry.file, name).await;
             // It asks again before it checks, but goes by this if another thread's lookup overtakes that.
             access = unless_gone(self.client().directory_access(caller, entry.file).await)?;
@@ -259,7 +258,7 @@ impl Volume {
 fn nameless(file: FileId, last: Option<Attr>, links: u32) -> Inode {
     let bare = || convert::bare_attributes(file, Kind::Directory);
     let attr = FileAttr { nlink: links, ..last.as_ref().map_or_else(bare, convert::attributes) };
-    Inode { attr, name_for: Duration::ZERO, attr_for: Duration::ZERO }
+    Inode::fleeting(attr)
 }
 
 /// Under `fs.protected_hardlinks` only its owner may link a file that one cannot read and write.

@@ -11,8 +11,10 @@
 //! request that holds a page: a fetch or a write-back.
 
 use std::collections::VecDeque;
+use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
@@ -30,6 +32,7 @@ use crate::cached::{Cached, Freshness, Unlanded};
 use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
+use crate::inodes::Place;
 use crate::mappings::Mapping;
 use crate::originals::{Fetched, Originals};
 use crate::volume::Volume;
@@ -95,6 +98,12 @@ impl PageCache {
     /// Has the kernel keep no ACL that it has asked for by now. It drops no page, and so never waits.
     pub fn forget_acls(&self, inode: INodeNo) {
         let _forgotten = self.notifier.as_ref().map(|it| it.inval_inode(inode, -1, 0));
+    }
+
+    /// Has the kernel take a name for removed, until it looks it up again. It waits for the directory's lock.
+    pub fn drop_name(&self, (dir, name): &Place) {
+        let name = OsStr::from_bytes(name.as_bytes());
+        let _unless_absent = self.notifier.as_ref().map(|it| it.inval_entry(*dir, name));
     }
 
     /// Returns once the pages of `range` are gone, and those that were dirty written back. It also has

@@ -35,7 +35,7 @@ impl Volume {
     /// The kernel needs a directory's owner and mode before it tells us what it wants there. Any
     /// lookup in the directory brings them, so the request for them may as well be the next step's.
     pub async fn step_ahead(&self, caller: &Caller, thread: u32, dir: FileId, name: &Name) {
-        if !self.is_kernel_guard || self.client().has_access_cached(dir) {
+        if self.client().has_access_cached(dir) {
             return;
         }
         let call = self.threads.path_calls(self.users.get(caller.uid), vec![thread]).await.pop();

@@ -29,8 +29,9 @@ const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Or for anything that we cannot tell. A check that is taken for this is answered all the same, but
-    /// nothing is done beforehand about a move or a `chmod` by another client.
+    /// It may be any of these.
+    Unknown,
+    /// Or any lookup but those below.
     Stat,
     /// A check of permissions that is all of its call, as in `access` and `chdir`.
     Access,
@@ -119,7 +120,7 @@ impl Volume {
                 None => tokio::time::sleep(SLOW_PERIOD).await,
             }
         }
-        Purpose::Stat
+        Purpose::Unknown
     }
 
     /// `thread` must be waiting for us, so it goes to sleep as soon as it gets a processor.
@@ -140,7 +141,7 @@ impl Threads for Procfs {
     /// The kernel calls `fuse_permission` and `fuse_atomic_open` through pointers, so no compiler can
     /// inline them.
     fn purpose(&self, thread: u32) -> Option<Purpose> {
-        let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Stat) };
+        let Ok(stack) = kernel_stack(thread) else { return Some(Purpose::Unknown) };
         let shows = |function| stack.contains(function);
         match shows(" fuse_permission") {
             false if shows(" fuse_") && shows("_sys_open") => Some(match aim(thread) {
@@ -191,8 +192,7 @@ pub fn warn_if_blind() {
     if let Err(error) = kernel_stack(std::process::id()) {
         tracing::warn!(
             %error,
-            "cannot read kernel stacks: each check of a permission will cost as much as a `stat`, \
-             unless this is mounted with `single_user`"
+            "cannot read kernel stacks: each check of a permission will cost as much as a `stat`"
         );
     }
 }

@@ -44,6 +44,8 @@ pub struct User {
     pub connections: Budget,
     pub locks: Budget,
     pub removals: Semaphore,
+    /// Held for a try at moving a directory. Those who wait mostly find that it has done their work.
+    pub moving: tokio::sync::Mutex<()>,
     /// Its own room and then, unless it is trusted, that of all users.
     pub writing: Vec<Arc<Semaphore>>,
     pub overflow: Budget,
@@ -84,6 +86,7 @@ impl Users {
             connections: unless_trusted(Budget::new(CONNECTIONS)),
             locks: unless_trusted(self.all_locks.share(LOCKS)),
             removals: Semaphore::new(REMOVALS),
+            moving: tokio::sync::Mutex::default(),
             handles: unless_trusted(self.all_handles.share(HANDLES)),
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREADS)),
         }

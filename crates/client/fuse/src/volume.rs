@@ -32,8 +32,6 @@ pub struct Volume {
     /// Set before the first request is taken from the kernel, which may be long after mounting.
     pub client: OnceLock<Client>,
     pub kernel_cache: Duration,
-    /// The kernel checks permissions too.
-    pub is_kernel_guard: bool,
     pub leaves_atimes: bool,
     /// Set once it is mounted.
     pub page_cache: OnceLock<Arc<PageCache>>,
@@ -63,7 +61,6 @@ impl Volume {
         Self {
             client: OnceLock::new(),
             kernel_cache: options.kernel_cache,
-            is_kernel_guard: options.is_kernel_guard(),
             leaves_atimes: options.flags.contains(&MountOption::NoAtime),
             page_cache: OnceLock::new(),
             threads,

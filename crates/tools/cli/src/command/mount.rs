@@ -25,8 +25,8 @@ pub struct Args {
     /// Any of ro, suid, dev, noexec, noatime, sync, subdir=PATH, allow_other (implied for root), threads=N, bg,
     /// single_user, listing_memory=MIB and kernel_cache=SECONDS. subdir, for root, shows only that
     /// directory of the file system. With noatime a purge takes files that are read only here. With bg it mounts at once, and
-    /// calls wait for as long as the managers are away. single_user makes paths quicker on a node
-    /// that runs one user's job, and stops guarding its users from each other. listing_memory is
+    /// calls wait for as long as the managers are away. single_user lifts the limits on what a user
+    /// may hold of the daemon, for a node that runs one user's job. listing_memory is
     /// what one user's open directories may take (256). kernel_cache lets the kernel answer lookups,
     /// stats and reads by itself, which is much faster, but may hide other clients' changes for that long. It implies ro.
     /// In /etc/fstab and to mount(8), say allow_suid and allow_dev: it drops suid and dev.

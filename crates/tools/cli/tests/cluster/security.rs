@@ -230,6 +230,14 @@ fn a_squashed_root_gets_nothing_from_a_mounts_cache_and_still_sets_quotas() {
     eventually("root is root again", Duration::from_secs(60), || fs::read(&file).is_ok());
 }
 
+#[test]
+fn a_check_goes_by_the_latest_mode_though_a_squashed_root_may_not_read_the_top() {
+    let cluster = cluster!(mounts: 2);
+    fs::set_permissions(cluster.mount(0), Permissions::from_mode(0o733)).unwrap();
+    reconfigure(&cluster, |config| config.squash_root = true);
+    crate::posix::names::check_by_the_latest_mode(&cluster, 1001);
+}
+
 #[tokio::test]
 async fn a_shard_holds_only_so_many_bytes_for_a_session_that_its_relay_has_lost_count_of() {
     const REQUESTS: u64 = 24;

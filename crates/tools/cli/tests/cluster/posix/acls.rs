@@ -126,7 +126,7 @@ fn a_preloaded_process_loses_its_answers_with_its_entry_in_the_acl() {
 }
 
 #[test]
-fn acls_hold_on_a_mount_whose_kernel_checks_nothing() {
+fn acls_hold_on_a_single_user_mount() {
     let cluster = cluster!(meta: 4, mounts: 2);
     let _daemon = remount(&cluster, "single_user");
     compare_with_local_disk(&cluster, &Launcher::default(), 3);

@@ -7,7 +7,7 @@ mod eviction;
 mod holes;
 mod locks;
 mod mappings;
-mod names;
+pub mod names;
 pub mod page_cache;
 pub mod programs;
 mod queue;
@@ -83,10 +83,18 @@ impl Drop for Daemon {
 
 /// Puts a mount with these options in the place of the cluster's first.
 fn remount(cluster: &TestCluster, options: &str) -> Daemon {
+    remount_by(cluster, options, Command::spawn)
+}
+
+fn remount_by(
+    cluster: &TestCluster,
+    options: &str,
+    start: impl FnOnce(&mut Command) -> io::Result<Child>,
+) -> Daemon {
     cluster.kill("mount0");
     run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
     let mut mount = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
-    let daemon = Daemon(mount.arg(cluster.mount(0)).spawn().unwrap());
+    let daemon = Daemon(start(mount.arg(cluster.mount(0))).unwrap());
     let is_root = |attr: std::fs::Metadata| attr.ino() == 1;
     eventually("it is mounted", Duration::from_secs(60), || {
         cluster.mount(0).metadata().is_ok_and(is_root)

@@ -17,7 +17,7 @@ use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
 
 use super::users::as_user;
-use super::{Daemon, errno, on_both, remount};
+use super::{Daemon, errno, on_both, remount, remount_by};
 use crate::library::ROOT;
 
 /// A lookup and no more.
@@ -113,15 +113,54 @@ fn getcwd_tells_no_old_place_before_a_moved_directory_is_used() {
     });
 }
 
+/// What `../result` holds in `old/job` once the second mount has moved that to `new/job`, in the place of
+/// a directory that the first has seen.
+fn beside_a_moved_directory(cluster: &TestCluster) -> String {
+    let script = r#"cd "$1" && rm -rf ./* && mkdir -p old/job new/job && echo old > old/result && echo new > new/result
+        ls "$0/new/job" && exec 3< "$0/old/job" && mv -T old/job new/job && sleep 1.5 && cat /dev/fd/3/../result"#;
+    run(Command::new("bash").args(["-ec", script]).args([0, 1].map(|it| cluster.mount(it))))
+}
+
 #[test]
-fn the_parent_of_a_moved_directory_is_the_new_one_on_a_mount_whose_kernel_checks_nothing() {
+fn the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options() {
+    for options in ["single_user", "kernel_cache=1"] {
+        let cluster = cluster!(mounts: 2);
+        let _daemon = remount(&cluster, options);
+        assert_eq!(beside_a_moved_directory(&cluster), "new\n", "{options}");
+    }
+}
+
+/// In a namespace of process ids of its own, a daemon is not even told which thread asks.
+#[test]
+fn the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks() {
     let cluster = cluster!(mounts: 2);
-    let _daemon = remount(&cluster, "single_user");
-    let said = after_moves(&cluster, "mv old/job new/job", "cat ../result || true");
-    known_bug::always("moved-directory-parent", || match said == "old\n" {
-        true => Err("../result is the old parent's".into()),
-        false => Ok(()),
+    let _daemon = remount_by(&cluster, "rw", |mount| {
+        let start = || {
+            // SAFETY: it bears only on this thread's children.
+            assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWPID) }, 0);
+            mount.spawn()
+        };
+        thread::scope(|threads| threads.spawn(start).join().unwrap())
     });
+    assert_eq!(beside_a_moved_directory(&cluster), "new\n");
+}
+
+#[test]
+fn a_mounted_subdirectory_works_on_when_it_is_moved_and_so_does_what_leaves_it() {
+    let cluster = cluster!(mounts: 2);
+    let (part, there) = (cluster.scratch("part"), cluster.mount(1));
+    for dir in [&part, &there.join("part/job"), &there.join("new")] {
+        fs::create_dir_all(dir).unwrap();
+    }
+    fs::write(there.join("part/job/file"), "text").unwrap();
+    let _daemon = Daemon(cluster.shoal("mount -o subdir=part").arg(&part).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || part.join("job").exists());
+    fs::rename(there.join("part"), there.join("new/part")).unwrap();
+    let job = hold(&part.join("job"));
+    fs::rename(there.join("new/part/job"), there.join("job")).unwrap();
+    let job = Path::new("/proc/self/fd").join(job.as_raw_fd().to_string());
+    assert_eq!(fs::read_to_string(job.join("file")).unwrap(), "text");
+    assert_eq!(errno(fs::metadata(job.join("../new"))), libc::ENOENT);
 }
 
 #[test]
@@ -289,14 +328,17 @@ fn renames_within_a_split_directory_change_neither_its_size_nor_its_links() {
 /// request. Here that is the answer to another thread's `fgetxattr`.
 #[test]
 fn a_check_goes_by_the_latest_mode_though_the_kernel_discards_the_reply_that_has_it() {
-    let cluster = cluster!(mounts: 2);
-    let [here, there] = on_both(&cluster, "fifo");
-    mkfifo(&there, Mode::S_IRWXU).unwrap();
-    let held = File::options().read(true).write(true).open(here).unwrap();
+    check_by_the_latest_mode(&cluster!(mounts: 2), 0);
+}
+
+pub fn check_by_the_latest_mode(cluster: &TestCluster, owner: u32) {
+    let [here, there] = on_both(cluster, "fifo");
+    as_user(owner, || mkfifo(&there, Mode::S_IRWXU)).unwrap();
+    let held = as_user(owner, || File::options().read(true).write(true).open(here)).unwrap();
     let path = format!("/proc/self/fd/{}", held.as_raw_fd());
     let open = || File::options().read(true).write(true).open(&path).is_ok();
     for mode in [0o777, 0o700].repeat(5) {
-        fs::set_permissions(&there, Permissions::from_mode(mode)).unwrap();
+        as_user(owner, || fs::set_permissions(&there, Permissions::from_mode(mode))).unwrap();
         cluster.pause("mount0");
         let is_open = thread::scope(|threads| {
             threads.spawn(|| held.get_xattr("system.posix_acl_default"));
