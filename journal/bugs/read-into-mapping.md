@@ -5,14 +5,16 @@ Rank 1. Breaks P5, P32. Partly fixed.
 **How it showed.** Ranks on one node read their input into a mapping and synced it, beside a `stat`. 5 of 5 files lacked bytes, and no call failed.
 
 **Cause.** A direct read pins the pages of its buffer. If they are dropped meanwhile, its bytes go to pages that are no longer the file's. The mount took its own commits for foreign changes, and dropped all pages at the next `stat`.
+The kernel itself drops them all at each `mmap` and each change of size. Once all reads were direct, 21 of 31 rounds lost bytes beside an `mmap` every 20 ms.
 
-**Fix.** The client knows which versions are of its own making, and those drop no page. Nor does an unlock. When it finds another client's change, the mount compares its last 32 fetches with the file, and keeps the pages that are still right.
+**Fix.** The mount's own versions drop no page, nor does an unlock. And before it answers a read, the daemon finds its buffer in the caller's registers. What lies in a shared mapping of any of the node's Shoal mounts it
+stores there itself, and reads it back. From then on a drop writes those bytes back first. If that store fails, the read gives `EIO`. No round has lost bytes since, beside any of seven neighbours.
 
-What is left: after another client's change a page still goes if it differs, was fetched long ago, or is being fetched just then. With a change to other pages every 20 ms, 1 of 71 rounds lost bytes, where half had. The kernel itself drops all of a file's pages at each `mmap` of it, and whenever its size changes other than by this node's write. So does `SEEK_DATA` or `SEEK_HOLE`, whose
-write-back has no other way under the inode's lock. **Direct reads have widened this**: it used to take a source with `O_DIRECT` or open for writing, and now any file of a mount without `kernel_cache` will do.
-With an `mmap` every 20 ms beside it, 21 of 31 rounds lost bytes. The daemon is told neither of the pin nor of the drop, and the pin comes before the read's request, so it cannot keep them apart.
-It would have to find each read's buffer in `/proc`, and write to the mapped file itself. That was not built.
+What is left are reads whose buffer no daemon can find: `io_submit` and io_uring, a caller that it may not trace, and `O_DIRECT` from another file system.
+The last sends Shoal no request at all. The drop is the kernel's own (`fuse_file_mmap`, `fuse_change_attributes`), and `invalidate_inode_pages2` takes a pinned page like any other. Its write-back, which is all that the daemon sees, does not tell of the pin.
 
-**Test.** `a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling` and `another_mounts_write_to_other_pages_drops_none_that_a_read_is_filling`. `another_mapping_drops_no_page_that_a_read_is_filling` is expected to fail.
+**Test.** `every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages`, `no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping` and `a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling`.
+`another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping` is expected to fail.
 
-**Cost.** A `stat` of a file with pages may wait for its own mount's commit. One that finds a change in a file that is mapped for writing reads up to 32 MiB of it again.
+**Cost.** While any mount of a node has pages of a file that is open to read and write, each read on that node takes a look into `/proc`, on another thread. Otherwise it takes one more `fcntl`. Bytes for a mapping are copied three times.
+A `stat` of a file with pages may wait for its own mount's commit. Another client's change drops all pages again: to compare the latest with the file had only made the loss rarer, and is gone.

@@ -152,7 +152,7 @@ fn has_open(thread: u32, files: &BTreeSet<FileId>) -> bool {
 }
 
 /// One field of a file in `/proc`, whose other fields need not be text.
-fn proc_number(path: impl AsRef<std::path::Path>, name: &str) -> Option<u64> {
+pub fn proc_number(path: impl AsRef<std::path::Path>, name: &str) -> Option<u64> {
     let fields = fs::read(path).ok()?;
     let fields = String::from_utf8_lossy(&fields);
     fields.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()

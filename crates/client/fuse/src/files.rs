@@ -322,16 +322,16 @@ impl OpenFile {
     /// Reads into the page cache. The kernel holds those pages meanwhile, so this never waits for it.
     pub async fn fetch_pages(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
         let version = self.file.committed_version();
-        self.cached(|cached| {
-            cached.fill(Freshness::Version(version));
-            self.mapping.originals.get().inspect(|it| it.expect(offset..offset + len as u64));
-        });
+        self.cached(|cached| cached.fill(Freshness::Version(version)));
         let bytes = self.file.read(offset, len).await?;
         self.mapping.first_fetch.get_or_init(|| self.file.session());
         if bytes.len() < len {
             self.cached(|cached| cached.shorten(offset + bytes.len() as u64));
         }
         if let Some(originals) = self.mapping.originals.get() {
+            if let (Some(board), None) = (&self.page_cache.board, self.mapping.notice.get()) {
+                let _second = self.mapping.notice.set(board.post().map_err(|_| Errno::Io)?);
+            }
             originals.fetch(offset, len, &bytes);
         }
         Ok(bytes)

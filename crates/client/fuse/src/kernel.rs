@@ -360,7 +360,7 @@ impl Filesystem for Kernel {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -369,10 +369,14 @@ impl Filesystem for Kernel {
         reader: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let asker = (request.uid().unwrap_or(Caller::NOBODY), request.pid());
         self.bytes.serve(reply, |volume| async move {
             let open = volume.files.get(handle)?;
             match reader {
-                Some(_) => open.file.read(offset, size as usize).await,
+                Some(_) => {
+                    let bytes = open.file.read(offset, size as usize).await?;
+                    volume.deliver(asker, (open.file.id(), offset), bytes).await
+                }
                 // The page cache reads in nobody's name.
                 None => {
                     let pages = open.fetch_pages(offset, size as usize).await;

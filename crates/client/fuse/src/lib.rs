@@ -10,7 +10,7 @@
 //! `cached` knows what the kernel keeps of a file, `page_cache` corrects it, and `watchdog` makes that safe.
 //! `descriptors` finds the way to an inode of the kernel's. `originals` tells what has been stored into a page.
 //! `fence` stops a process that has lost a lock, also one of which `lock_records` tell. `stop` saves all files.
-//! `write_calls` tells which requests are one write. `prefetch` makes lookups before the kernel
+//! `write_calls` tells which requests are one write, and `read_calls` where a read's bytes go. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
@@ -38,6 +38,7 @@ mod originals;
 mod page_cache;
 mod permissions;
 mod prefetch;
+mod read_calls;
 mod removed;
 mod stop;
 mod threads;
@@ -152,7 +153,8 @@ impl Mount {
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
-        volume.page_cache.get_or_init(|| PageCache::new(session.notifier(), device).into());
+        let page_cache = PageCache::new(session.notifier(), device)?;
+        volume.page_cache.get_or_init(|| page_cache.into());
         if let Err(error) = volume.page_cache().widen_readahead() {
             tracing::info!(%error, "the kernel will read ahead in small pieces");
         }

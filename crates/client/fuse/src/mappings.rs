@@ -10,6 +10,7 @@ use shoal_proto::{HashMap, SessionId};
 use tokio::sync::RwLock;
 
 use crate::originals::Originals;
+use crate::read_calls::Notice;
 
 /// The kernel's inodes that are open. None is an alias, so a file has one set of pages.
 #[derive(Default)]
@@ -20,6 +21,8 @@ pub struct Mapping {
     pub turn: RwLock<()>,
     /// Set by the first descriptor that can be mapped to store into.
     pub originals: OnceLock<Originals>,
+    /// Set before the kernel has a page to store into.
+    pub notice: OnceLock<Notice>,
     /// The session before which the kernel had no page to store into.
     pub first_fetch: OnceLock<SessionId>,
     /// How many losses of the file's writes the pages have been voided for.
@@ -54,6 +57,7 @@ impl Mappings {
             let mapping = Arc::new(Mapping {
                 turn: RwLock::default(),
                 originals: OnceLock::new(),
+                notice: OnceLock::new(),
                 first_fetch: OnceLock::new(),
                 losses: AtomicU64::new(0),
                 dropping: tokio::sync::Mutex::default(),

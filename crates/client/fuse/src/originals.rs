@@ -7,14 +7,11 @@
 //!
 //! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
 use hashlink::LruCache;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 use shoal_proto::{Errno, HashMap};
 
 /// The kernel's pages are this long, or a multiple.
@@ -23,10 +20,6 @@ pub const PAGE_BYTES: usize = 4096;
 const WORD_BYTES: usize = 4;
 /// 128 MiB for all of a mount's files.
 const MOST_COPIES: usize = 1 << 15;
-/// How many of a file's latest fetches are compared with it, after another client's change.
-const LATEST_FETCHES: usize = 32;
-/// Beyond so many ranges, what has been fetched counts as one.
-const MOST_RANGES: usize = 1024;
 static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 static DIGEST_OF_ZEROS: LazyLock<Digest> = LazyLock::new(|| digest(&ZEROS));
 
@@ -42,15 +35,6 @@ pub struct Originals {
     /// By the page's offset. A page of zeros has none, so a sparse file costs nothing.
     digests: Mutex<HashMap<u64, Digest>>,
     copies: Arc<CopyCache>,
-    fetched: Mutex<Fetched>,
-}
-
-/// Where the kernel may have pages.
-#[derive(Default)]
-pub struct Fetched {
-    pub all: RangeSet<u64>,
-    /// Oldest first. None is being fetched again.
-    pub latest: VecDeque<Range<u64>>,
 }
 
 /// Pages that are being written back, and their originals.
@@ -65,61 +49,16 @@ impl Copies {
         let copies =
             shared.upgrade().unwrap_or_else(|| Arc::new(LruCache::new(MOST_COPIES).into()));
         *shared = Arc::downgrade(&copies);
-        Originals { digests: Mutex::default(), copies, fetched: Mutex::default() }
+        Originals { digests: Mutex::default(), copies }
     }
 }
 
 impl Originals {
-    /// Before these pages are read.
-    pub fn expect(&self, range: Range<u64>) {
-        let Fetched { all, latest } = &mut *self.fetched.lock();
-        latest.retain(|it| it.end <= range.start || range.end <= it.start);
-        all.insert(range);
-        if all.len() > MOST_RANGES {
-            all.insert(0..all.last().map_or(1, |it| it.end));
-        }
-    }
-
-    /// For a drop, which takes these pages or [keeps](Self::keep_unchanged) them.
-    pub fn take_fetched(&self) -> Fetched {
-        std::mem::take(&mut self.fetched.lock())
-    }
-
-    /// Takes the pages that have been fetched or kept since [`Self::take_fetched`] out of `old`.
-    pub fn spare(&self, old: &mut RangeSet<u64>) {
-        self.fetched.lock().all.iter().for_each(|range| old.remove(range.clone()));
-    }
-
-    /// The latest fetches that are in `old`, as they were under way when that was taken.
-    pub fn latest_within(&self, old: &RangeSet<u64>) -> VecDeque<Range<u64>> {
-        self.fetched.lock().latest.iter().filter(|it| old.overlaps(it)).cloned().collect()
-    }
-
-    /// The pages of `range` whose originals are what the `file` now has there count as fetched anew.
-    pub fn keep_unchanged(&self, range: Range<u64>, file: &[u8]) {
-        let is_unchanged = |page: &Range<u64>| {
-            let now = digest(&lay(page_at(file, (page.start - range.start) as usize), &ZEROS));
-            now == *self.digests.lock().get(&page.start).unwrap_or(&DIGEST_OF_ZEROS)
-        };
-        let pages = range.clone().step_by(PAGE_BYTES).map(|start| start..start + PAGE_BYTES as u64);
-        let kept = RangeSet::from_iter(pages.filter(is_unchanged));
-        let Fetched { all, latest } = &mut *self.fetched.lock();
-        for range in kept.iter() {
-            if latest.len() < LATEST_FETCHES && !all.overlaps(range) {
-                latest.push_front(range.clone());
-            }
-            all.insert(range.clone());
-        }
-    }
-
     /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
     pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
         for start in (0..len).step_by(PAGE_BYTES) {
             self.keep(offset + start as u64, lay(page_at(bytes, start), &ZEROS));
         }
-        let latest = &mut self.fetched.lock().latest;
-        latest.push_back(offset..offset + len as u64);
-        latest.drain(..latest.len().saturating_sub(LATEST_FETCHES));
     }
 
     /// These pages are the originals from now on, even if their write-back fails. Or the next one would

@@ -1,6 +1,6 @@
 //! Keeps the kernel's pages and size of a file right. An `open`, `stat`, `fsync` or lock returns only once
 //! no page is older than the last change of another client's that it found. Our own changes drop only the
-//! pages that they cover: a drop loses what is on its way into a pinned page, as by a `read` into a mapping.
+//! pages that they cover: a drop loses what is on its way into a pinned page, as by an `io_submit` into a mapping.
 //!
 //! A reply cannot be trusted with pages or size. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, or a drop of pages. And if it takes a new size, it zeroes
@@ -10,7 +10,6 @@
 //! Both wait for other requests to be answered. So they are never done for a shard's callback, nor for a
 //! request that holds a page: a fetch or a write-back.
 
-use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -34,7 +33,7 @@ use crate::descriptors;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
 use crate::mappings::Mapping;
-use crate::originals::{Fetched, Originals};
+use crate::read_calls::Board;
 use crate::volume::Volume;
 
 const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
@@ -46,6 +45,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub struct PageCache {
     /// Absent under the model of a kernel, which keeps no pages.
     notifier: Option<Notifier>,
+    pub board: Option<Arc<Board>>,
     /// The mount's major and minor.
     pub device: (u32, u32),
     /// The regular files that the kernel holds, open or not.
@@ -61,8 +61,9 @@ struct Held {
 }
 
 impl PageCache {
-    pub fn new(notifier: Notifier, device: (u32, u32)) -> Self {
-        Self { notifier: Some(notifier), device, ..Self::default() }
+    pub fn new(notifier: Notifier, device: (u32, u32)) -> io::Result<Self> {
+        let board = Some(Board::new(device.1)?.into());
+        Ok(Self { notifier: Some(notifier), board, device, ..Self::default() })
     }
 
     /// Has the kernel read ahead by whole requests. Its default, 128 KiB, is the most that we may ask
@@ -124,20 +125,11 @@ impl PageCache {
         }
         let _turn = mapping.dropping.lock().await;
         if is_stale() {
-            self.begin_drop(mapping);
+            self.with(mapping.inode, Cached::begin_drop);
             self.invalidate(mapping.inode, WHOLE_FILE).await?;
             self.with(mapping.inode, Cached::end_drop);
         }
         Ok(())
-    }
-
-    /// For one who holds [`Mapping::dropping`]. Tells where the pages are, unless they are void or have no originals.
-    fn begin_drop(&self, mapping: &Mapping) -> Option<Fetched> {
-        self.with(mapping.inode, |cached| {
-            let is_void = cached.is_stale(Freshness::Version(0));
-            cached.begin_drop();
-            mapping.originals.get().map(Originals::take_fetched).filter(|_| !is_void)
-        })?
     }
 }
 
@@ -294,49 +286,7 @@ impl Volume {
             return Ok(());
         }
         let wanted = Freshness::Version(self.client().own_since(attr).await);
-        match mapping.originals.get() {
-            Some(originals) => Box::pin(self.drop_changed_pages(mapping, originals, wanted)).await,
-            None => self.page_cache().drop_stale(mapping, wanted).await,
-        }
-    }
-
-    /// As [`PageCache::drop_stale`], but spares the pages that a `read` is likely to be filling: those that are
-    /// fetched from now on, and the latest if they are still right.
-    async fn drop_changed_pages(
-        &self,
-        mapping: &Mapping,
-        originals: &Originals,
-        wanted: Freshness,
-    ) -> Result<(), Errno> {
-        let (page_cache, inode) = (self.page_cache(), mapping.inode);
-        let _turn = mapping.dropping.lock().await;
-        if !page_cache.is_stale(inode, wanted) {
-            return Ok(());
-        }
-        let everything = || Fetched { all: [WHOLE_FILE].into(), ..Fetched::default() };
-        let Fetched { mut all, latest } = page_cache.begin_drop(mapping).unwrap_or_else(everything);
-        let storer =
-            mapping.openers.lock().iter().rfind(|it| it.1.stores_since.is_some()).map(|it| *it.0);
-        if let Some(open) = storer.and_then(|it| self.files.get(it).ok()) {
-            let compare = async |ranges: VecDeque<Range<u64>>| {
-                for range in ranges.into_iter().rev() {
-                    page_cache.with(inode, |cached| cached.fill(wanted));
-                    let read = open.file.read(range.start, (range.end - range.start) as usize);
-                    let Ok(bytes) = read.await else { break };
-                    originals.keep_unchanged(range, &bytes);
-                }
-            };
-            compare(latest).await;
-            originals.spare(&mut all);
-            compare(originals.latest_within(&all)).await;
-        }
-        originals.spare(&mut all);
-        for range in all {
-            let dropped = page_cache.invalidate(inode, range).await;
-            dropped.inspect_err(|_| _ = page_cache.with(inode, Cached::void))?;
-        }
-        page_cache.with(inode, Cached::end_drop);
-        Ok(())
+        self.page_cache().drop_stale(mapping, wanted).await
     }
 
     /// For a `stat` that passes the kernel by.

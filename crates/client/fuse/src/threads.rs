@@ -3,6 +3,7 @@
 use std::ffi::CStr;
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -225,6 +226,14 @@ pub fn blocked_call(thread: u32) -> Option<(i64, [u64; 6])> {
         }
     }
     None
+}
+
+/// The buffers of a call such as `readv`, whose arguments these are. This may block.
+pub fn pieces(thread: u32, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
+    let mut vector = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * 16];
+    Process::new(thread as i32).ok()?.mem().ok()?.read_exact_at(&mut vector, address).ok()?;
+    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|it| u64::from_ne_bytes(*it)));
+    Some(words.chunks(2).map(|piece| piece[0]..piece[0].saturating_add(piece[1])).collect())
 }
 
 /// Where the call that `process` is blocked in has its path, and what it is for.

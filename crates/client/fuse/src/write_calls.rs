@@ -3,13 +3,11 @@
 //! The thread's registers tell both. We look only at a request that is as large as one can be, or that goes
 //! to the end of a file which other clients may be writing. Where we cannot look, each request is a write.
 
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use procfs::process::Process;
 use shoal_client::LongWrite;
 use shoal_proto::{Errno, HashMap};
 use tokio::time::timeout;
@@ -17,7 +15,7 @@ use tokio::time::timeout;
 use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
 use crate::originals::PAGE_BYTES;
-use crate::threads::blocked_call;
+use crate::threads::{blocked_call, pieces};
 use crate::users::User;
 
 /// The most pages, or pieces of them, in one request.
@@ -102,10 +100,8 @@ impl OpenFile {
 fn write_call(thread: u32) -> Option<(u64, i32)> {
     let (number, [_, address, count, _, _, flags]) = blocked_call(thread)?;
     let total = || {
-        let mut vector = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * 16];
-        Process::new(thread as i32).ok()?.mem().ok()?.read_exact_at(&mut vector, address).ok()?;
-        let lengths = vector.as_chunks::<8>().0.iter().skip(1).step_by(2);
-        Some(lengths.fold(0, |sum: u64, len| sum.saturating_add(u64::from_ne_bytes(*len))))
+        let lengths = pieces(thread, address, count)?.into_iter().map(|it| it.end - it.start);
+        Some(lengths.fold(0, u64::saturating_add))
     };
     let appends = flags as i32 & libc::RWF_APPEND != 0;
     match number {

@@ -1,6 +1,8 @@
 //! What is stored through a shared mapping is kept, and undoes nothing else.
 
 use std::fs::{self, File};
+use std::io::{IoSliceMut, Read, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -64,6 +66,27 @@ fn an_unlock_writes_a_mappings_stores_back() {
 
 /// Does `meanwhile` to a file while a read into its mapping waits, and tells whether that read was kept.
 fn read_into_mapping(meanwhile: impl FnOnce(&File, [PathBuf; 2]) + Send) -> Result<(), String> {
+    fill_mapping(|input, page| input.read_exact_at(page, 0).unwrap(), meanwhile)
+}
+
+/// The daemon does not find the buffer of such a read.
+fn submit_read(input: &File, page: &mut [u8]) {
+    let mut context = 0u64;
+    // SAFETY: all zeros are a valid request to read. It lasts until its context has ended.
+    unsafe {
+        let mut read = std::mem::zeroed::<libc::iocb>();
+        read.aio_fildes = input.as_raw_fd() as u32;
+        (read.aio_buf, read.aio_nbytes) = (page.as_mut_ptr() as u64, page.len() as u64);
+        assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut read].as_ptr()), 1);
+        assert_eq!(libc::syscall(libc::SYS_io_destroy, context), 0);
+    }
+}
+
+fn fill_mapping(
+    read: fn(&File, &mut [u8]),
+    meanwhile: impl FnOnce(&File, [PathBuf; 2]) + Send,
+) -> Result<(), String> {
     let cluster = cluster!(mounts: 3);
     let [here, there] = on_both(&cluster, "output");
     let input = cluster.mount(2).join("input");
@@ -80,7 +103,7 @@ fn read_into_mapping(meanwhile: impl FnOnce(&File, [PathBuf; 2]) + Send) -> Resu
         mapping.flush().unwrap();
         cluster.pause("mount2");
         thread::scope(|threads| {
-            threads.spawn(|| input.read_exact_at(&mut mapping[..PAGE], 0).unwrap());
+            threads.spawn(|| read(&input, &mut mapping[..PAGE]));
             thread::sleep(Duration::from_millis(300));
             let done = threads.spawn(|| meanwhile(&output, [here, there.clone()])).join();
             cluster.resume("mount2");
@@ -99,12 +122,12 @@ fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
             path.metadata().and(File::open(&path)).and(output.sync_all()).unwrap();
             output.lock().and_then(|()| output.unlock()).unwrap();
         };
-        read_into_mapping(look).unwrap();
+        fill_mapping(submit_read, look).unwrap();
     }
 }
 
 #[test]
-fn another_mounts_write_to_other_pages_drops_none_that_a_read_is_filling() {
+fn another_mounts_write_to_other_pages_loses_no_read_into_a_mapping() {
     if can_map_shared() {
         let write = |output: &File, [_, there]: [PathBuf; 2]| {
             open(&there).write_all_at(b"?", PAGE as u64).unwrap();
@@ -134,12 +157,55 @@ fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_howev
     }
 }
 
-/// The kernel drops all pages at each `mmap` of a descriptor that passes them by, and does not tell us.
+/// The kernel drops all pages at each `mmap` and at each change of size, and does not tell us.
 #[test]
-fn another_mapping_drops_no_page_that_a_read_is_filling() {
+fn no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping() {
     if can_map_shared() {
-        known_bug::sometimes("read-into-mapping", || read_into_mapping(|file, _| drop(map(file))));
+        read_into_mapping(|file, _| drop(map(file))).unwrap();
+        read_into_mapping(|file, _| file.set_len(3 * PAGE as u64).unwrap()).unwrap();
     }
+}
+
+#[test]
+fn another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping() {
+    if can_map_shared() {
+        let read = || fill_mapping(submit_read, |file, _| drop(map(file)));
+        known_bug::sometimes("read-into-mapping", read);
+    }
+}
+
+#[test]
+fn every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages() {
+    const LEN: usize = (2 << 20) + 1000;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 1);
+    let [mut input, output] = ["input", "output"].map(|name| open(&cluster.mount(0).join(name)));
+    let bytes = Vec::from_iter((0..LEN + 100).map(|at| (at % 251) as u8));
+    input.write_all_at(&bytes, 0).and(output.set_len(LEN as u64 + 5)).unwrap();
+    let mut mapping = map(&output);
+    let drop_pages = || {
+        drop(map(&output));
+        thread::sleep(Duration::from_millis(2));
+    };
+    beside(drop_pages, || {
+        for from in 0..16 {
+            input.seek(SeekFrom::Start(from)).unwrap();
+            let (head, tail) = mapping[5..].split_at_mut(5000);
+            let (mut own, due) = ([0; 7], &bytes[from as usize..]);
+            let mut pieces = [head, &mut own, tail].map(IoSliceMut::new);
+            let (len, gap) = match from % 4 {
+                0 => (input.read_vectored(&mut pieces).unwrap(), 7),
+                1 => (rustix::io::preadv(&input, &mut pieces, from).unwrap(), 7),
+                2 => (input.read(&mut mapping[5..]).unwrap(), 0),
+                _ => (input.read_at(&mut mapping[5..], from).unwrap(), 0),
+            };
+            mapping.flush().unwrap();
+            let due = [&[0; 5], &due[..5000], &due[5000 + gap..len]].concat();
+            assert!(fs::read(cluster.mount(0).join("output")).unwrap() == due, "from {from}");
+        }
+    });
 }
 
 #[test]
