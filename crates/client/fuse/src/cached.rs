@@ -78,6 +78,10 @@ impl Cached {
         self.sizes == (size..=size)
     }
 
+    pub fn sizes(&self) -> RangeInclusive<u64> {
+        self.sizes.clone()
+    }
+
     pub fn last_size(&self) -> u64 {
         self.last_size
     }

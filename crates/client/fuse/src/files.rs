@@ -273,18 +273,31 @@ impl OpenFile {
         change: impl Future<Output = Result<Range<u64>, Errno>>,
     ) -> Result<(), Errno> {
         let turn = self.mapping.turn.read().await;
-        let mut changed = change.await?;
+        let written = change.await?;
         drop(turn);
+        let (inode, mut changed) = (self.mapping.inode, written.clone());
+        let Some((sizes, old_end)) = self.cached(|it| (it.sizes(), it.extend(end))) else {
+            return Ok(());
+        };
         // The zeros that fill up the last page would pass for the file's, where another client has written.
-        if let Some(old_end) = self.cached(|cached| cached.extend(end)).filter(|it| *it < end) {
+        if old_end < end {
             changed = changed.start.min(old_end)..changed.end.max(end);
         }
-        if changed.is_empty() || !self.page_cache.is_stale(self.mapping.inode, Freshness::Current) {
+        let has_pages =
+            self.mapping.has_pages() || self.page_cache.is_stale(inode, Freshness::Current);
+        if changed.is_empty() || !has_pages {
             return Ok(());
         }
         // A kernel that is still taking an earlier size would zero these bytes in their page.
-        drop(self.mapping.resizing.lock().await);
-        self.page_cache.invalidate(self.mapping.inode, changed).await
+        let _resizing = self.mapping.resizing.lock().await;
+        self.page_cache.invalidate(inode, changed.clone()).await?;
+        // The kernel would grow after our answer, when we could no longer drop a page that it had zeroed.
+        if let Some(originals) = self.mapping.originals.get().filter(|_| *sizes.start() < end) {
+            let _growth = originals.grow(written.start.min(*sizes.end())..written.end.max(end));
+            self.page_cache.lengthen(inode, end).await;
+            self.page_cache.invalidate(inode, changed).await?;
+        }
+        Ok(())
     }
 
     /// Drops the pages if they may show writes that have been lost.

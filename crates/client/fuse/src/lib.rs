@@ -153,7 +153,7 @@ impl Mount {
         let session = Session::new(Kernel::new(volume.clone(), runtimes), &mountpoint, &config)?;
         let ours = shoal_mounts::mounts()?.into_iter().rfind(|it| it.mountpoint == mountpoint);
         let device = ours.ok_or(io::ErrorKind::NotFound)?.device;
-        let page_cache = PageCache::new(session.notifier(), device)?;
+        let page_cache = PageCache::new(&session, device)?;
         volume.page_cache.get_or_init(|| page_cache.into());
         if let Err(error) = volume.page_cache().widen_readahead() {
             tracing::info!(%error, "the kernel will read ahead in small pieces");

@@ -7,6 +7,7 @@
 //!
 //! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
@@ -35,12 +36,29 @@ pub struct Originals {
     /// By the page's offset. A page of zeros has none, so a sparse file costs nothing.
     digests: Mutex<HashMap<u64, Digest>>,
     copies: Arc<CopyCache>,
+    /// See [`Growth`].
+    growing: Mutex<Range<u64>>,
+}
+
+/// While this lives, zeros in its range are no stores.
+///
+/// As the kernel begins to write the last page back, it zeroes what lies beyond its size. It cuts the request
+/// off at its size too, but later. So if that grows in between, those zeros come along. Whoever has it grow
+/// keeps this until the page is gone, and holds [`Mapping::resizing`](crate::mappings::Mapping) meanwhile.
+pub struct Growth<'a>(&'a Originals);
+
+impl Drop for Growth<'_> {
+    fn drop(&mut self) {
+        *self.0.growing.lock() = 0..0;
+    }
 }
 
 /// Pages that are being written back, and their originals.
 pub struct Stores<'a> {
     pages: &'a [u8],
     originals: Vec<(Digest, Option<Bytes>)>,
+    /// The part of `pages` in which zeros are no stores.
+    growing: Range<u64>,
 }
 
 impl Copies {
@@ -49,11 +67,16 @@ impl Copies {
         let copies =
             shared.upgrade().unwrap_or_else(|| Arc::new(LruCache::new(MOST_COPIES).into()));
         *shared = Arc::downgrade(&copies);
-        Originals { digests: Mutex::default(), copies }
+        Originals { digests: Mutex::default(), copies, growing: Mutex::default() }
     }
 }
 
 impl Originals {
+    pub fn grow(&self, range: Range<u64>) -> Growth<'_> {
+        *self.growing.lock() = range;
+        Growth(self)
+    }
+
     /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
     pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
         for start in (0..len).step_by(PAGE_BYTES) {
@@ -74,7 +97,9 @@ impl Originals {
             original
         };
         let all = (offset..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
-        Stores { pages, originals: all.map(replace).collect() }
+        let Range { start, end } = self.growing.lock().clone();
+        let growing = start.saturating_sub(offset)..end.saturating_sub(offset);
+        Stores { pages, originals: all.map(replace).collect(), growing }
     }
 
     fn keep(&self, offset: u64, page: Vec<u8>) {
@@ -101,6 +126,10 @@ impl Stores<'_> {
                 None if digest(&padded) == *wanted => &padded,
                 None => return Err(Errno::Io),
             };
+            let is_blank =
+                |at: usize| ours[at] == 0 && self.growing.contains(&((start + at) as u64));
+            let restore = |at: usize| if is_blank(at) { original[at] } else { ours[at] };
+            let ours = &Vec::from_iter((0..ours.len()).map(restore));
             let bytes = || ours.iter().zip(&padded).zip(original).map(|((a, b), c)| (*a, *b, *c));
             // A store beyond the end would undo a cut.
             let is_cut_off = bytes().skip(theirs.len()).any(|(ours, _, old)| ours != old);
@@ -184,6 +213,17 @@ mod tests {
         assert_eq!(originals.write_back(0, b"a...").merge(b"....new", false).unwrap(), b"a...");
         let merged = originals.write_back(0, b"b...\0\0\0").merge(b"a...new", false);
         assert_eq!(merged.unwrap(), b"b...new");
+    }
+
+    #[test]
+    fn zeros_beyond_the_old_end_are_stores_only_once_the_file_has_grown() {
+        let originals = fetched(b"....new");
+        let growth = originals.grow(4..7);
+        let merge = |ours| originals.write_back(0, ours).merge(b"....new", false).unwrap();
+        assert_eq!(merge(b"\0...\0\0!"), b"\0...ne!");
+        drop(growth);
+        originals.fetch(0, PAGE_BYTES, b"....new");
+        assert_eq!(merge(b"....\0\0\0"), b"....\0\0\0");
     }
 
     #[test]

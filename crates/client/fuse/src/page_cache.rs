@@ -12,13 +12,13 @@
 
 use std::ffi::OsStr;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
-use fuser::{FileAttr, FileType, INodeNo, Notifier};
+use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
 use rustix::fs::Statx;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
@@ -32,6 +32,7 @@ use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
 use crate::inodes::Place;
+use crate::kernel::Kernel;
 use crate::mappings::Mapping;
 use crate::read_calls::Board;
 use crate::volume::Volume;
@@ -45,6 +46,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub struct PageCache {
     /// Absent under the model of a kernel, which keeps no pages.
     notifier: Option<Notifier>,
+    /// The same way to the kernel, for what `notifier` cannot say.
+    channel: Option<Arc<OwnedFd>>,
     pub board: Option<Arc<Board>>,
     /// The mount's major and minor.
     pub device: (u32, u32),
@@ -61,9 +64,14 @@ struct Held {
 }
 
 impl PageCache {
-    pub fn new(notifier: Notifier, device: (u32, u32)) -> io::Result<Self> {
-        let board = Some(Board::new(device.1)?.into());
-        Ok(Self { notifier: Some(notifier), board, device, ..Self::default() })
+    pub fn new(session: &Session<Kernel>, device: (u32, u32)) -> io::Result<Self> {
+        Ok(Self {
+            notifier: Some(session.notifier()),
+            channel: Some(session.as_fd().try_clone_to_owned()?.into()),
+            board: Some(Board::new(device.1)?.into()),
+            device,
+            ..Self::default()
+        })
     }
 
     /// Has the kernel read ahead by whole requests. Its default, 128 KiB, is the most that we may ask
@@ -117,6 +125,24 @@ impl PageCache {
         sent.await.ok().and_then(Result::ok).ok_or(Errno::Io)
     }
 
+    /// Has the kernel hold at least this size, as it would after a write. No page changes or goes.
+    ///
+    /// We tell it to store the last byte, which it finds unreadable only once it has made room for it.
+    pub async fn lengthen(&self, inode: INodeNo, size: u64) {
+        const NOTIFY_STORE: u32 = 4;
+        let Some(channel) = self.channel.clone() else { return };
+        let send = move || {
+            let pair = |first: u32, second: u32| [first, second].map(u32::to_ne_bytes).concat();
+            let place = [0, inode.0, size - 1].map(u64::to_ne_bytes).concat();
+            let mut head = [pair(41, NOTIFY_STORE), place, pair(1, 0)].concat();
+            let pieces = [(head.as_mut_ptr().cast(), head.len()), (std::ptr::null_mut(), 1)]
+                .map(|(iov_base, iov_len)| libc::iovec { iov_base, iov_len });
+            // SAFETY: the kernel only reads, and refuses an address that it cannot.
+            unsafe { libc::writev(channel.as_raw_fd(), pieces.as_ptr(), 2) }
+        };
+        let _refused = spawn_blocking(send).await;
+    }
+
     /// Returns once no page that the kernel had at the call is stale.
     pub async fn drop_stale(&self, mapping: &Mapping, wanted: Freshness) -> Result<(), Errno> {
         let is_stale = || self.is_stale(mapping.inode, wanted);
@@ -136,7 +162,7 @@ impl PageCache {
 /// Sees and changes the size that the kernel holds.
 struct SizeProbe<'a> {
     page_cache: &'a Arc<PageCache>,
-    mapping: &'a Mapping,
+    mapping: &'a Arc<Mapping>,
     descriptor: Arc<OwnedFd>,
     pause: Duration,
 }
@@ -156,12 +182,14 @@ impl SizeProbe<'_> {
     ///
     /// A write that ends meanwhile has the answer discarded, so writes pause. Not to the end: a kernel that
     /// takes the answer drops its pages, and may wait for a write to do that, or for our caller.
-    async fn ask(&mut self, resizing: OwnedMutexGuard<()>) -> Option<()> {
+    async fn ask(&mut self, held: u64, resizing: OwnedMutexGuard<()>) -> Option<()> {
         // A write under way may be waiting for a silent client.
         let paused = timeout(self.pause, self.mapping.turn.write()).await;
         let (page_cache, descriptor) = (self.page_cache.clone(), self.descriptor.clone());
+        let mapping = self.mapping.clone();
         let asking = spawn_blocking(move || {
             let (_resizing, thread) = (resizing, rustix::thread::gettid().as_raw_pid() as u32);
+            let _growth = mapping.originals.get().map(|it| it.grow(held..u64::MAX));
             page_cache.probing.lock().insert(thread);
             let answer = descriptors::refresh(&descriptor);
             page_cache.probing.lock().remove(&thread);
@@ -295,7 +323,12 @@ impl Volume {
     }
 
     /// Has the kernel hold `size` or a later one, and returns that. `None` if we find no descriptor.
-    pub async fn correct_size(&self, thread: u32, mapping: &Mapping, size: u64) -> Option<u64> {
+    pub async fn correct_size(
+        &self,
+        thread: u32,
+        mapping: &Arc<Mapping>,
+        size: u64,
+    ) -> Option<u64> {
         let (page_cache, inode, mut newest) = (self.page_cache(), mapping.inode, size);
         if page_cache.with(inode, |cached| cached.surely_has_size(size)) != Some(false) {
             return Some(size);
@@ -312,7 +345,7 @@ impl Volume {
             if is_right(held, newest) {
                 return Some(held);
             }
-            probe.ask(resizing).await?;
+            probe.ask(held, resizing).await?;
         }
     }
 

@@ -362,26 +362,33 @@ fn a_late_reply_to_a_chmod_drops_no_stores_into_what_has_been_added_since() {
     assert!(fs::read(&there).unwrap()[PAGE..] == [b's'; PAGE]);
 }
 
+/// The kernel zeroes the rest of the last page each time that it writes that back.
 #[test]
 fn stores_into_the_last_page_undo_no_write_that_makes_the_file_longer() {
     if !can_map_shared() {
         return;
     }
-    let cluster = cluster!(mounts: 1);
-    let file = open(&cluster.mount(0).join("file"));
-    file.set_len(8).unwrap();
-    let (mut mapping, mut seen) = (map(&file), Ok(()));
-    let store = || {
-        mapping[0] = mapping[0].wrapping_add(1);
-        file.metadata().unwrap();
-    };
-    beside(store, || {
-        for offset in (8..PAGE as u64).step_by(8) {
-            file.write_all_at(&offset.to_le_bytes(), offset).unwrap();
-            if number_at(&file, offset) != offset {
-                seen = Err(format!("the write at {offset} was undone"));
+    let cluster = cluster!(mounts: 2);
+    for (name, mount, rounds) in [("own", 0, 6), ("foreign", 1, 3)] {
+        let [file, writer] = [0, mount].map(|mount| open(&cluster.mount(mount).join(name)));
+        file.set_len(8).unwrap();
+        let mut mapping = map(&file);
+        let store = || mapping[0] = mapping[0].wrapping_add(1);
+        let write_back = || {
+            // SAFETY: the call takes no memory.
+            unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+            thread::sleep(Duration::from_micros(50));
+        };
+        let append = || {
+            for offset in (0..rounds).flat_map(|_| (8..PAGE as u64).step_by(8)) {
+                if offset == 8 {
+                    file.set_len(8).unwrap();
+                }
+                writer.write_all_at(&offset.to_le_bytes(), offset).unwrap();
+                file.metadata().unwrap();
+                assert_eq!(number_at(&writer, offset), offset, "a write was undone: {name}");
             }
-        }
-    });
-    known_bug::sometimes("zeros-in-a-mapped-last-page", || seen);
+        };
+        beside(store, || beside(write_back, append));
+    }
 }
