@@ -114,7 +114,9 @@ fn mapped_parts(
 ) -> Option<Vec<(u64, Bytes)>> {
     let (number, [descriptor, address, count, position, ..]) = blocked_call(thread)?;
     let buffers = match number {
-        libc::SYS_read | libc::SYS_pread64 => Vec::from([address..address.checked_add(count)?]),
+        libc::SYS_read | libc::SYS_pread64 => {
+            Vec::from_iter(address.checked_add(count).map(|end| address..end))
+        }
         libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => pieces(thread, address, count)?,
         _ => return None,
     };
