@@ -129,6 +129,10 @@ const _: () = assert!(fit(&[DOWN_AFTER, HANDSHAKE_TIMEOUT], GONE_AFTER));
 pub const HEARTBEAT_PERIOD: Duration = scale(EVICTION_TIMEOUT, 1, 6);
 /// A client that lives is heard within this, also if its relay has died in silence.
 pub const HEARTBEAT_DEADLINE: Duration = HEARTBEAT_PERIOD.saturating_add(CONNECTION_TIMEOUT);
+/// How often it does so while it has credit for file data, or waits for some.
+pub const CREDIT_HEARTBEAT_PERIOD: Duration = scale(STUCK_CLIENT_LIMIT, 1, 4);
+/// The silence after which a relay gives its credit and its turn to others.
+pub const CREDIT_SILENCE: Duration = scale(CREDIT_HEARTBEAT_PERIOD, 5, 2);
 /// How long a client may count on not having been evicted, from a heartbeat that was vouched for.
 pub const SESSION_LEASE: Duration = scale(EVICTION_TIMEOUT, 2, 3);
 /// The longest that it may last by another node's clock.

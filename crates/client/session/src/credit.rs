@@ -85,6 +85,11 @@ impl Account {
         !self.waiting.is_empty()
     }
 
+    /// Whether others may be waiting for us, and the relay must know that we live.
+    pub fn is_busy(&self) -> bool {
+        self.is_waiting() || !self.admitted.is_empty()
+    }
+
     /// Whether the relay should be told our [`Self::demand`] now. With a quantum under way we ask
     /// for no more, so that one session cannot take the whole window. A demand that grows is told
     /// when it has doubled: a mount's ranks close one by one, and each would cost a message.

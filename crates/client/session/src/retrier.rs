@@ -9,7 +9,9 @@ use shoal_proto::lock::Releases;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Refusal, Reply};
 use shoal_proto::relay::{Envelope, ToRelay};
-use shoal_proto::timeouts::{CONNECTION_TIMEOUT, HEARTBEAT_PERIOD, RETRY_PERIOD};
+use shoal_proto::timeouts::{
+    CONNECTION_TIMEOUT, CREDIT_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD, RETRY_PERIOD,
+};
 use shoal_proto::{Errno, NodeId, RequestSeq, SessionId, ShardId, Time, codec};
 use shoal_rpc::{MAX_FRAME_BYTES, Target};
 
@@ -48,6 +50,7 @@ pub struct Retrier<W> {
     map: Arc<ClusterMap>,
     calls: Calls,
     account: Account,
+    credit_heartbeat_due: Time,
     links: Links,
     routes: Routes,
     chance: fastrand::Rng,
@@ -72,7 +75,18 @@ impl<W: Wires> Retrier<W> {
         let (calls, links, routes) =
             (Calls::default(), Links::new(now, relay), Routes::new(policy));
         let (account, skew) = (Account::default(), 0.5 + chance.f64());
-        let mut retrier = Self { wires, session, map, calls, account, links, routes, chance, skew };
+        let mut retrier = Self {
+            wires,
+            session,
+            map,
+            calls,
+            account,
+            credit_heartbeat_due: now,
+            links,
+            routes,
+            chance,
+            skew,
+        };
         retrier.dial(relay, Duration::ZERO);
         retrier.tidy_links(now);
         Some(retrier)
@@ -226,11 +240,16 @@ impl<W: Wires> Retrier<W> {
     pub fn send_due(&mut self, now: Time) -> Option<Time> {
         if self.account.has_news() {
             self.send_demand();
+            self.credit_heartbeat_due = now + CREDIT_HEARTBEAT_PERIOD;
+        } else if self.account.is_busy() && now >= self.credit_heartbeat_due {
+            self.send_heartbeat_to(now, self.links.relay);
+            self.credit_heartbeat_due = now + CREDIT_HEARTBEAT_PERIOD;
         }
         for seq in self.calls.select(|call| call.due <= now) {
             self.send_again(now, seq);
         }
-        self.calls.next_due()
+        let heartbeat = self.account.is_busy().then_some(self.credit_heartbeat_due);
+        self.calls.next_due().into_iter().chain(heartbeat).min()
     }
 
     /// Returns whether it was news.

@@ -9,15 +9,17 @@
 //!    job that has less than its **share** of a full window overdraws it. No job waits for another's.
 //! 3. A job's creates have a **head start** on that job's data, of [`HEAD_START`] for each further
 //!    session that makes files. It ends as soon as the creates pause, at all relays.
+//! 4. A **silent** session counts for nothing: its credit is written off, and its line goes past it.
 //!
 //! A job with neither a line nor a head start needs no credit, and its sessions ask for none.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hashlink::{LinkedHashMap, LinkedHashSet};
+use hashlink::LinkedHashMap;
 use shoal_proto::flow::{CREDIT_QUANTUM, Demand, JobId};
 use shoal_proto::load::{CreditLevel, Delay};
-use shoal_proto::timeouts::HEARTBEAT_DEADLINE;
+use shoal_proto::timeouts::CREDIT_SILENCE;
 use shoal_proto::{HashMap, HashSet, SessionId, Time, mark};
 
 /// Credit that is out for longer than this has mostly stood in queues.
@@ -25,7 +27,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 /// A relay with more object servers than this to its share has a least window for each so many. An
 /// object waits for the slowest of ten disks, so each needs a queue if all are to be busy.
 const DISKS_PER_WINDOW: usize = 4;
-/// The credit of a session that has stopped is written off after this.
+/// The credit of a session whose transfers are stuck is written off after this.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A relay's share of the largest job, 600 sessions, gets about twice the two seconds that its creates
 /// should take: a mount that is still making them when the data comes ends only with the last of that
@@ -55,10 +57,11 @@ pub struct Credit {
     debts: HashMap<SessionId, Debt>,
     /// The same by job. None is zero.
     owed: HashMap<JobId, u64>,
-    /// Each session here is in its job's line, and in no other.
+    /// Each session here is in its job's line unless it is silent, and in no other.
     waiters: HashMap<SessionId, Waiter>,
     /// None is empty. The job whose turn is next comes first.
-    lines: LinkedHashMap<JobId, LinkedHashSet<SessionId>>,
+    lines: LinkedHashMap<JobId, BTreeMap<Ticket, SessionId>>,
+    last_ticket: Ticket,
     creating: HashMap<JobId, Creating>,
     /// How long those who have had a grant stood in line.
     pub waited: Delay,
@@ -70,13 +73,18 @@ struct Debt {
     job: JobId,
     bytes: u64,
     last_grant: Time,
+    heard: Time,
 }
+
+/// A place in line, which its session keeps through any silence.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket(u64);
 
 struct Waiter {
     job: JobId,
     bytes: u64,
     since: Time,
-    /// It repeats its demand with every heartbeat.
+    ticket: Ticket,
     heard: Time,
 }
 
@@ -103,6 +111,7 @@ impl Credit {
             owed,
             waiters,
             lines,
+            last_ticket: Ticket::default(),
             creating,
             waited,
         }
@@ -137,13 +146,25 @@ impl Credit {
     }
 
     pub fn level(&self) -> CreditLevel {
-        let wanted = self.waiters.values().map(|waiter| waiter.bytes).sum();
+        let in_line = self.lines.values().flat_map(BTreeMap::values);
+        let wanted = in_line.map(|session| self.waiters[session].bytes).sum();
         CreditLevel { window: self.window, granted: self.granted, wanted }
     }
 
     /// Whether somebody waits though there is room, and so waits out a head start.
     pub fn is_holding_back(&self) -> bool {
         self.jobs_with_room().next().is_some()
+    }
+
+    /// Says whether it was waiting, and had been passed over.
+    pub fn hear(&mut self, now: Time, session: SessionId) -> bool {
+        self.debts.entry(session).and_modify(|debt| debt.heard = now);
+        let Some(waiter) = self.waiters.get_mut(&session) else { return false };
+        waiter.heard = now;
+        if !self.lines.contains_key(&waiter.job) {
+            self.lines.insert(waiter.job, BTreeMap::new());
+        }
+        self.lines[&waiter.job].insert(waiter.ticket, session).is_none()
     }
 
     /// A session that is in line already keeps its place.
@@ -154,14 +175,13 @@ impl Credit {
         if bytes == 0 {
             self.leave_line(session);
         } else if let Some(waiter) = self.waiters.get_mut(&session) {
-            (waiter.bytes, waiter.heard) = (bytes, now);
+            waiter.bytes = bytes;
         } else {
-            self.waiters.insert(session, Waiter { job, bytes, since: now, heard: now });
-            match self.lines.get_mut(&job) {
-                Some(line) => _ = line.insert(session),
-                None => _ = self.lines.insert(job, LinkedHashSet::from_iter([session])),
-            }
+            self.last_ticket.0 += 1;
+            let ticket = self.last_ticket;
+            self.waiters.insert(session, Waiter { job, bytes, since: now, ticket, heard: now });
         }
+        self.hear(now, session);
     }
 
     /// So many of the session's bytes are through.
@@ -189,16 +209,17 @@ impl Credit {
 
     pub fn expire(&mut self, now: Time, is_connected: impl Fn(SessionId) -> bool) {
         self.creating.retain(|_, job| now - job.last_create < LONG_PAUSE);
+        let is_silent = |heard| now - heard > CREDIT_SILENCE;
         let is_lost = |(it, debt): &(&SessionId, &Debt)| {
-            now - debt.last_grant >= GRANT_TIMEOUT || !is_connected(**it)
+            now - debt.last_grant >= GRANT_TIMEOUT || is_silent(debt.heard) || !is_connected(**it)
         };
         let lost = Vec::from_iter(self.debts.iter().filter(is_lost).map(|(&it, _)| it));
         lost.into_iter().for_each(|session| _ = self.strike(session));
-        let is_gone = |(it, waiter): &(&SessionId, &Waiter)| {
-            now - waiter.heard > HEARTBEAT_DEADLINE || !is_connected(**it)
-        };
-        let gone = Vec::from_iter(self.waiters.iter().filter(is_gone).map(|(&it, _)| it));
-        gone.into_iter().for_each(|session| _ = self.leave_line(session));
+        self.waiters.retain(|&session, _| is_connected(session));
+        self.lines.retain(|_, line| {
+            line.retain(|_, it| self.waiters.get(it).is_some_and(|it| !is_silent(it.heard)));
+            !line.is_empty()
+        });
     }
 
     fn grant_next(&mut self, now: Time) -> Option<Grant> {
@@ -206,15 +227,15 @@ impl Credit {
             mark!("the window of credit was full");
         }
         let job = self.jobs_with_room().find(|&job| !self.has_head_start(now, job))?;
-        let session = *self.lines[&job].front().expect("no line is empty");
+        let session = *self.lines[&job].values().next().expect("no line is empty");
         self.lines.to_back(&job);
-        let Waiter { bytes, since, .. } = self.leave_line(session).expect("it is in line");
+        let Waiter { bytes, since, heard, .. } = self.leave_line(session).expect("it is in line");
         if now > since {
             mark!("file data stood in line for credit");
         }
         self.waited.note(now - since);
         let owed = self.strike(session).bytes;
-        self.enter(session, Debt { job, bytes: owed + bytes, last_grant: now });
+        self.enter(session, Debt { job, bytes: owed + bytes, last_grant: now, heard });
         Some(Grant { session, bytes })
     }
 
@@ -254,9 +275,10 @@ impl Credit {
 
     fn leave_line(&mut self, session: SessionId) -> Option<Waiter> {
         let waiter = self.waiters.remove(&session)?;
-        let line = self.lines.get_mut(&waiter.job).expect("a waiter is in its job's line");
-        line.remove(&session);
-        if line.is_empty() {
+        if let Some(line) = self.lines.get_mut(&waiter.job)
+            && line.remove(&waiter.ticket).is_some()
+            && line.is_empty()
+        {
             self.lines.remove(&waiter.job);
         }
         Some(waiter)
@@ -305,10 +327,29 @@ mod tests {
         assert_eq!(ask(&mut credit, now, 1, 0..9).len(), 8);
         let now = now + shoal_proto::timeouts::STUCK_CLIENT_LIMIT;
         credit.expire(now, |_| true);
-        shoal_testkit::known_bug::always("silent-clients-stall-their-own-job", || {
-            let is_granted = ask(&mut credit, now, 1, 8..9) == [8];
-            is_granted.then_some(()).ok_or("a live session still waits after 2 s".into())
-        });
+        assert_eq!(ask(&mut credit, now, 1, 8..9), [8]);
+    }
+
+    #[test]
+    fn silent_sessions_of_any_number_of_jobs_hold_up_nobody_and_keep_their_places() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        (0..8).for_each(|job| _ = ask(&mut credit, now, job as u16, job * 100..job * 100 + 100));
+        let now = now + CREDIT_SILENCE + crate::router::TICK;
+        credit.expire(now, |_| true);
+        assert_eq!(ask(&mut credit, now, 0, 1000..1020), Vec::from_iter(1000..1008));
+        assert!(credit.hear(now, SessionId(50)));
+        credit.repay(now + TARGET_DELAY, SessionId(1000), CREDIT_QUANTUM);
+        assert_eq!(ask(&mut credit, now + TARGET_DELAY, 0, 0..0), [50]);
+    }
+
+    #[test]
+    fn nothing_is_granted_past_slow_transfers_whose_sessions_are_heard() {
+        let (mut credit, now) = (Credit::new(8 * CREDIT_QUANTUM), Time::default());
+        assert_eq!(ask(&mut credit, now, 1, 0..9).len(), 8);
+        let now = now + GRANT_TIMEOUT / 2;
+        (0..9).for_each(|session| _ = credit.hear(now, SessionId(session)));
+        credit.expire(now, |_| true);
+        assert_eq!(credit.grant(now), []);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use shoal_proto::lock::{Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences, Role, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply, Rider, Share};
 use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
-use shoal_proto::timeouts::ANNOUNCEMENT_PERIOD;
+use shoal_proto::timeouts::{ANNOUNCEMENT_PERIOD, CREDIT_SILENCE, STUCK_CLIENT_LIMIT, fit};
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
@@ -27,6 +27,7 @@ use crate::sharing::{MOST_SHARING, Question, Sharing};
 
 /// How often [`Router::tick`] is due.
 pub const TICK: Duration = Duration::from_millis(500);
+const _: () = assert!(fit(&[CREDIT_SILENCE, TICK], STUCK_CLIENT_LIMIT));
 
 /// A connection to another metadata server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -194,6 +195,10 @@ impl<W: Wires> Router<W> {
             return self.tell(session, FromRelay::Ended);
         }
         self.heard.insert(session);
+        if self.credit.hear(now, session) {
+            // Not at once: among these messages may be one that withdraws its demand.
+            self.wires.remind();
+        }
         let mut arrivals = Vec::new();
         for (head, payload) in messages {
             match head {
