@@ -1,16 +1,19 @@
-# Objects that the earlier build has crowded stay so, and the cluster is healthy
+# Objects that the earlier build had crowded stayed so, and the cluster was healthy
 
-Rank 2. Breaks P13, P70. Partly fixed.
+Rank 2. Breaks P13, P61, P70. Fixed.
 
-**How it showed.** By reading, as what [forgotten-disk-halves-parity](forgotten-disk-halves-parity.md) leaves behind. A 4+1 object on five servers in three hosts is lost with two of the three.
+**How it showed.** ff69997 wrote 32 files after a server of six was forgotten, or after a third host was added to two. After the upgrade `fsck` counted 38 and 30 objects that would not survive the loss of a host, and nothing mended or reported them.
+Its 3+1 objects on four hosts were also exposed if the cluster grew past five servers and the fourth host was then drained.
 
-**Cause.** Such an object has too little parity for any seating, so only writing it again can help. The managers judge health by groups, and know no objects. Nor does anything record
-whether an object was written before there were three domains, and so was promised nothing.
+**Cause.** Such an object has too little parity for any seating, so only writing it again can help. The managers judge health by groups, and know no objects.
 
-**Fix.** Where a better seating cures it, the managers make that, and are not healthy until then. For the rest, `shoal fsck` counts `exposed_objects`, and names up to 100 of their files.
-Left to do, and not tried: have the audit rewrite every exposed object, as a pack's keeper does, and fail its group until then. That would also rewrite all that a site of two domains holds when it gets a third.
-The earlier build's 3+1 objects are also not guarded if a cluster that has since grown past five servers is drained from four domains to three.
+**Fix.** Each object server holds the placements of its fragments against every map, by the rule that `fsck` goes by. It reports what is exposed, so the cluster is not healthy, and writes it again as a pack's keeper does.
+That covers what an old mount writes later too, and needs no level and no operator. The heir of a move that exposes an object has not caught up until that is written again, so a drain does not end before.
+On real clusters that ff69997 had written, every file could then be read without any one host, in all three cases. No file's time changed.
 
-**Test.** `an_object_that_the_release_before_has_crowded_is_a_problem`, which is expected to fail.
+**Test.** In the simulator's `growth.rs`: `crowded_objects_are_written_again_and_nothing_is_healthy_before`, which also checks `exposed_objects`, `a_fourth_domain_is_not_empty_while_an_object_needs_it`
+and `what_was_written_before_the_groups_had_widened_gets_its_parity`.
 
-**Cost.** None.
+**Cost.** Nothing records what an object was promised. So a site of two domains that gets a third has most of its data written again, in a narrower code, and so has what was written on one or two servers when the parity grows.
+The cluster is not healthy meanwhile, which holds up a rolling restart that waits for that. The work waits while a server is down or full, and gives way to a writer that overwrites the same 32 MiB.
+An exposed object whose file was just deleted counts for 45 s more. A mount of the earlier build can still close a file with too little, which is mended afterwards.

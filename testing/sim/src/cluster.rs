@@ -45,6 +45,11 @@ pub struct Server {
 impl Cluster {
     /// Starts the servers, in numbers that follow from the seed.
     pub fn boot(seed: u64) -> Self {
+        Self::boot_in(seed, &[])
+    }
+
+    /// With an object server in each of these failure domains, unless there are none.
+    pub fn boot_in(seed: u64, domains: &[String]) -> Self {
         let mut world = World::new(seed);
         let rng = &mut world.rng.fork();
         let (mut servers, mut founders) = (BTreeMap::new(), Vec::new());
@@ -52,7 +57,7 @@ impl Cluster {
         let counts = [
             (Role::Manager, 3),
             (Role::Meta, rng.usize(3..=4)),
-            (Role::Object, rng.usize(objects)),
+            (Role::Object, if domains.is_empty() { rng.usize(objects) } else { domains.len() }),
         ];
         for (role, count) in counts {
             for number in 0..count {
@@ -60,6 +65,12 @@ impl Cluster {
                 founders.push(member(&world, host, role));
                 servers.insert(host, Server { role, drive: Drive::empty() });
             }
+        }
+        let objects = servers.iter().filter(|(_, it)| it.role == Role::Object).map(|it| *it.0);
+        let domains = BTreeMap::from_iter(objects.zip(domains.iter().cloned()));
+        for founder in &mut founders {
+            let domain = domains.iter().find(|(host, _)| world.name(**host) == founder.name);
+            founder.domain = domain.map_or(&founder.name, |it| it.1).clone();
         }
         let mut cluster = Self {
             workload: Workload::new(rng, world.stopwatch()),
@@ -71,7 +82,7 @@ impl Cluster {
             sync_time: [1, 1, 5, 20][rng.usize(..4)],
             // One small block lives with the inode, and more go to the object servers.
             inline_bytes: SMALL_BLOCK_BYTES,
-            domains: BTreeMap::new(),
+            domains,
             roster: Roster { cluster: ClusterId(rng.u128(..).to_le_bytes()), founders },
             keys: ServerKeys::from_seed(seed),
             shards_per_server: if rng.u8(..4) == 0 { 2 } else { 1 },

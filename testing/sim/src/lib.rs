@@ -16,6 +16,8 @@ mod deadlines;
 #[cfg(test)]
 mod eviction;
 mod faults;
+#[cfg(test)]
+mod growth;
 mod history;
 #[cfg(test)]
 mod hot_spots;

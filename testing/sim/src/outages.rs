@@ -1,11 +1,8 @@
 //! More object servers fail than the redundancy covers, or a disk dies under a running server.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use shoal_client::{Client, OpenFlags};
 use shoal_object::DiskFault;
 use shoal_proto::Caller;
-use shoal_proto::group::losses_to_survive;
 use shoal_proto::manager::{Status, Verb};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
@@ -50,7 +47,7 @@ fn tell(story: impl Fn(&mut Cluster, &[Host])) {
 
 /// Each session starts in another placement group, and has nothing cached.
 #[track_caller]
-fn as_new_client<T: 'static>(
+pub fn as_new_client<T: 'static>(
     cluster: &mut Cluster,
     task: impl AsyncFnOnce(&Client) -> T + 'static,
 ) -> T {
@@ -68,12 +65,8 @@ async fn save(client: &Client, number: u8) {
 }
 
 async fn read_all(client: &Client) {
-    read(client, 0..FILES).await;
-}
-
-async fn read(client: &Client, files: impl IntoIterator<Item = u8>) {
     let root = Caller::root();
-    let reads = files.into_iter().map(async |number| {
+    let reads = (0..FILES).map(async |number| {
         let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
         let bytes = contents(number);
         assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
@@ -81,12 +74,12 @@ async fn read(client: &Client, files: impl IntoIterator<Item = u8>) {
     futures_util::future::join_all(reads).await;
 }
 
-fn status(cluster: &mut Cluster) -> Status {
+pub fn status(cluster: &mut Cluster) -> Status {
     as_new_client(cluster, async |client| client.session().managers().status().await.unwrap())
 }
 
 #[track_caller]
-fn await_health(cluster: &mut Cluster, limit: Millis) {
+pub fn await_health(cluster: &mut Cluster, limit: Millis) {
     let deadline = cluster.world.now() + limit;
     while let [problem, ..] = &status(cluster).problems[..] {
         assert!(cluster.world.now() < deadline, "{problem}");
@@ -375,77 +368,6 @@ fn a_compaction_whose_object_was_lost_is_not_committed_after_the_audit() {
         });
         assert!(read.unwrap() == contents(1)[..LEFT]);
     });
-}
-
-/// Restarts a server in one of so many failure domains.
-fn put_in_a_domain(cluster: &mut Cluster, host: Host, domains: usize) {
-    cluster.kill(host);
-    cluster.domains.insert(host, format!("rack{}", cluster.world.rng.usize(..domains)));
-    cluster.start(host);
-}
-
-/// Forgets a server that has been drained or, if it does not get empty, takes it back.
-fn end_drain(cluster: &mut Cluster, host: Host) {
-    cluster.world.run_for(15_000);
-    let name = cluster.world.name(host).to_owned();
-    let is_empty = status(cluster).servers.iter().any(|it| it.node.name == name && it.holds == 0);
-    cluster.operate(host, if is_empty { Verb::Forget } else { Verb::Resume });
-    if is_empty {
-        cluster.kill(host);
-        cluster.domains.remove(&host);
-    }
-}
-
-#[test]
-fn files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks() {
-    let story = |seed| {
-        let cluster = &mut Cluster::boot(seed);
-        for host in cluster.hosts_of(Some(Role::Object)) {
-            put_in_a_domain(cluster, host, 1 + seed as usize % 4);
-        }
-        await_health(cluster, 60_000);
-        // By file: how many servers it must survive, and whether a domain.
-        let mut promises = BTreeMap::<u8, (usize, bool)>::new();
-        for _ in 0..8 {
-            let mut staying = cluster.domains.clone();
-            let one = *staying.keys().nth(cluster.world.rng.usize(..staying.len())).unwrap();
-            let drains = staying.len() == 12 || cluster.world.rng.u8(..5) < 2;
-            if drains {
-                cluster.operate(one, Verb::Drain);
-                staying.remove(&one);
-            } else {
-                cluster.add_server(Role::Object);
-                put_in_a_domain(cluster, *cluster.servers.keys().last().unwrap(), 5);
-                staying = cluster.domains.clone();
-            }
-            cluster.world.run_for(1500);
-            let domains = BTreeSet::from_iter(staying.values()).len();
-            for number in (promises.len() as u8..).take(6) {
-                as_new_client(cluster, async move |client| save(client, number).await);
-                promises.insert(number, (losses_to_survive(staying.len()), domains >= 3));
-            }
-            if drains {
-                end_drain(cluster, one);
-            }
-
-            let mut servers = Vec::from_iter(cluster.domains.clone());
-            cluster.world.rng.shuffle(&mut servers);
-            let mut lose = |lost: Vec<Host>, survives: fn(&(usize, bool)) -> bool| {
-                await_health(cluster, 60_000);
-                let files =
-                    Vec::from_iter(promises.keys().copied().filter(|it| survives(&promises[it])));
-                lost.iter().for_each(|&host| cluster.kill(host));
-                as_new_client(cluster, async |client| read(client, files).await);
-                lost.iter().for_each(|&host| cluster.start(host));
-            };
-            let rack = servers.iter().filter(|(_, domain)| *domain == servers[0].1);
-            lose(rack.map(|it| it.0).collect(), |&(_, domain)| domain);
-            lose(servers[..2].iter().map(|it| it.0).collect(), |&(servers, _)| servers == 2);
-            lose(vec![servers[1].0], |&(servers, _)| servers >= 1);
-            await_health(cluster, 60_000);
-        }
-    };
-    (0..4).for_each(|seed| assert_eq!(panics::catch(|| story(seed)), Ok(()), "seed {seed}"));
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl ObjectId {
 pub struct PlacementGroupId(pub u32);
 
 /// Where an object's fragments are, and how they make it up. Metadata servers only store this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Placement {
     pub group: PlacementGroupId,
     /// Which of the group's positions hold a fragment, as a bit mask.

@@ -170,7 +170,7 @@ pub struct ObjectReport {
     pub stored_bytes: u64,
     /// Bytes of fragments taken and given out since the server started.
     pub served_bytes: u64,
-    /// Fragments that it should have, and is making again.
+    /// Fragments that it should have and is making again, or whose objects it is to write again.
     pub lacking: u64,
     /// Those of `lacking` of which too few others can be read.
     pub stuck: u64,

@@ -7,6 +7,9 @@
 //! - One with two parity fragments may be at any positions. So no move makes a third in a domain.
 //! - One with a single parity fragment is in the group's **head**, its first three positions.
 //!   So no move makes a second of those in a domain.
+//!
+//! What was written for a smaller cluster, or by a release before level 3, may lie otherwise. The
+//! object servers hold what they store against the [`Promise`], and write again what falls short.
 
 use std::collections::BTreeMap;
 
@@ -53,12 +56,28 @@ pub fn must_survive_a_domain(nodes: &Nodes, groups: &[Group]) -> bool {
             || are_enough(groups.iter().flat_map(|group| Spread::of(nodes, group).domains())))
 }
 
-/// Whether an object could be read without any one domain, once its owners have all its fragments.
-pub fn survives_a_domain(map: &ClusterMap, placement: Placement) -> bool {
-    map.groups.get(placement.group).is_some_and(|group| {
-        let lost = Spread::of(&map.nodes, group).worst_loss(placement.positions);
-        lost + usize::from(placement.needed) <= placement.fragments().into()
-    })
+/// What objects must survive in a cluster.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Promise {
+    parity: usize,
+    has_domains: bool,
+}
+
+impl Promise {
+    pub fn of(map: &ClusterMap) -> Self {
+        let has_domains = must_survive_a_domain(&map.nodes, &map.groups.list);
+        Self { parity: parity(&map.groups), has_domains }
+    }
+
+    /// Whether an object survives less, in a group that is so spread.
+    ///
+    /// Most keep the parity that they were written with. But releases before level 3 gave too little
+    /// to those in groups that had yet to widen, which look like those of one or two servers.
+    pub fn exposes(self, placement: Placement, spread: &Spread<'_>) -> bool {
+        let parity = usize::from(placement.fragments().saturating_sub(placement.needed));
+        (parity < self.parity && placement.positions >> MOST_PARITY == 0)
+            || (self.has_domains && parity < spread.worst_loss(placement.positions))
+    }
 }
 
 /// Whether there are [`ENOUGH_DOMAINS`] different ones among these.
@@ -127,11 +146,16 @@ impl<'a> Spread<'a> {
         if apart.count_ones() as usize > parity + 1 {
             return apart;
         }
+        self.after_exile().pick_apart(parity, candidates)
+    }
+
+    /// With each exiled position back at home.
+    pub fn after_exile(&self) -> Self {
         let mut returned = self.clone();
         for (position, site) in (0..).zip(&mut returned.0) {
             site.now = site.home.filter(|_| self.is_exiled(position)).unwrap_or(site.now);
         }
-        returned.pick_apart(parity, candidates)
+        returned
     }
 
     fn pick_apart(&self, parity: usize, candidates: impl Iterator<Item = u8>) -> u16 {

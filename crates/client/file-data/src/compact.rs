@@ -5,9 +5,11 @@
 //! hole. Holes stay holes, unless the segment is riddled with tiny ones. An append-only file is
 //! never rewritten as a whole: each byte moves a few times, then lies in a large extent for good.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use shoal_proto::Errno;
-use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, Source};
+use shoal_proto::data::{Extent, INLINE_BYTES, Layout, ObjectId, SEGMENT_BYTES, Source};
 use shoal_proto::level::Level;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
 
@@ -36,6 +38,32 @@ impl Data {
                 Err(errno) => return Err(errno),
             }
         }
+    }
+
+    /// Writes again what a file has in these objects, but for segments that change meanwhile. The
+    /// session must have no other writes to the file.
+    pub async fn replace(&self, link: &impl Link, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+        let replaced = async {
+            let mut first = 0;
+            loop {
+                let page = link.segments(first, u32::MAX).await?;
+                for segment in &page.segments {
+                    let used = segment.extents.iter().filter_map(Extent::object_id);
+                    let thin = BTreeSet::from_iter(used.filter(|id| ids.contains(id)));
+                    if !thin.is_empty() {
+                        let due = Scattered { segment: segment.index, thin: Vec::from_iter(thin) };
+                        self.compact(link, &due).await?;
+                    }
+                }
+                first = page.next;
+                if first.saturating_mul(SEGMENT_BYTES) >= page.attr.size {
+                    return Ok(());
+                }
+            }
+        };
+        let replaced = replaced.await;
+        self.abandon(link, self.next_serial()).await;
+        replaced
     }
 
     /// The writes that would compact a segment, if that is worth it. It is not if the segment has

@@ -54,7 +54,11 @@ pub fn problems(map: &ClusterMap, reports: &Reports) -> Vec<String> {
             ));
         }
         if report.lacking > report.stuck {
-            say(&format!("is rebuilding {} fragments", report.lacking - report.stuck));
+            say(&format!(
+                "is rebuilding {} fragments, or making their objects as safe as is promised; if \
+                 this lasts, make room on the disks",
+                report.lacking - report.stuck
+            ));
         }
         if report.strays > 0 {
             say(&format!("is handing over {} fragments", report.strays));

@@ -17,6 +17,7 @@ use shoal_session::Session;
 use tokio::time::{sleep, timeout};
 
 use crate::packs::Packs;
+use crate::rewrite;
 use crate::server::Server;
 use crate::store::keys_of;
 
@@ -41,7 +42,7 @@ pub async fn run(server: &Server, session: &Session) {
             sleep(SWEEP_PAUSE).await;
         }
     };
-    tokio::join!(biased; judging, sweeping);
+    tokio::join!(biased; judging, sweeping, rewrite::run(server, session, &collector.packs));
 }
 
 pub async fn ask(session: &Session, shard: ShardId, query: Query) -> Option<Answer> {

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use shoal_proto::data::PlacementGroupId;
+use shoal_proto::data::{Placement, PlacementGroupId};
 use shoal_proto::group::Incarnation;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Audit, Cursor, ObjectReport, Part, Refusal};
 use shoal_proto::{NodeId, ShardId};
+
+use crate::exposure::Exposure;
 
 /// Beyond this many fragments, as when the shards are away, their whole groups are doubted instead.
 const MOST_DOUBTS: usize = 1 << 20;
@@ -42,6 +44,7 @@ pub struct Duties {
     /// Groups of which every fragment after a cursor is in doubt, and too many to list here.
     doubted_groups: BTreeMap<PlacementGroupId, Option<Cursor>>,
     audits: BTreeMap<ShardId, Audit>,
+    pub exposure: Exposure,
 }
 
 impl Duties {
@@ -58,6 +61,7 @@ impl Duties {
             ripe: BTreeSet::new(),
             doubted_groups: BTreeMap::new(),
             audits: BTreeMap::new(),
+            exposure: Exposure::default(),
         }
     }
 
@@ -66,6 +70,7 @@ impl Duties {
             if map.groups.list.iter().all(|group| group.unaudited_since.is_none()) {
                 self.audits.clear();
             }
+            self.exposure.learn(&map);
             self.map = Some(map);
         }
     }
@@ -160,6 +165,35 @@ impl Duties {
         self.audits.insert(audit.shard, audit);
     }
 
+    pub fn note_held(&mut self, part: Part) {
+        self.exposure.count(self.map.as_deref(), part.object.placement);
+    }
+
+    /// The groups in which to look for objects to [rewrite](crate::rewrite) now.
+    pub fn due_rewrites(&self) -> BTreeSet<PlacementGroupId> {
+        let Some(map) = self.map() else { return BTreeSet::new() };
+        let is_there = |id| map.nodes.get(id).is_none_or(|node| node.up || !node.stays());
+        let is_at_rest = map.groups.list.iter().all(|group| group.catching_up == 0)
+            && map.groups.servers.keys().all(is_there);
+        let exposed = self.exposure.exposed().keys();
+        let due = exposed.filter(|&&placement| is_at_rest || self.has_exposed(placement));
+        due.map(|placement| placement.group).collect()
+    }
+
+    /// Whether it falls to this server to rewrite the exposed object of which it has this fragment.
+    pub fn must_rewrite(&self, part: Part) -> bool {
+        part.index == 0 || self.has_exposed(part.object.placement)
+    }
+
+    /// Whether such an object is exposed by a move, in which this server has yet to catch up.
+    fn has_exposed(&self, placement: Placement) -> bool {
+        let Some(map) = self.map() else { return false };
+        map.groups.get(placement.group).is_some_and(|group| {
+            let moving = group.catching_up & placement.positions;
+            group.position_of(self.me).is_some_and(|mine| moving >> mine & 1 == 1)
+        }) && self.exposure.was_safe(map, placement)
+    }
+
     pub fn note_vetted(&mut self) {
         self.is_vetting = false;
     }
@@ -247,12 +281,14 @@ impl Duties {
             self.is_vetting
                 || self.surveyed.get(&group) != Some(&epoch)
                 || next_wanted.is_some_and(|(cursor, _)| cursor.group == group)
+                || self.exposure.exposed_in(group).any(|(it, _)| self.has_exposed(it))
         };
+        let exposed: u64 = self.exposure.exposed().values().sum();
         ObjectReport {
             incarnation: self.incarnation,
             epoch: self.map().map_or(0, |map| map.epoch),
             unsettled: self.behind().filter(is_unsettled).map(|(group, _)| group).collect(),
-            lacking: (self.wanted.len() + self.stuck.len()) as u64,
+            lacking: self.wants() as u64 + exposed,
             stuck: self.stuck.len() as u64,
             audits: self.audits.values().cloned().collect(),
             ..ObjectReport::default()

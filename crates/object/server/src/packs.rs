@@ -7,7 +7,7 @@
 //! the bytes are dead it has the rest written again elsewhere, as any client would compact a file,
 //! if that takes less room than the pack does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
@@ -18,7 +18,7 @@ use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Caller, Capability, Errno, HashMap, Rights, mark};
+use shoal_proto::{Caller, Capability, Errno, FileId, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
@@ -128,6 +128,14 @@ impl<'a> Packs<'a> {
         packs.iter().map(|pack| (pack.part, pack.verdict(&said))).collect()
     }
 
+    /// The ids under which files may refer to these objects, and the packs of which that is not known now.
+    pub async fn claims(&self, parts: Vec<Part>) -> (Vec<(Part, Vec<ObjectId>)>, Vec<Part>) {
+        let (packs, own): (Vec<_>, Vec<_>) = parts.into_iter().partition(|it| it.object.is_pack());
+        let (packs, unread) = self.manifests(packs).await;
+        let own = own.into_iter().map(|part| (part, vec![part.object.id]));
+        (own.chain(packs.iter().map(|pack| (pack.part, pack.shares().collect()))).collect(), unread)
+    }
+
     /// Also returns the parts whose manifest cannot be had now.
     async fn manifests(&self, parts: Vec<Part>) -> (Vec<Pack>, Vec<Part>) {
         let deadline = Instant::now() + TIMEOUT;
@@ -165,13 +173,13 @@ impl<'a> Packs<'a> {
         if Instant::now() > deadline || !self.advance(id, cost) {
             return false;
         }
-        let moved = self.move_out(id, survivors).await;
+        let moved = self.move_out(id, survivors.iter().map(|member| member.file)).await;
         moved.inspect_err(|errno| tracing::debug!(?id, %errno, "a pack stays for now")).is_ok()
     }
 
     /// A pack outlives its emptying by its readers' grace, so both are on the disks for that long.
     /// Says whether there is room for one more. Every server is a keeper, so each goes by its own disk.
-    fn advance(&self, pack: ObjectId, bytes: u64) -> bool {
+    pub fn advance(&self, pack: ObjectId, bytes: u64) -> bool {
         let free_bytes =
             |is_freeing| self.server.store.space_for(is_freeing).map_or(0, |it| it.free_bytes);
         let room = free_bytes(true).saturating_sub(free_bytes(false) / 4 * 3);
@@ -187,10 +195,24 @@ impl<'a> Packs<'a> {
 
     /// The server seals its own capabilities. Were it to open the files, it would be at the mercy of
     /// their modes wherever root is squashed.
-    async fn move_out(&self, pack: ObjectId, members: &[&Member]) -> Result<(), Errno> {
-        let files = try_join_all(members.iter().map(async |member| {
-            let capability = self.server.key.issue(self.session.id(), member.file, Rights::WRITE);
-            let link = Survivor { session: self.session, capability };
+    fn link(&self, file: FileId) -> Survivor<'_> {
+        let capability = self.server.key.issue(self.session.id(), file, Rights::WRITE);
+        Survivor { session: self.session, capability }
+    }
+
+    /// Writes again what a file has in these objects of its own.
+    pub async fn move_within(&self, file: FileId, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+        self.data.replace(&self.link(file), ids).await
+    }
+
+    /// Writes again these files' shares of a pack.
+    pub async fn move_out(
+        &self,
+        pack: ObjectId,
+        files: impl Iterator<Item = FileId>,
+    ) -> Result<(), Errno> {
+        let files = try_join_all(files.map(async |file| {
+            let link = self.link(file);
             let attr = link.segments(0, 0).await?.attr;
             // A file without a name goes by itself.
             Ok::<_, Errno>((attr.links > 0).then(|| (FileData::new(&self.data, &attr, None), link)))

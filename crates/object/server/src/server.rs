@@ -73,7 +73,9 @@ impl Server {
     /// Stores a fragment, which is then in doubt until its shard has vouched for it.
     pub async fn keep(&self, part: Part, fragment: Fragment) -> Result<(), Refusal> {
         self.store.put(part, fragment).await?;
-        self.duties.lock().doubt([part.into()]);
+        let mut duties = self.duties.lock();
+        duties.doubt([part.into()]);
+        duties.note_held(part);
         Ok(())
     }
 

@@ -58,8 +58,11 @@ async fn survey(server: &Server, id: PlacementGroupId) -> Result<(), Failure> {
             parts.retain(|&part| after.is_none_or(|last| Cursor::from(part) <= last));
             (holder, parts)
         });
-        let lacking = lacking(group, &lists.collect::<Vec<_>>());
+        let lists = Vec::from_iter(lists);
+        let lacking = lacking(group, &lists);
         let mut duties = server.duties.lock();
+        let own = lists.iter().filter(|(holder, _)| *holder == server.me);
+        own.flat_map(|(_, parts)| parts).for_each(|&part| duties.note_held(part));
         if after.is_none() {
             duties.note_survey(id, group.epoch, lacking);
             break;

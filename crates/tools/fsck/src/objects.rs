@@ -14,7 +14,8 @@ use shoal_proto::data::{Object, ObjectId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Row, Table};
 use shoal_proto::object::{Depth, Part, Request};
-use shoal_proto::{FileId, HashMap, NodeId, spread};
+use shoal_proto::spread::{Promise, Spread};
+use shoal_proto::{FileId, HashMap, NodeId};
 use shoal_session::Session;
 use tokio::time::sleep;
 
@@ -36,7 +37,7 @@ pub struct Objects {
     pub degraded_objects: u64,
     /// Those that lacked a fragment at first, and had it when they were looked at again.
     pub mended_objects: u64,
-    /// Those that would not survive the loss of some failure domain, though there are enough.
+    /// Those that survive less than is promised. The servers write them again.
     pub exposed_objects: u64,
     /// Objects that are stored, and that no file refers to. They are collected in time.
     pub orphan_objects: u64,
@@ -45,7 +46,7 @@ pub struct Objects {
     pub pending_objects: u64,
     /// The inodes of some of the missing objects.
     pub damaged_files: BTreeSet<FileId>,
-    /// The inodes of some of the exposed objects. A copy of such a file is not exposed.
+    /// The inodes of some of the exposed objects.
     pub exposed_files: BTreeSet<FileId>,
     /// Object servers that did not answer. What they hold counts as not found.
     pub silent_servers: BTreeSet<String>,
@@ -53,10 +54,12 @@ pub struct Objects {
 
 impl Objects {
     fn count_exposed<'a>(&mut self, map: &ClusterMap, referred: impl Iterator<Item = &'a Tally>) {
-        if !spread::must_survive_a_domain(&map.nodes, &map.groups.list) {
-            return;
-        }
-        for tally in referred.filter(|it| !spread::survives_a_domain(map, it.object.placement)) {
+        let promise = Promise::of(map);
+        let is_exposed = |Tally { object: Object { placement, .. }, .. }: &&Tally| {
+            let group = map.groups.get(placement.group);
+            group.is_some_and(|group| promise.exposes(*placement, &Spread::of(&map.nodes, group)))
+        };
+        for tally in referred.filter(is_exposed) {
             self.exposed_objects += 1;
             let files = tally.references.iter().map(|id| id.file);
             self.exposed_files.extend(files.take(EXAMPLES - self.exposed_files.len()));

@@ -103,11 +103,15 @@ impl Site {
         let staying = Vec::from_iter(self.map.nodes.values().filter(|node| node.stays()));
         let domains = BTreeSet::from_iter(staying.iter().map(|node| &node.domain));
         match choose(&self.map, wish, condition) {
-            Ok(Plan { placement, .. }) => self.written.push(Written {
-                placement,
-                servers: losses_to_survive(staying.len()),
-                domain: domains.len() >= 3,
-            }),
+            Ok(Plan { placement, .. }) => {
+                let spread =
+                    Spread::of(&self.map.nodes, self.map.groups.get(placement.group).unwrap());
+                let is_exposed =
+                    spread::Promise::of(&self.map).exposes(placement, &spread.after_exile());
+                assert!(!is_exposed, "{placement:?} would be written again and again");
+                let (servers, domain) = (losses_to_survive(staying.len()), domains.len() >= 3);
+                self.written.push(Written { placement, servers, domain });
+            }
             Err(why) => assert!(!self.is_healthy(), "a healthy cluster refuses: {why:?}"),
         }
     }
@@ -241,22 +245,6 @@ fn one_of_two_hosts_can_be_replaced_by_another() {
         site.settle();
         assert!(host.into_iter().all(|id| site.forget(id)) && site.is_healthy());
     }
-}
-
-#[test]
-fn an_object_that_the_release_before_has_crowded_is_a_problem() {
-    let mut site = Site::new(1, &[0, 1, 2].repeat(2));
-    site.node(NodeId(1)).draining = true;
-    site.settle();
-    assert!(site.forget(NodeId(1)));
-    site.settle();
-    assert!(site.written.iter().all(|it| spread::survives_a_domain(&site.map, it.placement)));
-
-    let earlier = Placement { group: PlacementGroupId(0), positions: 0b11111, needed: 4 };
-    assert!(!spread::survives_a_domain(&site.map, earlier));
-    shoal_testkit::known_bug::always("old-objects-stay-crowded", || {
-        if site.is_healthy() { Err("the cluster is healthy".into()) } else { Ok(()) }
-    });
 }
 
 #[test]

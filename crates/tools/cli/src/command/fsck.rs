@@ -11,7 +11,7 @@ use crate::reach::Reach;
 /// Check names, inodes and objects against each other, while the file system is in use.
 ///
 /// It fails if a name dangles, an inode is unreachable or miscounted, or an object cannot be read.
-/// Degraded objects and orphans are no failure: the servers see to those by themselves.
+/// Degraded or exposed objects and orphans are no failure: the servers see to those by themselves.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -64,7 +64,7 @@ impl fmt::Display for Shown<'_> {
             (objects.missing_objects, "missing objects"),
             (objects.degraded_objects, "objects that lack a fragment"),
             (objects.mended_objects, "objects mended during the check"),
-            (objects.exposed_objects, "objects that would not survive the loss of a domain"),
+            (objects.exposed_objects, "objects that survive less than is promised"),
             (objects.orphan_objects, "orphan objects"),
             (objects.pending_objects, "of those still open to a writer or a reader"),
         ];
@@ -74,7 +74,7 @@ impl fmt::Display for Shown<'_> {
             writeln!(f, "inode {file} has lost data; `find MOUNT -inum {file}` gives its name")?;
         }
         for file in &objects.exposed_files {
-            writeln!(f, "inode {file} would not survive the loss of a domain; a copy of it would")?;
+            writeln!(f, "inode {file} survives less than is promised, for now")?;
         }
         objects.silent_servers.iter().try_for_each(|name| writeln!(f, "{name} did not answer"))
     }

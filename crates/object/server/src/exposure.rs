@@ -1,0 +1,78 @@
+//! Which of a server's fragments may be of objects that survive less than is promised. No I/O.
+//!
+//! That depends only on an object's placement and on the map. A server has few different placements,
+//! however many fragments, so it knows at once what each new map does to them.
+
+use std::collections::BTreeMap;
+
+use shoal_proto::data::{Placement, PlacementGroupId};
+use shoal_proto::group::Group;
+use shoal_proto::map::ClusterMap;
+use shoal_proto::spread::{Promise, Spread};
+
+/// So many fragments of each placement, or fewer.
+pub type Counts = BTreeMap<Placement, u64>;
+
+/// Invariant: a fragment is counted before its put is answered, or its group's survey ends. Only a
+/// look at the store takes it out again. Otherwise the cluster could be healthy with it.
+#[derive(Default)]
+pub struct Exposure {
+    promise: Promise,
+    safe: Counts,
+    exposed: Counts,
+}
+
+impl Exposure {
+    pub fn learn(&mut self, map: &ClusterMap) {
+        self.promise = Promise::of(map);
+        let all = [&mut self.safe, &mut self.exposed].map(std::mem::take).into_iter().flatten();
+        (self.exposed, self.safe) = all.partition(|&(placement, _)| self.exposes(map, placement));
+    }
+
+    /// `map` is the last that was learnt.
+    pub fn count(&mut self, map: Option<&ClusterMap>, placement: Placement) {
+        let is_exposed = !self.safe.contains_key(&placement)
+            && map.is_some_and(|map| self.exposes(map, placement));
+        let counts = if is_exposed { &mut self.exposed } else { &mut self.safe };
+        *counts.entry(placement).or_default() += 1;
+    }
+
+    /// Of the fragments that were `counted` when a look at the store began, it has found these `left`.
+    pub fn recount(&mut self, counted: Counts, left: &Counts) {
+        for (placement, before) in counted {
+            if let Some(now) = self.exposed.remove(&placement)
+                && let count @ 1.. = now.saturating_sub(before) + left.get(&placement).unwrap_or(&0)
+            {
+                self.exposed.insert(placement, count);
+            }
+        }
+    }
+
+    pub fn exposed(&self) -> &Counts {
+        &self.exposed
+    }
+
+    pub fn exposed_in(&self, group: PlacementGroupId) -> impl Iterator<Item = (Placement, u64)> {
+        let rest = self.exposed.range(Placement { group, positions: 0, needed: 0 }..);
+        rest.map(|(&it, &count)| (it, count)).take_while(move |(it, _)| it.group == group)
+    }
+
+    /// Whether such an exposed object would be safe with the former owners that are still there.
+    pub fn was_safe(&self, map: &ClusterMap, placement: Placement) -> bool {
+        let Some(group) = map.groups.get(placement.group) else { return false };
+        let mut before = group.clone();
+        for &(position, former) in group.former.iter().rev().filter(|(_, it)| map.is_up(*it)) {
+            before.owners[usize::from(position)] = former;
+        }
+        !self.exposes_in(map, &before, placement)
+    }
+
+    fn exposes(&self, map: &ClusterMap, placement: Placement) -> bool {
+        map.groups.get(placement.group).is_some_and(|it| self.exposes_in(map, it, placement))
+    }
+
+    /// An exile is the managers' to report, and a new object would be no safer.
+    fn exposes_in(&self, map: &ClusterMap, group: &Group, placement: Placement) -> bool {
+        self.promise.exposes(placement, &Spread::of(&map.nodes, group).after_exile())
+    }
+}

@@ -1,0 +1,124 @@
+//! Writes again the objects that survive less than is promised, as any client would compact a file.
+//!
+//! The owner of an object's first fragment does that once the groups are at rest, since a move may
+//! be all that it takes. If it is a move that exposes the object, the heir does so at once. It has not
+//! caught up before, so the former owner keeps its fragment, and the object is never less safe.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
+use shoal_proto::map::ClusterMap;
+use shoal_proto::meta::PAGE_ITEMS;
+use shoal_proto::object::Part;
+use shoal_proto::timeouts::READER_GRACE;
+use shoal_proto::{FileId, HashMap};
+use shoal_session::Session;
+use tokio::time::{Instant, sleep};
+
+use crate::collect::judge;
+use crate::exposure::Counts;
+use crate::packs::Packs;
+use crate::server::Server;
+use crate::store::{keys_of, stored_bytes};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// A look is repeated while an object is exposed, so it rests in proportion to its work.
+const REST_PER_FRAGMENT: Duration = Duration::from_micros(100);
+const REWRITES_AT_ONCE: usize = 4;
+/// A narrower code takes more room. One part in so many of the disk is left to the jobs.
+const LEFT_FREE: u64 = 20;
+
+/// Returns when the session has ended.
+pub async fn run(server: &Server, session: &Session, packs: &Packs<'_>) {
+    let mut rewriter = Rewriter { server, session, packs, were_live: BTreeMap::new(), listed: 0 };
+    while !session.is_ended() {
+        let due = server.duties.lock().due_rewrites();
+        for group in due {
+            let counted = Counts::from_iter(server.duties.lock().exposure.exposed_in(group));
+            if let Some(left) = rewriter.look(group, &counted).await {
+                server.duties.lock().exposure.recount(counted, &left);
+            }
+        }
+        sleep(PAUSE + REST_PER_FRAGMENT * std::mem::take(&mut rewriter.listed)).await;
+    }
+}
+
+struct Rewriter<'a> {
+    server: &'a Server,
+    session: &'a Session,
+    packs: &'a Packs<'a>,
+    /// One of these that is pending is garbage. Any other may yet be committed.
+    were_live: BTreeMap<ObjectId, Instant>,
+    listed: u32,
+}
+
+impl Rewriter<'_> {
+    /// Rewrites what it can of a group's objects with these placements. Counts those that were this
+    /// server's to rewrite, and that a file referred to or yet might.
+    async fn look(&mut self, group: PlacementGroupId, exposed: &Counts) -> Option<Counts> {
+        let (mut left, mut after) = (Counts::new(), None);
+        loop {
+            let mut page = self.server.store.list(keys_of(group, after), PAGE_ITEMS).await.ok()?;
+            self.listed = self.listed.saturating_add(page.parts.len() as u32);
+            page.parts.retain(|part| exposed.contains_key(&part.object.placement));
+            page.parts.retain(|&part| self.server.duties.lock().must_rewrite(part));
+            for part in self.rewrite(&*self.server.map()?, page.parts).await {
+                *left.entry(part.object.placement).or_default() += 1;
+            }
+            if page.next.is_none() {
+                return Some(left);
+            }
+            after = page.next;
+        }
+    }
+
+    /// Returns those that are not yet known to be done with.
+    async fn rewrite(&mut self, map: &ClusterMap, parts: Vec<Part>) -> Vec<Part> {
+        let (claims, mut left) = self.packs.claims(parts).await;
+        let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
+        self.were_live.retain(|_, at| at.elapsed() < 2 * READER_GRACE);
+
+        let mut has_room = self.has_room(map);
+        // By what is stored: a file's own objects together, and each pack by itself.
+        let mut moves = BTreeMap::<(FileId, Option<ObjectId>), BTreeSet<ObjectId>>::new();
+        for (part, mut ids) in claims {
+            ids.retain(|id| !self.is_done_with(id, &said));
+            left.extend((!ids.is_empty()).then_some(part));
+            ids.retain(|id| said.get(id) == Some(&Verdict::Live));
+            let id = part.object.id;
+            has_room = has_room && (ids.is_empty() || self.packs.advance(id, stored_bytes(&part)));
+            if has_room && !ids.is_empty() {
+                self.were_live.extend(ids.iter().map(|&id| (id, Instant::now())));
+                let pack = part.object.is_pack().then_some(id);
+                moves.entry((id.file, pack)).or_default().extend(ids);
+            }
+        }
+        let packs = self.packs;
+        let make = async |((file, pack), ids): ((_, _), BTreeSet<ObjectId>)| {
+            let moved = match pack {
+                Some(pack) => packs.move_out(pack, ids.iter().map(|id| id.file)).await,
+                None => packs.move_within(file, &ids).await,
+            };
+            _ = moved.inspect_err(|errno| tracing::debug!(?ids, %errno, "exposed for now"));
+        };
+        stream::iter(moves).for_each_concurrent(REWRITES_AT_ONCE, make).await;
+        left
+    }
+
+    fn is_done_with(&self, id: &ObjectId, said: &HashMap<ObjectId, Verdict>) -> bool {
+        match said.get(id) {
+            Some(Verdict::Dead) => true,
+            Some(Verdict::Pending) => self.were_live.contains_key(id),
+            Some(Verdict::Live) | None => false,
+        }
+    }
+
+    /// A full disk would take these puts, in the room that it keeps for emptying packs.
+    fn has_room(&self, map: &ClusterMap) -> bool {
+        let mut full = map.groups.servers.iter().filter(|(_, standing)| standing.is_full);
+        !full.any(|(id, _)| map.nodes.get(id).is_some_and(|node| node.stays()))
+            && self.server.store.space().is_ok_and(|it| it.free_bytes > it.total_bytes / LEFT_FREE)
+    }
+}

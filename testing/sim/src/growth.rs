@@ -1,0 +1,333 @@
+//! Clusters grow and shrink while files are written, which must survive what they were promised.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use shoal_client::{Client, OpenFlags};
+use shoal_erasure::Servers;
+use shoal_proto::data::{Object, SEGMENT_BYTES};
+use shoal_proto::manager::{ServerStatus, Verb};
+use shoal_proto::map::Role;
+use shoal_proto::meta::{Answer, Query, Row, Table};
+use shoal_proto::object::{Depth, Request};
+use shoal_proto::{Caller, FileId, NodeId, ShardId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::cluster::Cluster;
+use crate::outages::{as_new_client, await_health, status};
+use crate::panics;
+use crate::user::User;
+use crate::world::Host;
+
+/// What the guide says that a file survives.
+#[derive(Clone, Copy, Debug, Default)]
+struct Promise {
+    servers: usize,
+    domain: bool,
+}
+
+impl Promise {
+    fn among(servers: &BTreeMap<Host, String>) -> Self {
+        let domain = BTreeSet::from_iter(servers.values()).len() >= 3;
+        Self { servers: usize::from(servers.len() >= 2) + usize::from(servers.len() >= 6), domain }
+    }
+
+    fn least(self, other: Self) -> Self {
+        Self { servers: self.servers.min(other.servers), domain: self.domain && other.domain }
+    }
+}
+
+#[derive(Default)]
+struct Record {
+    promise: Promise,
+    begun: usize,
+    /// The closed files, each with its number.
+    files: BTreeMap<FileId, (usize, Promise)>,
+}
+
+struct Site {
+    cluster: Cluster,
+    record: Rc<RefCell<Record>>,
+}
+
+/// An offset and bytes: copies, a narrow code, the widest, and an object in two later segments.
+fn contents(number: usize) -> (u64, Vec<u8>) {
+    let kinds = [(0, 20_000), (0, 70_000), (0, 1_100_000), (3 * SEGMENT_BYTES - 9000, 70_000)];
+    let (offset, len) = kinds[number % kinds.len()];
+    (offset, Vec::from_iter((number..number + len).map(|at| (at % 251) as u8)))
+}
+
+async fn save(client: &Client, record: &RefCell<Record>, closing: Instant) {
+    let (number, before) = (record.borrow().begun, record.borrow().promise);
+    record.borrow_mut().begun += 1;
+    let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
+    let file = client.paths(&root).open(format!("/{number}"), flags).await.unwrap();
+    let (id, (offset, bytes)) = (file.id(), contents(number));
+    file.write(offset, &bytes).await.unwrap();
+    sleep_until(closing).await;
+    client.session().suspect_congestion();
+    file.close().await.unwrap();
+    let promise = record.borrow().promise.least(before);
+    record.borrow_mut().files.insert(id, (number, promise));
+}
+
+async fn read(client: &Client, number: usize) {
+    let root = Caller::root();
+    let file = client.paths(&root).open(format!("/{number}"), OpenFlags::READ).await.unwrap();
+    let (offset, bytes) = contents(number);
+    assert!(file.read(offset, bytes.len()).await.unwrap() == bytes, "/{number}");
+}
+
+/// Each object that a file refers to, and who says that it has which fragment of it.
+async fn take_stock(client: &Client, servers: &[Host]) -> Vec<(Object, Vec<(Host, u8)>)> {
+    let (session, mut objects) = (client.session(), Vec::new());
+    let map = session.map();
+    for shard in (0..map.shards.len() as u16).map(ShardId) {
+        let scan = Query::Scan { table: Table::Objects, after: None };
+        let found = session.query(shard, Caller::root(), Vec::new(), scan).await.result;
+        let Ok(Answer::Rows { rows, next: None }) = found else { panic!("{found:?}") };
+        objects.extend(rows.into_iter().filter_map(|row| match row {
+            Row::Object(object) => Some(object),
+            _ => None,
+        }));
+    }
+    let (peers, mut held) = (Servers::new(session.endpoint()), BTreeMap::<_, Vec<_>>::new());
+    for &host in servers {
+        let inventory = Request::Inventory { after: None, depth: Depth::Index };
+        let (parts, next) = peers.at(&map, NodeId(host.0 as u32)).list(&inventory).await.unwrap();
+        assert_eq!(next, None);
+        parts.iter().for_each(|it| held.entry(it.object.id).or_default().push((host, it.index)));
+    }
+    let holders = |it: Object| (it, held.get(&it.stored().id).cloned().unwrap_or_default());
+    objects.into_iter().map(holders).collect()
+}
+
+impl Site {
+    /// With an object server in each of these failure domains.
+    fn new(seed: u64, domains: &str) -> Self {
+        let mut cluster =
+            Cluster::boot_in(seed, &Vec::from_iter(domains.chars().map(String::from)));
+        await_health(&mut cluster, 60_000);
+        let record = Record { promise: Promise::among(&cluster.domains), ..Record::default() };
+        Self { cluster, record: Rc::new(record.into()) }
+    }
+
+    /// They close together, so that some share packs.
+    fn save(&mut self, sessions: usize) {
+        for _ in 0..sessions {
+            let record = self.record.clone();
+            as_new_client(&mut self.cluster, async move |client| {
+                let closing = Instant::now() + Duration::from_millis(300);
+                join_all((0..6).map(|_| save(client, &record, closing))).await;
+            });
+        }
+    }
+
+    fn status_of(&mut self, host: Host) -> Option<ServerStatus> {
+        status(&mut self.cluster).servers.into_iter().find(|it| it.id == NodeId(host.0 as u32))
+    }
+
+    /// Adds a server to each of these domains, and returns as soon as `status` shows them.
+    fn add(&mut self, domains: &str) {
+        let start = |domain: char| {
+            self.cluster.add_server(Role::Object);
+            let host = *self.cluster.servers.keys().last().unwrap();
+            self.cluster.kill(host);
+            self.cluster.domains.insert(host, domain.into());
+            self.cluster.start(host);
+            host
+        };
+        for host in Vec::from_iter(domains.chars().map(start)) {
+            assert!((0..100).any(|_| self.status_of(host).is_some_and(|it| it.has_answered)));
+        }
+        self.record.borrow_mut().promise = Promise::among(&self.cluster.domains);
+    }
+
+    /// Takes a server away the moment that it is called empty. If it is not, it stays.
+    fn drain(&mut self, host: Host) -> bool {
+        let mut staying = self.cluster.domains.clone();
+        staying.remove(&host);
+        self.record.borrow_mut().promise = Promise::among(&staying);
+        self.cluster.operate(host, Verb::Drain);
+        let deadline = self.cluster.world.now() + 20_000;
+        while self.cluster.world.now() < deadline {
+            if self.status_of(host).is_some_and(|it| it.node.draining && it.holds == 0) {
+                self.cluster.kill(host);
+                self.cluster.operate(host, Verb::Forget);
+                self.cluster.domains = staying;
+                self.assert_survival();
+                return true;
+            }
+        }
+        self.cluster.operate(host, Verb::Resume);
+        assert!((0..100).any(|_| self.status_of(host).is_some_and(|it| !it.node.draining)));
+        self.record.borrow_mut().promise = Promise::among(&self.cluster.domains);
+        false
+    }
+
+    /// Every loss that a file may have to survive, with the least promise that covers it.
+    fn losses(&self) -> Vec<(Vec<Host>, Promise)> {
+        let (domains, mut losses) = (&self.cluster.domains, Vec::new());
+        for (&one, domain) in domains {
+            let of_domain = domains.keys().copied().filter(|it| domains[it] == *domain);
+            losses.push((of_domain.collect(), Promise { servers: 0, domain: true }));
+            losses.push((vec![one], Promise { servers: 1, domain: false }));
+            let pairs = domains.keys().filter(|&&other| other < one).map(|&other| vec![one, other]);
+            losses.extend(pairs.map(|pair| (pair, Promise { servers: 2, domain: false })));
+        }
+        losses
+    }
+
+    fn promised(&self, Promise { servers, domain }: Promise) -> BTreeMap<FileId, usize> {
+        let files = &self.record.borrow().files;
+        let covered =
+            files.iter().filter(|(_, (_, it))| it.servers >= servers && it.domain >= domain);
+        covered.map(|(&file, &(number, _))| (file, number)).collect()
+    }
+
+    /// By what the servers hold, against every loss.
+    fn assert_survival(&mut self) {
+        let losses = self.losses().into_iter().map(|(lost, it)| (lost, self.promised(it)));
+        let losses = Vec::from_iter(losses);
+        let servers = Vec::from_iter(self.cluster.domains.keys().copied());
+        let stock = as_new_client(&mut self.cluster, async move |client| {
+            take_stock(client, &servers).await
+        });
+        for (lost, files) in losses {
+            for (object, held) in stock.iter().filter(|(it, _)| files.contains_key(&it.id.file)) {
+                let left = held.iter().filter(|(host, _)| !lost.contains(host)).map(|it| it.1);
+                let is_readable = BTreeSet::from_iter(left).len() >= object.placement.needed.into();
+                assert!(is_readable, "{object:?} on {held:?} is lost with {lost:?}");
+            }
+        }
+    }
+
+    /// Also has the files read without one domain, and without as many servers as may be lost.
+    fn assert_survival_once_healthy(&mut self) {
+        await_health(&mut self.cluster, 60_000);
+        self.assert_survival();
+        let mut losses = self.losses();
+        self.cluster.world.rng.shuffle(&mut losses);
+        losses.retain(|&(_, promise)| !self.promised(promise).is_empty());
+        let of_domain = losses.iter().find(|(_, it)| it.domain);
+        let of_servers = losses.iter().filter(|(_, it)| !it.domain).max_by_key(|it| it.1.servers);
+        for (lost, promise) in of_domain.into_iter().chain(of_servers) {
+            let files = self.promised(*promise);
+            lost.iter().for_each(|&host| self.cluster.kill(host));
+            as_new_client(&mut self.cluster, async move |client| {
+                join_all(files.into_values().map(|number| read(client, number))).await;
+            });
+            lost.iter().for_each(|&host| self.cluster.start(host));
+            await_health(&mut self.cluster, 60_000);
+        }
+    }
+
+    /// Has the files count as written now. That is how a release before level 3 would have left them.
+    fn promise_anew(&mut self) {
+        let Record { promise, files, .. } = &mut *self.record.borrow_mut();
+        files.values_mut().for_each(|(_, it)| it.domain = promise.domain);
+    }
+
+    fn fsck(&mut self) -> shoal_fsck::Objects {
+        as_new_client(&mut self.cluster, async |client| {
+            shoal_fsck::check(&client.session(), Depth::Index, &drop).await.unwrap().objects
+        })
+    }
+}
+
+fn grow_and_shrink(seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let (servers, domains) = (1 + seed * 5 % 12, 1 + seed as u8 % 5);
+    let domains = String::from_iter((0..servers).map(|_| char::from(b'A' + random.u8(..domains))));
+    let mut site = Site::new(seed, &domains);
+    let (record, host) = (site.record.clone(), site.cluster.clients[1]);
+    let writer = User::start(&mut site.cluster, host);
+    let _writing = writer.begin(async move |client| {
+        loop {
+            save(client, &record, Instant::now()).await;
+            sleep(Duration::from_millis(700)).await;
+        }
+    });
+    for _ in 0..8 {
+        let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+        if servers.len() == 12 || (servers.len() > 1 && random.u8(..5) < 2) {
+            site.drain(servers[random.usize(..servers.len())]);
+        } else {
+            site.add(&random.char('A'..='E').to_string());
+        }
+        site.save(1);
+        site.assert_survival_once_healthy();
+    }
+}
+
+#[test]
+fn files_survive_what_they_were_promised_while_a_cluster_grows_and_shrinks() {
+    for seed in 0..6 {
+        assert_eq!(panics::catch(|| grow_and_shrink(seed)), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn crowded_objects_are_written_again_and_nothing_is_healthy_before() {
+    let mut site = Site::new(0, "AAAABBBB");
+    site.save(6);
+    // Nothing is written again while a server is missed.
+    let absent = *site.cluster.domains.keys().next().unwrap();
+    site.cluster.operate(absent, Verb::Maintain);
+    site.cluster.kill(absent);
+    site.cluster.world.run_for(5000);
+    assert_eq!(site.fsck().exposed_objects, 0);
+    site.add("CC");
+    site.promise_anew();
+
+    let found = site.fsck();
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied().skip(1));
+    let stock = as_new_client(&mut site.cluster, async move |it| take_stock(it, &servers).await);
+    let wide = Vec::from_iter(stock.iter().map(|it| it.0).filter(|it| it.placement.needed > 4));
+    assert!(wide.iter().any(Object::is_pack) && !wide.iter().all(Object::is_pack));
+    assert!(wide.iter().all(|it| found.exposed_files.contains(&it.id.file)), "{found:?}");
+    assert!(
+        found.exposed_objects
+            >= BTreeSet::from_iter(wide.iter().map(|it| it.stored().id)).len() as u64
+    );
+
+    site.cluster.start(absent);
+    site.assert_survival_once_healthy();
+    assert_eq!(site.fsck().exposed_objects, 0);
+}
+
+#[test]
+fn a_fourth_domain_is_not_empty_while_an_object_needs_it() {
+    // These get 3+1, as releases before level 3 gave it in any number of domains.
+    let mut site = Site::new(0, "AAAAA");
+    site.save(6);
+    let servers = Vec::from_iter(site.cluster.domains.keys().copied());
+    servers.iter().for_each(|&host| site.cluster.kill(host));
+    site.cluster.domains.extend(servers.iter().copied().zip("AABCD".chars().map(String::from)));
+    servers.iter().for_each(|&host| site.cluster.start(host));
+    await_health(&mut site.cluster, 60_000);
+    site.add("BC");
+    site.promise_anew();
+    site.assert_survival_once_healthy();
+
+    let stock = as_new_client(&mut site.cluster, async |client| take_stock(client, &[]).await);
+    assert!(
+        stock.iter().any(|(it, _)| (it.placement.positions, it.placement.needed) == (0b1111, 3))
+    );
+    assert!(site.drain(servers[4]));
+    site.assert_survival_once_healthy();
+}
+
+#[test]
+fn what_was_written_before_the_groups_had_widened_gets_its_parity() {
+    for domains in ["A", "AA"] {
+        let mut site = Site::new(0, domains);
+        site.save(2);
+        site.add(&"A".repeat(6 - domains.len()));
+        site.record.borrow_mut().files.values_mut().for_each(|(_, it)| it.servers = 2);
+        site.assert_survival_once_healthy();
+    }
+}
