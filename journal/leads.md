@@ -6,7 +6,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 - **One copy out of a mapping matched no single write,** in [seed 120](../docs/results/reliability.md) of the independent recorder. The page was probably replaced in mid-copy, as can happen on a local disk. The bytes were not kept, so that is not proven.
 - Seed 7000019 once had a truncation answer `ENOSPC`, on a build that has since changed.
-- Moving files out of a pack allows only for their shares, though they may have grown. Any client can use the 1% of room that is kept for such moves.
 - `moved.rs` holds a mount's one turn while it waits for a user's threads, so that user can make others wait 10 s in moved directories.
 - With `squash_root` and a top directory that nobody may read, the cure of [stale-mode-race](bugs/stale-mode-race.md) is off, with no word.
 - The digests of a mapped file's pages have no bound.
@@ -19,7 +18,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - `shoal status` does not name a client's bad link. `drain --wait` may wait for ever.
 - [A bad table that was copied](divergence.md) outvotes the sound third. [An evicted holder's late change](eviction.md) is barred only for the next holder's node.
 - A listing's snapshots are bounded in number, not in bytes. Memory still rose at the end of [the soak](soak.md).
-- A log batch of over 2 GiB, and a server with no descriptor to be had, now have guards but no test.
 - A lost table beside an old disk, with the third member far behind, waits for good.
 - `fsync` through a writable descriptor, and another mount's writes. io_uring's close of a registered descriptor.
 - [A reader passes over a live writer whose relay has died](write-locks.md). [An `open` beside another client's close](second-reading.md) may keep the older version.

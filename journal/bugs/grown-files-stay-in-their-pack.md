@@ -8,8 +8,8 @@ more than 2 MiB, and servers refuse one that does, so the old pack would stay. I
 
 **Cause.** A file that leaves a pack takes its other small extents along, and the keeper did not add those up.
 
-**Fix.** Files join the new pack while they fit. The rest go by themselves.
+**Fix.** Only the shares move. That is also all that the keeper has found room for.
 
-**Test.** `files_that_have_grown_too_large_for_one_pack_still_leave_theirs`, which failed before the fix.
+**Test.** `files_that_have_grown_too_large_for_one_pack_still_leave_theirs`, which failed before the fix. It also asks that no more is written than the old pack held.
 
-**Cost.** None. The keeper's estimate of the room that a move takes still counts only the shares.
+**Cost.** None.

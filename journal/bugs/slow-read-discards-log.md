@@ -9,7 +9,7 @@ The same haste was in two more places. A read error in the newest file, at a sta
 
 **Fix.** A read that fails is made again with no purge beside it. The engine is never told of a read error. Log files are not used again. A part is set aside only if it fails a second time, after a restart and past the kernel's cache.
 It is then kept until every replica is whole or is being sent a table. If it was only unreadable, and nothing replaces it, it is put back once it can be read.
-A sync also takes no more writes once it has 256 MiB, since the engine's refusal of 2 GiB would pass for damage. That was only read in the code, and has no test.
+A sync also takes no more writes once it has 256 MiB, since the engine's refusal of 2 GiB would pass for damage. See `a_long_queue_is_synced_in_batches_that_the_engine_takes`.
 
 **Test.** In `crates/base/raft/tests/groups/reading.rs`: `entries_that_are_moved_under_a_reader_are_no_damage`, `a_read_error_that_passes_costs_a_restart_and_neither_log_nor_table`,
 `a_log_on_a_bad_sector_is_set_aside_and_put_back_if_that_passes`, and `a_table_that_lacks_a_file_is_set_aside_and_kept_on_a_full_disk_until_another_is_offered`.

@@ -39,6 +39,14 @@ impl CapabilityKey {
         Capability { file, rights, seal }
     }
 
+    /// The first serial of a server's own session, whose objects may use the room that is kept for
+    /// [freeing more](crate::data::ObjectId::FIRST_FREEING_SERIAL). No client can work out its own.
+    pub fn freeing_serial(&self, session: SessionId) -> u64 {
+        let secret = blake3::keyed_hash(&self.0, &session.0.to_le_bytes());
+        let bits = u32::from_le_bytes(*secret.as_bytes().first_chunk().expect("it has 32 bytes"));
+        1 << 62 | u64::from(bits >> 2) << 32
+    }
+
     /// Whether `shown` was issued to `session`, and gives it all of `wanted`.
     pub fn check(
         &self,

@@ -58,7 +58,7 @@ pub struct ObjectId {
 }
 
 impl ObjectId {
-    /// From this serial on, objects are written only to free more than they take.
+    /// From this serial on, objects are written only to free more than they take, and only by servers.
     pub const FIRST_FREEING_SERIAL: u64 = 1 << 48;
 }
 

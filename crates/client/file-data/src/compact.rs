@@ -74,12 +74,22 @@ impl Data {
         due: &Scattered,
         version: u64,
     ) -> Result<Option<Batch>, Errno> {
-        let index = due.segment;
+        let choose = |extents: &[Extent]| worth_rewriting(extents, &due.thin);
+        self.rewrite_chosen(link, due.segment, version, choose).await
+    }
+
+    pub(crate) async fn rewrite_chosen(
+        &self,
+        link: &impl Link,
+        index: u64,
+        version: u64,
+        choose: impl FnOnce(&[Extent]) -> Vec<Extent>,
+    ) -> Result<Option<Batch>, Errno> {
         let page = link.segments(index, 1).await?;
         let Some(segment) = page.segments.first().filter(|found| found.index == index) else {
             return Ok(None);
         };
-        let chosen = worth_rewriting(&segment.extents, &due.thin);
+        let chosen = choose(&segment.extents);
         if chosen.is_empty() || segment.version > version {
             return Ok(None);
         }

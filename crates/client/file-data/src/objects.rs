@@ -108,11 +108,11 @@ impl Objects {
         self.cluster.await_credit(bytes).await
     }
 
-    /// Above the serial of every object that has been begun.
     pub fn skip_to_serial(&self, serial: u64) {
         self.next_serial.fetch_max(serial, Relaxed);
     }
 
+    /// Above the serial of every object that has been begun.
     pub fn next_serial(&self) -> u64 {
         self.next_serial.load(Relaxed)
     }

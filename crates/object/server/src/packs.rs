@@ -87,7 +87,8 @@ impl Pack {
 
 impl<'a> Packs<'a> {
     pub fn new(server: &'a Server, session: &'a Session) -> Self {
-        let data = Data::new(session.clone(), Settings::default(), Handle::current()).for_freeing();
+        let data = Data::new(session.clone(), Settings::default(), Handle::current());
+        let data = data.for_freeing(server.key.freeing_serial(session.id()));
         Self { server, session, data, advances: Mutex::default() }
     }
 

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryFutureExt, stream};
 use metrics::{Histogram, counter, gauge, histogram};
 use parking_lot::Mutex;
 use shoal_erasure::Servers;
-use shoal_proto::data::{Fragment, Object, PlacementGroupId};
+use shoal_proto::data::{Fragment, Object, ObjectId, PlacementGroupId};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Answer, Cursor, Depth, ObjectReport, Part, Refusal, Reply, Request};
 use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
@@ -147,7 +147,10 @@ impl Server {
         };
         let (parts, is_allowed) = match request {
             Request::Put { capability, part, .. } => {
-                let is_own = is_server || from == Identity::Session(part.object.id.session);
+                let ObjectId { session, serial, .. } = part.object.id;
+                let may_number = serial < ObjectId::FIRST_FREEING_SERIAL
+                    || serial >> 32 == self.key.freeing_serial(session) >> 32;
+                let is_own = is_server || from == Identity::Session(session) && may_number;
                 (std::slice::from_ref(part), is_own && may(capability, part, Rights::WRITE))
             }
             Request::Get { capability, part, .. } => {

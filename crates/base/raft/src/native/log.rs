@@ -141,8 +141,8 @@ fn open_engine(
     };
     drop_unborn_files(dir)?;
     let files = Arc::new(LogFiles::new(folder.clone(), surge.clone()));
-    let engine = Engine::open_with_file_system(config, files.clone())?;
-    check_for_holes(&engine, &files, &strays_in(dir)?)?;
+    let engine = Engine::open_with_file_system(config, files)?;
+    check_for_holes(&engine, &strays_in(dir)?)?;
     Ok(engine)
 }
 
@@ -181,14 +181,10 @@ fn fetch(
 ///
 /// A gap in the files' numbers is no proof of that, since release 0.2 left gaps behind dead files.
 /// Nor does every loss show, so those files stay until every replica is whole, or the disk is full.
-fn check_for_holes(
-    engine: &Engine<LogFiles>,
-    files: &Arc<LogFiles>,
-    strays: &[PathBuf],
-) -> Result<(), Error> {
+fn check_for_holes(engine: &Engine<LogFiles>, strays: &[PathBuf]) -> Result<(), Error> {
     let mut groups = BTreeSet::from_iter(engine.raft_groups());
     for stray in strays {
-        let items = Engine::dump_with_file_system(stray, files.clone())?.map_while(Result::ok);
+        let items = Engine::dump(stray)?.map_while(Result::ok);
         // The engine keeps records of its own under the last number.
         groups.extend(items.map(|item| item.raft_group_id).filter(|group| *group != u64::MAX));
     }
@@ -218,8 +214,8 @@ pub fn merge(
         let end = |group| Ok((group, walk(engine, group, |_| Ok(()))?));
         engine.raft_groups().into_iter().map(end).collect::<Result<BTreeMap<_, _>, Error>>()
     };
-    let held = ends(&into)?;
-    for (group, _) in ends(&from)?.into_iter().filter(|(group, end)| Some(end) > held.get(group)) {
+    let held = on_a_new_thread(|| ends(&into))?;
+    let copy = |group| {
         let mut batch = LogBatch::default();
         batch.add_command(group, Command::Clean);
         batch.put(group, HEAD_KEY.into(), codec::encode(&bounds(&from, group)?.0))?;
@@ -227,9 +223,17 @@ pub fn merge(
         walk(&from, group, |entries| {
             batch.add_entries::<ByIndex>(group, entries)?;
             into.write(&mut batch, true).map(drop)
-        })?;
-    }
-    Ok(())
+        })
+    };
+    Ok(on_a_new_thread(|| {
+        let later = ends(&from)?.into_iter().filter(|(group, end)| Some(end) > held.get(group));
+        later.map(|(group, _)| copy(group)).try_for_each(|end| end.map(drop))
+    })?)
+}
+
+/// Each thread keeps the batch that it read last, and would take it for another log's at that place.
+fn on_a_new_thread<T: Send>(read: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(read).join().expect("reading does not panic"))
 }
 
 /// Reads all of a group's entries, and says where its log ends.
@@ -354,14 +358,7 @@ impl Files {
     fn serve(&self, queue: &Receiver<(Arc<Writer>, LogWrite)>) {
         let (mut writes, mut batch) = (Vec::new(), LogBatch::default());
         while let Ok(first) = queue.recv() {
-            let mut bytes = 0;
-            for write in std::iter::once(first).chain(queue.try_iter()) {
-                bytes += write.1.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
-                writes.push(write);
-                if bytes >= MOST_BATCH_BYTES {
-                    break;
-                }
-            }
+            writes.extend(one_batch(std::iter::once(first).chain(queue.try_iter())));
             let began = Instant::now();
             while let Err(error) = self.sync(&writes, &mut batch) {
                 self.recover_from(&error);
@@ -402,6 +399,18 @@ impl Files {
     }
 }
 
+/// The first of `writes`, and no more once they fill a batch.
+fn one_batch<T>(
+    mut writes: impl Iterator<Item = (T, LogWrite)>,
+) -> impl Iterator<Item = (T, LogWrite)> {
+    let mut bytes = 0;
+    std::iter::from_fn(move || {
+        let write = (bytes < MOST_BATCH_BYTES).then(|| writes.next())??;
+        bytes += write.1.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        Some(write)
+    })
+}
+
 struct GroupLog {
     shared: Arc<SharedLog>,
     writer: Arc<Writer>,
@@ -436,4 +445,14 @@ impl Log for GroupLog {
     fn synced(&self) -> u64 {
         self.writer.synced.load(Acquire)
     }
+}
+
+#[test]
+fn a_long_queue_is_synced_in_batches_that_the_engine_takes() {
+    let entries = vec![Entry { data: vec![0; 1 << 20].into(), ..Entry::default() }; 200];
+    let write = LogWrite { head: LogHead::default(), discard: Discard::Nothing, entries };
+    let mut queue = (0..30).map(|number| (number, write.clone()));
+    let taken = one_batch(&mut queue).count();
+    assert!((1..2048 / 200).contains(&taken));
+    assert_eq!(queue.next().unwrap().0, taken);
 }

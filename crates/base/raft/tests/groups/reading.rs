@@ -302,6 +302,24 @@ fn what_one_group_has_gained_is_kept_when_a_part_is_put_back_for_another() {
 }
 
 #[test]
+fn a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them() {
+    let story = |root: &Path, _| {
+        let disk = disk(root);
+        let mut log = log(&*disk, GROUP);
+        setrlimit(Resource::RLIMIT_NOFILE, 256, 256).unwrap();
+        let mut taken = Vec::from_iter(std::iter::from_fn(|| fs::File::open(root).ok()));
+        taken.pop();
+        let writer =
+            thread::spawn(move || (1..=20).for_each(|it| append(&mut *log, it, 100_000, 20)));
+        sleep(Duration::from_secs(2));
+        drop(taken);
+        eventually(|| writer.is_finished().then_some(()));
+        assert!(!disk.has_replaced_damage());
+    };
+    assert_eq!(tell("a_log_that_lacks_the_descriptors", |_| {}, story), 1);
+}
+
+#[test]
 fn a_table_keeps_few_files_open_and_merges_the_small_ones() {
     let prepare = |root: &Path| {
         let db = root.join("data/table");

@@ -5,8 +5,7 @@
 
 use futures_util::future::{join_all, try_join_all};
 use shoal_proto::Errno;
-use shoal_proto::data::{MAX_PACK_BYTES, ObjectId};
-use shoal_proto::meta::Scattered;
+use shoal_proto::data::{Extent, ObjectId};
 
 use super::{FileData, Link};
 use crate::batch::Batch;
@@ -19,8 +18,8 @@ const LABEL_BYTES: u64 = 256;
 impl Data {
     /// As [`Self::new`], for a session that writes only to free more. Disks that are full for others
     /// keep a little room for it.
-    pub fn for_freeing(self) -> Self {
-        self.0.objects.skip_to_serial(ObjectId::FIRST_FREEING_SERIAL);
+    pub fn for_freeing(self, first_serial: u64) -> Self {
+        self.0.objects.skip_to_serial(first_serial);
         self
     }
 
@@ -51,17 +50,17 @@ impl Data {
         files: &[(FileData, impl Link)],
     ) -> Result<(), Errno> {
         let copies = try_join_all(files.iter().map(async |(data, link)| {
-            let due = Scattered { segment: 0, thin: vec![ObjectId { file: data.file, ..pack }] };
-            Ok::<_, Errno>(
-                self.rewrite(link, &due, u64::MAX).await?.map(|batch| (data, link, batch)),
-            )
+            let share = Some(ObjectId { file: data.file, ..pack });
+            // Its other extents stay, since the keeper has found room only for the shares.
+            let choose = |extents: &[Extent]| {
+                extents.iter().filter(|extent| extent.object_id() == share).cloned().collect()
+            };
+            let batch = self.rewrite_chosen(link, 0, u64::MAX, choose).await?;
+            Ok::<_, Errno>(batch.map(|batch| (data, link, batch)))
         }));
         let copies = Vec::from_iter(copies.await?.into_iter().flatten());
         let joiners = copies.iter().filter_map(|(.., batch)| Some((batch, batch.share_bytes()?)));
-        // A file takes its other small extents along, so they may be far more than the old pack held.
-        let mut room = MAX_PACK_BYTES as usize;
-        let fits = |(_, len): &(_, usize)| room.checked_sub(*len).map(|left| room = left).is_some();
-        let (joiners, lens): (Vec<_>, Vec<_>) = joiners.filter(fits).unzip();
+        let (joiners, lens): (Vec<_>, Vec<_>) = joiners.unzip();
         if self.would_pack(&lens) {
             Batch::pack_together(self, &joiners).await;
         }

@@ -1,9 +1,10 @@
 //! Files that wait for credit together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use shoal_proto::data::Extent;
+use shoal_proto::data::{Extent, ObjectId};
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -141,7 +142,7 @@ async fn there_is_no_pack_of_few_bytes_or_of_files_that_need_not_wait_or_without
     }
 }
 
-/// A file that leaves a pack takes its other small extents along.
+/// Their keeper has found room only for the shares.
 #[tokio::test(start_paused = true)]
 async fn files_that_have_grown_too_large_for_one_pack_still_leave_theirs() {
     let (servers, first, step) = (busy_servers(12), 40 * KIB, 10 * KIB);
@@ -155,9 +156,13 @@ async fn files_that_have_grown_too_large_for_one_pack_still_leave_theirs() {
             handle.save(offset, &bytes[offset..][..step]).await;
         }
     }
-    let keeper = servers.client(Settings::default()).for_freeing();
+    let keeper = servers.client(Settings::default()).for_freeing(ObjectId::FIRST_FREEING_SERIAL);
     let files = Vec::from_iter(shards.iter().map(|it| (Handle::of(&keeper, it).file, it.clone())));
     keeper.evacuate(pack.id, &files).await.unwrap();
+    let moved = shards.iter().flat_map(Shard::objects).map(|object| object.stored());
+    let moved = moved.filter(|object| object.id.serial >= ObjectId::FIRST_FREEING_SERIAL);
+    let moved = BTreeMap::from_iter(moved.map(|object| (object.id, object.len)));
+    assert!(moved.values().sum::<u32>() <= pack.len, "{moved:?}");
     for object in shards.iter().flat_map(Shard::objects) {
         assert!(object.is_well_formed() && object.stored() != pack, "{object:?}");
     }

@@ -55,6 +55,13 @@ fn a_session_gets_only_what_its_own_capability_for_that_file_allows() {
             assert_eq!(refusal(mine.put(shown, part, fragment.clone()).await), denied);
         }
         assert_eq!(refusal(theirs.put(foreign, part, fragment.clone()).await), denied);
+        // Those are for the room that is kept for emptying packs.
+        for serial in [ObjectId::FIRST_FREEING_SERIAL, 1 << 62] {
+            let object = Object { id: ObjectId { serial, ..part.object.id }, ..part.object };
+            let fragment =
+                shoal_erasure::encode(&object, &pattern::bytes(1, 0..100), &[]).remove(0);
+            assert_eq!(refusal(mine.put(own, Part { object, ..part }, fragment).await), denied);
+        }
         mine.put(own, part, fragment.clone()).await.unwrap();
 
         for shown in [None, for_other, foreign] {
