@@ -112,21 +112,22 @@ impl Batch {
 
     /// Waits only while the client has as much on its way to the object servers as it may.
     pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-        self.send_sealed().await;
+        let called = Instant::now();
+        self.send_sealed(called).await;
         self.log(offset, bytes)?;
-        self.send_sealed().await;
+        self.send_sealed(called).await;
         Ok(())
     }
 
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
     pub async fn finish(&self) -> Result<Commit, Errno> {
         let (data, began) = (&self.0.data, Instant::now());
-        self.send_sealed().await;
+        self.send_sealed(began).await;
         let logged = self.0.state.lock().dirty.logged_bytes();
-        if logged > data.inline_bytes() {
+        if logged > data.inline_bytes() && self.check().is_ok() {
             match self.may_join_a_pack() {
-                true => Box::pin(self.offer_to_a_pack(logged)).await,
-                false => self.send().await,
+                true => Box::pin(self.offer_to_a_pack(logged, began)).await,
+                false => self.send(began).await,
             }
         }
         self.settle().await;
@@ -174,11 +175,11 @@ impl Batch {
     }
 
     /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
-    async fn offer_to_a_pack(&self, logged: usize) {
+    async fn offer_to_a_pack(&self, logged: usize, called: Instant) {
         let Shared { data, capability, state, .. } = &*self.0;
-        let room = data.0.memory.room_to_send(logged).await;
+        let room = data.0.memory.room_to_send(logged, called).await;
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
-        let (stored, credit) = data.offer(*capability, bytes.clone(), room.asked).await;
+        let (stored, credit) = data.offer(*capability, bytes.clone(), called).await;
         let state = &mut *state.lock();
         let Some(stored) = stored else { return self.upload(state, chunk, bytes, room, credit) };
         state.dirty.stored(chunk, stored);
@@ -228,15 +229,16 @@ impl Batch {
     }
 
     /// Seals the log, and starts to upload it.
-    pub async fn send(&self) {
+    pub async fn send(&self, called: Instant) {
         self.0.state.lock().seal();
-        self.send_sealed().await;
+        self.send_sealed(called).await;
     }
 
-    async fn send_sealed(&self) {
+    /// The time of all chunks counts from the call, lest each that follows a failure take as long again.
+    async fn send_sealed(&self, called: Instant) {
         let next = || self.0.state.lock().sealed.front().map(|it| (it.chunk, it.bytes.len()));
         while let Some((chunk, len)) = next() {
-            let room = self.0.data.0.memory.room_to_send(len).await;
+            let room = self.0.data.0.memory.room_to_send(len, called).await;
             let state = &mut *self.0.state.lock();
             // Another writer, which waited for room as well, may have sent it.
             if let Some(Sealed { bytes, .. }) = state.sealed.pop_front_if(|it| it.chunk == chunk) {
@@ -258,7 +260,7 @@ impl Batch {
         state.uploads.push(self.0.data.0.pool.spawn(async move {
             let objects = &batch.data.0.objects;
             let stored =
-                objects.put(batch.capability, batch.layout, bytes, credit, room.asked).await;
+                objects.put(batch.capability, batch.layout, bytes, credit, room.called).await;
             let mut state = batch.state.lock();
             match stored {
                 Ok(object) => state.dirty.stored(chunk, object.into()),

@@ -28,7 +28,8 @@ pub struct Memory {
 /// One chunk's share of the window.
 pub struct Room {
     permit: OwnedSemaphorePermit,
-    pub asked: Instant,
+    /// When the call that sends it began.
+    pub called: Instant,
     taken: Instant,
 }
 
@@ -55,11 +56,10 @@ impl Memory {
         self.logged.load(Relaxed) > self.half
     }
 
-    pub async fn room_to_send(&self, bytes: usize) -> Room {
-        let asked = Instant::now();
+    pub async fn room_to_send(&self, bytes: usize, called: Instant) -> Room {
         let permit = self.room.clone().acquire_many_owned(bytes.min(self.least_window()) as u32);
         let permit = permit.await.expect("the semaphore is never closed");
-        Room { permit, asked, taken: Instant::now() }
+        Room { permit, called, taken: Instant::now() }
     }
 
     pub fn sent(&self, Room { mut permit, taken, .. }: Room) {

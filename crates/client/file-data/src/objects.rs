@@ -3,6 +3,7 @@
 mod get;
 mod put;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +24,8 @@ use crate::place::Turn;
 
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
+/// How often one that stands in line looks whether others have found it hopeless.
+const GLANCE_IN_LINE: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 
 pub struct Objects {
@@ -48,8 +51,8 @@ impl Drop for Load<'_> {
     }
 }
 
-/// Since when transfers of one kind have found too few servers, with none succeeding.
-type Outage = Mutex<Option<Instant>>;
+/// When transfers of one kind first and last found too few servers, with none succeeding.
+type Outage = Mutex<Option<Range<Instant>>>;
 
 /// How long a transfer has been tried. Its time in the lines for memory and credit counts only
 /// during an outage: a long line that moves fails nobody, and one that does not fails all together.
@@ -60,11 +63,7 @@ struct Effort<'a> {
     outage: &'a Outage,
 }
 
-impl<'a> Effort<'a> {
-    fn begin(called: Instant, outage: &'a Outage) -> Self {
-        Self { called, began: Instant::now(), outage }
-    }
-
+impl Effort<'_> {
     fn spent(&self) -> Duration {
         self.began.elapsed()
     }
@@ -75,16 +74,35 @@ impl<'a> Effort<'a> {
 
     /// Notes an attempt that has failed, and says whether to give up.
     fn fail(&self, met_an_outage: bool, limit: Duration) -> bool {
-        let since = met_an_outage.then(|| *self.outage.lock().get_or_insert_with(Instant::now));
-        self.spent() > limit || since.is_some_and(|since| since.max(self.called).elapsed() > limit)
+        if met_an_outage {
+            let now = Instant::now();
+            self.outage.lock().get_or_insert(now..now).end = now;
+        }
+        self.spent() > limit || self.is_hopeless(limit)
     }
 
-    /// For one attempt only, lest a transfer that waits for dead servers keep it from others.
-    async fn await_credit(&mut self, cluster: &dyn Cluster, bytes: u64) -> Option<Credit> {
-        let asked = Instant::now();
-        let credit = cluster.await_credit(bytes).await;
-        self.began += asked.elapsed();
-        credit
+    /// Whether the servers were still out when its time was up. Another transfer may have found that:
+    /// were each in a line to try for itself, the wait would grow with the line.
+    fn is_hopeless(&self, limit: Duration) -> bool {
+        self.outage.lock().as_ref().is_some_and(|it| it.end - it.start.max(self.called) > limit)
+    }
+
+    /// For one attempt only, lest a transfer that waits for dead servers keep it from others. One that
+    /// is hopeless leaves the line.
+    async fn await_credit(
+        &mut self,
+        cluster: &dyn Cluster,
+        bytes: u64,
+        limit: Duration,
+    ) -> Option<Credit> {
+        let (asked, mut credit) = (Instant::now(), cluster.await_credit(bytes));
+        while !self.is_hopeless(limit) {
+            if let Ok(credit) = timeout(GLANCE_IN_LINE, &mut credit).await {
+                self.began += asked.elapsed();
+                return credit;
+            }
+        }
+        None
     }
 }
 

@@ -137,7 +137,8 @@ impl Reader {
                 }
             }
             let objects = self.objects.clone();
-            let task = async move { objects.get(capability, object, 0..object.len).await };
+            let task =
+                async move { objects.get(capability, object, 0..object.len, Instant::now()).await };
             let task = AbortOnDropHandle::new(self.pool.spawn(task));
             let fetch = task.map(|ended| Ok(ended.or(Err(Errno::Io))??.into()));
             let (fetch, len) = (fetch.boxed().shared(), object.len);
@@ -169,6 +170,7 @@ impl Reader {
         object: Object,
         range: Range<u32>,
     ) -> Result<Fetched, Errno> {
+        let called = Instant::now();
         let held = self.ahead.lock().get(&object.id).map(|held| held.fetch.clone());
         if let Some(fetch) = held {
             let whole = fetch.await;
@@ -179,7 +181,10 @@ impl Reader {
             }
         }
         let start = range.start;
-        Ok(Fetched { start, pieces: self.objects.get(capability, object, range).await?.into() })
+        Ok(Fetched {
+            start,
+            pieces: self.objects.get(capability, object, range, called).await?.into(),
+        })
     }
 
     fn consume(&self, object: ObjectId, bytes: u32) {

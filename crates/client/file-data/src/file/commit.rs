@@ -137,7 +137,7 @@ impl FileData {
         let inline: Vec<_> = commit.extents.extract_if(.., |extent| extent.is_inline()).collect();
         let layout = self.state.lock().committed.attr.layout;
         let batch = self.data.copy(link, layout, commit.mode, &inline).await?;
-        batch.send().await;
+        batch.send(tokio::time::Instant::now()).await;
         let spilled = batch.finish().await;
         commit.abandon_below = self.data.next_serial();
         commit.extents.extend(spilled?.extents);

@@ -43,17 +43,20 @@ enum Progress {
 
 impl Objects {
     /// The bytes in `range` of `object`, checked against their writer's checksums, in pieces.
+    /// Its time counts from when it was `called` for.
     pub async fn get(
         self: &Arc<Self>,
         capability: Capability,
         object: Object,
         range: Range<u32>,
+        called: Instant,
     ) -> Result<Vec<Bytes>, Errno> {
         if !object.is_well_formed() || range.is_empty() || range.end > object.len {
             return Err(Errno::Io);
         }
         let rows = Row::covering(object.stored(), &range);
-        let fetched = try_join_all(rows.iter().map(|row| self.get_row(capability, row))).await?;
+        let fetched =
+            try_join_all(rows.iter().map(|row| self.get_row(capability, row, called))).await?;
         let pieces = rows.iter().zip(fetched).flat_map(|(row, pieces)| {
             let start = |index| u32::from(index) * object.piece_bytes();
             let spans =
@@ -71,11 +74,13 @@ impl Objects {
         self: &Arc<Self>,
         capability: Capability,
         row: &Row,
+        called: Instant,
     ) -> Result<Vec<Bytes>, Errno> {
-        let (mut effort, mut backoff) = (Effort::begin(Instant::now(), &self.reads), BACKOFF);
+        let mut effort = Effort { called, began: called, outage: &self.reads };
+        let mut backoff = BACKOFF;
         let mut progress = vec![Progress::Unasked; row.object.placement.fragments().into()];
         loop {
-            let credit = effort.await_credit(&*self.cluster, row.bytes()).await;
+            let credit = effort.await_credit(&*self.cluster, row.bytes(), READ_TIMEOUT).await;
             let map = self.map();
             self.ask_around(&map, capability, row, &mut progress).await?;
             drop(credit);

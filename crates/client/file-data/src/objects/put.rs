@@ -31,7 +31,7 @@ struct Contents<'a> {
     capability: Option<Capability>,
     layout: Layout,
     len: usize,
-    /// When its writer began to wait for memory.
+    /// When the call that sends it began.
     called: Instant,
     members: &'a [Member],
     /// For an attempt with this serial.
@@ -82,13 +82,17 @@ impl Objects {
         let (file, session) =
             (capability.map_or(FileId::NONE, |it| it.file), self.cluster.session());
         let (is_pack, mut backoff, mut was_refused) = (capability.is_none(), BACKOFF, false);
-        let (mut effort, mut outage_ended) = (Effort::begin(called, &self.writes), Duration::ZERO);
+        let mut effort = Effort { called, began: Instant::now(), outage: &self.writes };
+        let mut outage_ended = Duration::ZERO;
         let mut turn = self.turn.lock().take(&self.map(), layout, len);
         loop {
             let credit = match first_credit {
-                None => effort.await_credit(&*self.cluster, len as u64).await,
+                None => effort.await_credit(&*self.cluster, len as u64, CALL_TIMEOUT).await,
                 Some(_) => None,
             };
+            if effort.is_hopeless(CALL_TIMEOUT) {
+                break;
+            }
             let map = self.map();
             let wish = Wish { file, is_pack, layout, len, session, turn, was_refused };
             let plan = self.plan(&map, wish);
@@ -131,12 +135,13 @@ impl Objects {
                 return Err(Errno::Io);
             }
             if effort.fail(has_too_few || self.has_seen_an_outage(), CALL_TIMEOUT) {
-                tracing::warn!(%file, "too few object servers take writes");
-                return Err(if was_refused { Errno::NoSpace } else { Errno::Io });
+                break;
             }
             turn.skip();
             self.await_change(&map, &mut backoff).await;
         }
+        tracing::warn!(%file, "too few object servers take writes");
+        Err(if was_refused { Errno::NoSpace } else { Errno::Io })
     }
 
     fn plan(&self, map: &ClusterMap, wish: Wish) -> Result<Plan, Unplaceable> {

@@ -222,6 +222,41 @@ async fn closes_that_stand_in_line_while_no_server_answers_give_up_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_of_many_objects_and_its_close_give_up_within_one_limit() {
+    let servers = Servers::start(3);
+    (0..3).for_each(|server| servers.kill(server));
+    let (handle, began) = (Handle::open(&servers, &Shard::new(1)), Instant::now());
+    let _kept_for_the_commit = handle.write(0, &vec![1; 99 * MIB]).await;
+    assert_eq!(handle.commit().await, Err(Errno::Io));
+    assert!((2 * MINUTE..3 * MINUTE).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_whose_time_has_run_out_in_line_make_no_slow_attempts_in_turn() {
+    let mut servers = Servers::start(3);
+    servers.line = MINUTE / 4;
+    (0..3).for_each(|server| servers.kill(server));
+    let (results, took) = close_together(&servers, 128).await;
+    assert_eq!(results, [Err(Errno::Io)]);
+    assert!((2 * MINUTE..3 * MINUTE).contains(&took), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_has_waited_for_a_fetch_ahead_does_not_wait_as_long_again() {
+    let (servers, shard) = (Servers::start(3), Shard::new(1));
+    Handle::open(&servers, &shard).save(0, &noise(1, 32 * MIB)).await;
+    let reader = Handle::open(&servers, &shard);
+    reader.read(0, MIB).await.unwrap();
+    (0..3).for_each(|server| servers.kill(server));
+    for offset in (1..).map(|nth| nth * MIB) {
+        let began = Instant::now();
+        if reader.read(offset, MIB).await.is_err() {
+            return assert!(began.elapsed() < MINUTE * 3 / 2, "{:?}", began.elapsed());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_line_that_moves_fails_nobody() {
     let mut servers = Servers::start(6);
     servers.line = 3 * MINUTE;
