@@ -2,12 +2,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use shoal_proto::level::Level;
-use shoal_proto::manager::{self, Request};
+use shoal_proto::manager::{self, Request, ServerStatus};
 
 use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
 
-/// A drain that has not moved for this long says why.
+/// A drain that has not moved for this long says why. If nothing is under way either, it is given up on.
 const STANDSTILL: Duration = Duration::from_secs(15);
 
 /// Take a server out of the cluster, for good or for a while. To add one, see `shoal init`: it joins when it starts.
@@ -26,7 +26,7 @@ const EXAMPLES: &str = "\
 Examples:
   shoal server drain object-oss3 --wait
   shoal server forget object-oss3
-  shoal server maintain oss4 --reason firmware && ssh oss4 reboot
+  shoal server maintain rack2 --reason firmware && ssh oss4 reboot
   shoal server vouch meta-mds2";
 
 #[derive(clap::Subcommand)]
@@ -34,7 +34,7 @@ enum Verb {
     /// Move everything off a server, be it up or dead, while the file system is in use.
     Drain {
         name: String,
-        /// Return only when it is empty. That takes other servers enough to hold every copy.
+        /// Return only when it is empty. Fails if the others are too few to take all that it holds.
         #[arg(long)]
         wait: bool,
         /// Why, for `shoal status` to show.
@@ -93,20 +93,36 @@ pub fn run(Args { verb, reach, output }: Args) -> anyhow::Result<()> {
 /// Each status waits for a round of heartbeats, which paces the loop.
 async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
     let (config, left) = (reach.load()?, progress("{pos} replicas or placement groups left"));
-    let mut moved_at = Some(Instant::now());
+    let (mut moved_at, mut busy_at) = (Some(Instant::now()), Instant::now());
     loop {
         let status = reach::status(&config).await?;
         let server = status.servers.iter().find(|server| server.node.name == name);
-        match server.context("the server has been forgotten")?.holds {
-            0 => return Ok(()),
-            holds if holds != left.position() => {
-                left.set_position(holds);
-                moved_at = Some(Instant::now());
-            }
-            _ if moved_at.take_if(|at| at.elapsed() > STANDSTILL).is_some() => {
-                left.suspend(|| eprintln!("The drain waits:\n  {}", status.problems.join("\n  ")));
-            }
-            _ => {}
+        let server = server.context("the server has been forgotten")?;
+        let reasons = status.problems.iter().map(|problem| format!("\n  {problem}"));
+        let reasons: String = reasons.collect();
+        if server.holds == 0 {
+            return Ok(());
         }
+        anyhow::ensure!(server.node.draining, "the drain has been undone");
+        if server.holds != left.position() {
+            left.set_position(server.holds);
+            (moved_at, busy_at) = (Some(Instant::now()), Instant::now());
+        } else if status.problems.iter().any(|problem| may_pass(problem, server)) {
+            busy_at = Instant::now();
+            if moved_at.take_if(|at| at.elapsed() > STANDSTILL).is_some() {
+                left.suspend(|| eprintln!("The drain waits:{reasons}"));
+            }
+        }
+        anyhow::ensure!(
+            busy_at.elapsed() <= STANDSTILL,
+            "the other servers are too few to take all that {name} holds. The drain goes on when one \
+             is added, or is undone by `shoal server resume {name}`.{reasons}"
+        );
     }
+}
+
+/// Whether a drain may go on without a new server once this problem is over.
+fn may_pass(problem: &str, ServerStatus { node, .. }: &ServerStatus) -> bool {
+    let is_of_its_loss = node.gone && problem.starts_with(&format!("{} (", node.name));
+    !is_of_its_loss && !problem.contains("add an object server")
 }

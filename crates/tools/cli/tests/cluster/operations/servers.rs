@@ -76,6 +76,21 @@ fn metadata_servers_are_added_drained_and_forgotten_in_use() {
 }
 
 #[test]
+fn the_wait_for_a_drain_that_takes_another_server_ends_and_says_so() {
+    let cluster = cluster!(meta: 3, object: 3);
+    for name in ["object0", "meta0"] {
+        let drain = cluster.shoal(&format!("server drain {name} --wait"));
+        let mut limited = std::process::Command::new("timeout");
+        let said = complaint(limited.arg("180").arg(drain.get_program()).args(drain.get_args()));
+        assert!(said.contains("too few"), "{said}");
+    }
+    let (local, shape) = (cluster.local(), Shape { meta: 4, object: 4, ..cluster.local().shape() });
+    Cluster::create(local.program(), local.dir(), shape).unwrap().up().unwrap();
+    run(&mut cluster.shoal("server drain object0 --wait"));
+    run(&mut cluster.shoal("server drain meta0 --wait"));
+}
+
+#[test]
 fn every_server_is_restarted_in_turn_and_no_program_sees_an_error() {
     let cluster = cluster!(meta: 4, object: 4, mounts: 2);
     under_load(&cluster, "run", || {
