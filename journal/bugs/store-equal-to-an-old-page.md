@@ -6,11 +6,14 @@ Rank 2. Breaks P27, P34. Partly fixed.
 
 **Cause.** It came with the cure of [mappings-share-a-page](mappings-share-a-page.md). A store shows only as a difference from the page as it was fetched.
 
-**Fix.** Where a byte of another client's would be kept, the write-back gives `EIO` if both have changed one byte differently, or if the page shows a store in the same aligned four bytes.
+**Fix.** Another mount's `fsync` or `close` now returns only once the old page is gone, as in [sendfile-misses-writes](sendfile-misses-writes.md). So all three stores are kept.
+
+That leaves a write that is not yet synced, or a daemon that stands still. Where a byte of another client's would be kept, the write-back gives `EIO` if both have changed one byte differently, or if the page shows a store in the same aligned four bytes.
 
 What is left is a store that changes nothing in the old page, or only other words than the other client has. That looks exactly like two clients with a slice each. To refuse it, every shared page would have to give `EIO`.
 We tried to refuse a page that shows no store. Disjoint cells then gave `EIO` within seconds, as a page can be written back between a store's fault and the store.
 
-**Test.** `a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_old`, whose last cases are expected to fail.
+**Test.** `a_writers_mapping_shows_what_another_mount_has_synced_and_any_store_over_that_is_kept`, and
+`a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_old`, whose last cases are expected to fail.
 
-**Cost.** Slices that meet within four aligned bytes can give `EIO`.
+**Cost.** Slices that meet within four aligned bytes can give `EIO`. Syncs wait for other nodes.

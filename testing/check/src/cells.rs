@@ -59,6 +59,11 @@ pub enum Call {
         len: u64,
         fresh: bool,
     },
+    /// As a fresh read, but from the mapping.
+    Load {
+        first: u64,
+        len: u64,
+    },
 }
 
 /// A stamp that no other write has.
@@ -107,7 +112,7 @@ impl<'a> Descriptor<'a> {
             }
             (Call::Map { len }, mapping) => {
                 fallocate(open, FallocateFlags::empty(), 0, (len * bytes) as i64)?;
-                // SAFETY: nobody shortens a mapped file, and a thread touches only its own cells.
+                // SAFETY: nobody shortens a mapped file, and a thread stores only into its own cells.
                 *mapping = Some(unsafe { MmapMut::map_mut(open)? });
             }
             (Call::Write { cell, stamp }, Some(mapping)) => {
@@ -131,6 +136,12 @@ impl<'a> Descriptor<'a> {
             (Call::Sync, Some(mapping)) => mapping.flush()?,
             (Call::Sync, None) => open.sync_all()?,
             (Call::Size, _) => got.seen.got_size = Some(open.metadata()?.len()),
+            (Call::Load { first, len }, mapping) => {
+                open.metadata()?;
+                let rest = &mapping.as_ref().ok_or(Errno::EBADF)?[(first * bytes) as usize..];
+                let found = Vec::from(&rest[..rest.len().min((len * bytes) as usize)]);
+                got.cells = identify(&found, bytes);
+            }
             (Call::Read { first, len, fresh }, _) => {
                 fresh.then(|| open.metadata()).transpose()?;
                 let mut found = vec![0; (len * bytes) as usize];

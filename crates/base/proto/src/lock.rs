@@ -133,6 +133,8 @@ impl FencingToken {
 pub enum Recall {
     CacheLocks(Vec<Release>),
     WriteLocks(Vec<WriteLock>),
+    /// To a session that has sent `Query::CaughtUp`, and should send the next. It is not repeated.
+    Pages(FileId),
 }
 
 /// What a session gives back, asked or not. It has no reply.

@@ -215,6 +215,12 @@ pub enum Query {
     /// From level 3 on. Turned away until the shard has logged the end of this session, after which none
     /// of its changes applies. Answer: `Done`.
     AwaitEnd(SessionId),
+    /// From level 3 on. The session's kernel has pages of this file, and has caught up with version `seen`.
+    /// Without one it has none. Answer: `Done`.
+    CaughtUp { file: FileId, seen: Option<u64> },
+    /// From level 3 on. Waits until the other sessions with pages of the file have seen this version, for one
+    /// lease at most. Answer: `Done`.
+    Announce { capability: Capability, version: u64 },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -621,6 +627,7 @@ impl Body {
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",
+                Query::CaughtUp { .. } | Query::Announce { .. } => "pages",
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",

@@ -10,6 +10,7 @@ use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
 use shoal_session::{Notice, Notices, OpenError, Outcome, Session};
 use tokio::runtime::Handle;
+use tokio::sync::broadcast;
 
 use crate::Options;
 use crate::cache::{Cache, Topic};
@@ -17,6 +18,8 @@ use crate::file::{Losses, OpenFiles};
 
 /// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
 const CACHE_CAPACITY: usize = 1 << 20;
+/// A mapper that is so many calls behind takes one of them for its own.
+const CALLS: usize = 16;
 
 /// An eviction ends locks, capabilities and unflushed writes together, by leaving this behind.
 pub struct SessionState {
@@ -24,6 +27,8 @@ pub struct SessionState {
     pub runtime: Handle,
     pub data: Data,
     pub files: OpenFiles,
+    /// The files whose mappers are called.
+    pub announced: broadcast::Sender<FileId>,
     /// Taken after the locks of `files`.
     cache: Mutex<Cache>,
 }
@@ -40,6 +45,7 @@ impl SessionState {
             runtime: runtime.clone(),
             data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
             files: OpenFiles::new(losses),
+            announced: broadcast::Sender::new(CALLS),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
@@ -137,6 +143,7 @@ impl SessionState {
             Notice::Recall(shard, Recall::WriteLocks(locks)) => {
                 self.files.answer(self, shard, locks)
             }
+            Notice::Recall(_, Recall::Pages(file)) => drop(self.announced.send(file)),
             Notice::Renewed(renewed) => self.with_cache(|cache, _| {
                 for Renewed { renewal, shard, grant } in renewed {
                     cache.renew(shard, &grant, Time(renewal.sent));

@@ -106,6 +106,7 @@ impl Volume {
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
         let flushed = open.file.flush().await.and(open.drop_lost_pages().await);
+        Box::pin(open.file.announce()).await;
         open.has_told.fetch_or(flushed.is_err(), Relaxed);
         let unlocked = open.end_locks_of(process).await;
         self.lock_records.update(handle, Some(&open));
@@ -131,6 +132,7 @@ impl Volume {
     pub async fn sync(&self, thread: u32, handle: FileHandle) -> Result<(), Errno> {
         let open = self.files.get(handle)?;
         open.file.sync().await.and(open.drop_lost_pages().await)?;
+        Box::pin(open.file.announce()).await;
         self.refresh(thread, &open).await
     }
 
@@ -181,7 +183,22 @@ impl Volume {
                 next.await;
             }
         };
-        tokio::join!(at_evictions, at_losses);
+        tokio::join!(at_evictions, at_losses, self.bound_digests());
+    }
+
+    /// Before a fetch. A descriptor that is open for writing is owed more than the pages of its last `stat`.
+    pub async fn expect_stores(self: &Arc<Self>, open: &OpenFile) -> Result<(), Errno> {
+        let (Some(board), Some(_)) = (&open.page_cache.board, open.mapping.originals.get()) else {
+            return Ok(());
+        };
+        let begin = async || {
+            let (notice, seen) = (board.post().map_err(|_| Errno::Io)?, open.file.attr().version);
+            let called = self.client().caught_up(open.file.id(), Some(seen)).await;
+            let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
+            tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
+            Ok(notice)
+        };
+        open.mapping.notice.get_or_try_init(|| Box::pin(begin())).await.map(drop)
     }
 
     /// The kernel asks for attributes through a descriptor for `SEEK_END`, and before a cached read.
@@ -342,9 +359,6 @@ impl OpenFile {
             self.cached(|cached| cached.shorten(offset + bytes.len() as u64));
         }
         if let Some(originals) = self.mapping.originals.get() {
-            if let (Some(board), None) = (&self.page_cache.board, self.mapping.notice.get()) {
-                let _second = self.mapping.notice.set(board.post().map_err(|_| Errno::Io)?);
-            }
             originals.fetch(offset, len, &bytes);
         }
         Ok(bytes)

@@ -379,6 +379,7 @@ impl Filesystem for Kernel {
                 }
                 // The page cache reads in nobody's name.
                 None => {
+                    volume.expect_stores(&open).await?;
                     let pages = open.fetch_pages(offset, size as usize).await;
                     volume.has_fenced_stores(&open).await;
                     pages

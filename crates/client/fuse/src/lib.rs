@@ -1,8 +1,8 @@
 //! The mount: the kernel's requests, answered by a client.
 //!
 //! The kernel must ask before it uses anything that another client could change: a name or an attribute.
-//! A mapping's pages are good until the next `open`, `stat`, `fsync` or lock, which ask too. So no shard's
-//! callback need reach the kernel, which could deadlock (`journal/mount.md`), and the client's own cache,
+//! A mapping's pages are good until the next `open`, `stat`, `fsync` or lock, which ask too. So no recall
+//! of a lock need reach the kernel, which could deadlock (`journal/mount.md`), and the client's own cache,
 //! which locks keep coherent, answers instead.
 //!
 //! `kernel` turns each request into a call on a `Volume`, whose parts are `names`, `files`,

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_proto::{HashMap, SessionId};
-use tokio::sync::RwLock;
+use tokio::sync::{OnceCell, RwLock};
 
 use crate::originals::Originals;
 use crate::read_calls::Notice;
@@ -21,8 +21,8 @@ pub struct Mapping {
     pub turn: RwLock<()>,
     /// Set by the first descriptor that can be mapped to store into.
     pub originals: OnceLock<Originals>,
-    /// Set before the kernel has a page to store into.
-    pub notice: OnceLock<Notice>,
+    /// Set before the kernel has a page to store into. From then on others' syncs wait for us.
+    pub notice: OnceCell<Notice>,
     /// The session before which the kernel had no page to store into.
     pub first_fetch: OnceLock<SessionId>,
     /// How many losses of the file's writes the pages have been voided for.
@@ -51,13 +51,17 @@ impl Mappings {
         self.0.lock().get(&inode)?.upgrade()
     }
 
+    pub fn all(&self) -> Vec<Arc<Mapping>> {
+        self.0.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
     pub fn of(&self, inode: INodeNo) -> Arc<Mapping> {
         let mut all = self.0.lock();
         all.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
             let mapping = Arc::new(Mapping {
                 turn: RwLock::default(),
                 originals: OnceLock::new(),
-                notice: OnceLock::new(),
+                notice: OnceCell::new(),
                 first_fetch: OnceLock::new(),
                 losses: AtomicU64::new(0),
                 dropping: tokio::sync::Mutex::default(),

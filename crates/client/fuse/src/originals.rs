@@ -33,8 +33,9 @@ pub struct Copies(Mutex<Weak<CopyCache>>);
 
 /// Those of one inode.
 pub struct Originals {
-    /// By the page's offset. A page of zeros has none, so a sparse file costs nothing.
-    digests: Mutex<HashMap<u64, Digest>>,
+    /// By the page's offset: the young, and those from before [`Self::age`]. A page of zeros has none, so a
+    /// sparse file costs nothing.
+    digests: Mutex<[HashMap<u64, Digest>; 2]>,
     copies: Arc<CopyCache>,
     /// See [`Growth`].
     growing: Mutex<Range<u64>>,
@@ -77,6 +78,19 @@ impl Originals {
         Growth(self)
     }
 
+    pub fn count_young(&self) -> usize {
+        self.digests.lock()[0].len()
+    }
+
+    /// Forgets the digests from before the last call, since which all pages must have been dropped. Not sooner:
+    /// some kernels drop a page while its write-back is still on its way.
+    pub fn age(&self) {
+        let _forgotten = {
+            let [young, old] = &mut *self.digests.lock();
+            std::mem::replace(old, std::mem::take(young))
+        };
+    }
+
     /// Before a fetch of `len` bytes is answered. The kernel fills it up with zeros.
     pub fn fetch(&self, offset: u64, len: usize, bytes: &[u8]) {
         for start in (0..len).step_by(PAGE_BYTES) {
@@ -88,7 +102,7 @@ impl Originals {
     /// bring stores along that have been refused.
     pub fn write_back<'a>(&self, offset: u64, pages: &'a [u8]) -> Stores<'a> {
         let replace = |(offset, page)| {
-            let original = match self.digests.lock().get(&offset) {
+            let original = match self.digests.lock().iter().find_map(|it| it.get(&offset)) {
                 Some(digest) => (*digest, self.copies.lock().get(digest).cloned()),
                 None => (*DIGEST_OF_ZEROS, Some(Bytes::from_static(&ZEROS))),
             };
@@ -103,11 +117,12 @@ impl Originals {
     }
 
     fn keep(&self, offset: u64, page: Vec<u8>) {
-        if page == ZEROS {
-            self.digests.lock().remove(&offset);
-        } else {
-            let digest = digest(&page);
-            self.digests.lock().insert(offset, digest);
+        let digest = (page != ZEROS).then(|| digest(&page));
+        let [young, old] = &mut *self.digests.lock();
+        old.remove(&offset);
+        young.remove(&offset);
+        if let Some(digest) = digest {
+            young.insert(offset, digest);
             self.copies.lock().insert(digest, page.into());
         }
     }
@@ -194,6 +209,16 @@ mod tests {
         let originals = fetched(b"....");
         let _refused = originals.write_back(0, b"a...");
         assert_eq!(originals.write_back(0, b"a..b").merge(b"....", false).unwrap(), b"...b");
+    }
+
+    #[test]
+    fn a_digest_is_forgotten_at_the_second_drop_after_its_last_use() {
+        let originals = fetched(b"....");
+        originals.fetch(PAGE_BYTES as u64, PAGE_BYTES, b"idle");
+        originals.age();
+        assert_eq!(originals.write_back(0, b"\0...").merge(b"....", false).unwrap(), b"\0...");
+        originals.age();
+        assert_eq!(originals.digests.lock().each_ref().map(HashMap::len), [0, 1]);
     }
 
     #[test]

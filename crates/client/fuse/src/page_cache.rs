@@ -7,19 +7,20 @@
 //! the last page from there on at some later time, when the file may have grown again. So pages are dropped
 //! by a notification, and the size under them is changed by a `stat` of our own, whose end we see.
 //!
-//! Both wait for other requests to be answered. So they are never done for a shard's callback, nor for a
+//! Both wait for other requests to be answered. So they are never done for the recall of a lock, nor for a
 //! request that holds a page: a fetch or a write-back.
 
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
+use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
@@ -34,6 +35,7 @@ use crate::dispatch::Inode;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
+use crate::originals::PAGE_BYTES;
 use crate::read_calls::Board;
 use crate::volume::Volume;
 
@@ -315,6 +317,51 @@ impl Volume {
         }
         let wanted = Freshness::Version(self.client().own_since(attr).await);
         self.page_cache().drop_stale(mapping, wanted).await
+    }
+
+    /// Catches up with what other clients commit, until the file is closed. Their syncs wait for that.
+    pub async fn keep_up(
+        self: Arc<Self>,
+        inode: INodeNo,
+        mapping: Weak<Mapping>,
+        mut seen: u64,
+        called: impl Future<Output = ()>,
+    ) {
+        let (client, file) = (self.client(), self.file(inode));
+        called.await;
+        while mapping.strong_count() > 0 {
+            match self.committed(inode).await {
+                Ok(attr) => {
+                    let known = std::mem::replace(&mut seen, attr.version);
+                    if client.own_since(&attr).await > known {
+                        let _left_to_a_stat = self.catch_up(0, attr).await;
+                    }
+                }
+                Err(_) => sleep(LONGEST_PAUSE).await,
+            }
+            client.caught_up(file, Some(seen)).await.await;
+        }
+        if self.mappings.get(inode).is_none_or(|next| !next.notice.initialized()) {
+            drop(client.caught_up(file, None).await);
+        }
+    }
+
+    /// The kernel does not tell which pages it has given up. So once we have more digests than the node has
+    /// pages of memory, we have it drop all.
+    pub async fn bound_digests(&self) {
+        let memory = Meminfo::current().map_or(1 << 34, |it| it.mem_total);
+        loop {
+            sleep(LONGEST_PAUSE).await;
+            let all = self.mappings.all();
+            let of_each = || all.iter().filter_map(|it| Some((it, it.originals.get()?)));
+            if of_each().map(|it| it.1.count_young()).sum::<usize>() > memory as usize / PAGE_BYTES
+            {
+                for (mapping, originals) in of_each() {
+                    originals.age();
+                    let _has_none = self.page_cache().drop_stale(mapping, Freshness::Current).await;
+                }
+            }
+        }
     }
 
     /// For a `stat` that passes the kernel by.

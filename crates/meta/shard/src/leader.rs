@@ -27,6 +27,7 @@ use crate::heat::Heat;
 use crate::idle::Watches;
 use crate::listing::Listings;
 use crate::log::Log;
+use crate::mappers::Mappers;
 use crate::openers::Openers;
 use crate::participant::{Part, ProbeOp};
 use crate::peer::{Message, PeerMessage};
@@ -83,6 +84,7 @@ pub struct Leader {
 
     pub heat: Heat,
     pub openers: Openers,
+    pub mappers: Mappers,
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
@@ -126,6 +128,7 @@ impl Leader {
             deliveries: Deliveries::default(),
             listings: Listings::default(),
             openers: Openers::default(),
+            mappers: Mappers::default(),
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
@@ -326,6 +329,7 @@ impl Turn<'_, '_> {
         }
         self.leader.heat.pass_time(now);
         self.leader.openers.pass_time(now);
+        self.leader.mappers.pass_time(now);
         self.leader.listings.pass_time(now);
         self.leader.watches.pass_time(now);
         self.advance_quotas();

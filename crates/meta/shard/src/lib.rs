@@ -27,6 +27,7 @@ mod idle;
 mod leader;
 mod listing;
 mod log;
+mod mappers;
 mod openers;
 mod participant;
 mod peer;

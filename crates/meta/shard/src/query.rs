@@ -206,6 +206,12 @@ impl Turn<'_, '_> {
             }
             Query::AwaitEnd(session) if self.namespace.fences().has_ended(session) => Answer::Done,
             Query::AwaitEnd(_) => return Err(Unanswered::Refused(Refusal::Overloaded)),
+            Query::CaughtUp { file, seen } => self.note_mapper(reader.asker.session, file, seen),
+            Query::Announce { ref capability, version } => {
+                let Inode { attr, .. } = self.opened(id, reader, capability, Rights::WRITE)?;
+                let writer = (reader.asker.session, reader.arrived);
+                self.announce(id, writer, attr.file, version.min(attr.version))?
+            }
             Query::IsSilent(session) => {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }

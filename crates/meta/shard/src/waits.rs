@@ -8,7 +8,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use serde::{Deserialize, Serialize};
 use shoal_locks::{Obstacle, Scope};
 use shoal_proto::lock::LockKey;
-use shoal_proto::{FileId, HashMap, Time};
+use shoal_proto::{FileId, HashMap, SessionId, Time};
 
 use crate::claims::Subject;
 
@@ -36,6 +36,8 @@ pub enum Event {
     Split(FileId),
     /// A file's `flock` or `fcntl` locks have changed.
     Relocked(FileId),
+    /// A session has told what it has seen of a file.
+    CaughtUp(FileId, SessionId),
     /// The shard knows all that it must of quotas.
     Joined,
     /// The quota master has answered its wants.

@@ -1,7 +1,7 @@
 //! All clients write one file at once, each its own cells, between those of the others. So a cell has
 //! one writer, and a read must find there no write older than the last that it was promised.
 //!
-//! Some files are written through mappings, and some lose their name as soon as all have them open.
+//! Some files are written and read through mappings, and some lose their name as soon as all have them open.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -75,9 +75,9 @@ impl Pattern {
             if !file.call(Call::Open { creates: is_maker, truncates: false }) {
                 continue;
             }
-            if self.is_mapped && *cells::CAN_MAP {
-                file.call(Call::Map { len: self.first() + self.cells });
-            }
+            let is_mapped = self.is_mapped
+                && *cells::CAN_MAP
+                && file.call(Call::Map { len: self.first() + self.cells });
             let mut unlink_at = (self.loses_its_name && is_maker)
                 .then(|| actor.now() + crate::clock::nanos(UNLINK_AFTER));
             while player.tick(TICK) && player.era(self.life) == era {
@@ -94,6 +94,7 @@ impl Pattern {
                     0 => file.call(Call::Sync),
                     1..4 => file.call(Call::Read { first, len: CELLS_A_READ, fresh: false }),
                     4 => file.call(Call::Read { first, len: CELLS_A_READ, fresh: true }),
+                    5 if is_mapped => file.call(Call::Load { first, len: CELLS_A_READ }),
                     _ => continue,
                 };
             }
@@ -147,9 +148,11 @@ pub fn judge(subject: &Subject, verdict: &mut Verdict) {
     // When each client last began a call that brings others' writes.
     let mut refreshed = HashMap::new();
     for &read in &subject.records {
-        let Action::Cells { call: Call::Read { first, len, fresh }, cell_bytes, .. } = read.action
-        else {
-            continue;
+        let Action::Cells { call, cell_bytes, .. } = read.action else { continue };
+        let (first, len, fresh) = match call {
+            Call::Read { first, len, fresh } => (first, len, fresh),
+            Call::Load { first, len } => (first, len, true),
+            _ => continue,
         };
         let is_nameless = unlink.is_some_and(|unlink| unlink.start < read.end);
         if !read.is_ok() {

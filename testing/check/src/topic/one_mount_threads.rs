@@ -117,7 +117,7 @@ impl Model for LocalFile {
             Call::Append { stamp } => file.write(file.len, stamp),
             Call::Punch { cell } => drop(file.cells.remove(&cell)),
             Call::Size => is_legal = record.outcome.seen.got_size == Some(file.len * cell_bytes),
-            Call::Read { first, len, .. } => {
+            Call::Read { first, len, .. } | Call::Load { first, len } => {
                 let cells = first..file.len.min(first + len);
                 let due = cells.map(|cell| file.cells.get(&cell).unwrap_or(&HOLE));
                 is_legal = due.eq(&record.outcome.cells);

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -38,6 +39,10 @@ pub struct OpenInode {
     pub locks: HeldLocks,
     pub losses: Arc<LossHistory>,
     pub long_writes: LongWrites,
+    /// Mappers need not be told of versions up to this.
+    pub announced: AtomicU64,
+    /// We have created it, and have had its write lock ever since. So nobody else has read it.
+    pub is_private: AtomicBool,
     /// The version at the first open.
     first_version: u64,
     session: Session,
@@ -120,6 +125,7 @@ impl OpenInode {
         held: HeldBytes,
         losses: Arc<LossHistory>,
     ) -> Self {
+        let is_private = held.covers(&WHOLE_FILE).into();
         let writing = Writing {
             held,
             permit: None,
@@ -139,6 +145,8 @@ impl OpenInode {
             locks: HeldLocks::default(),
             losses,
             long_writes: LongWrites::default(),
+            announced: attr.version.into(),
+            is_private,
             first_version: attr.version,
             session: session_state.session.clone(),
             ending: Once::new(),
@@ -344,6 +352,7 @@ impl OpenInode {
             writing.requests.start
         };
         let _requesting = Requesting(self);
+        self.is_private.store(false, SeqCst);
         self.long_writes.changed.notify_waiters();
         tokio::task::yield_now().await;
         let Some((run, generation)) = self.writing.lock().begin_request(&bytes) else {
@@ -453,6 +462,7 @@ impl OpenInode {
     pub(super) fn answer(self: Arc<Self>, session_state: &Arc<SessionState>, recall: WriteLock) {
         let shard = self.file.shard();
         session_state.session.hurry();
+        self.is_private.store(false, SeqCst);
         if std::mem::replace(&mut self.writing.lock().is_recalled, true) {
             shoal_proto::mark!("a recall was repeated while its writer committed");
             return session_state.session.release(shard, Releases::Pending);

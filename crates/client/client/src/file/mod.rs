@@ -1,5 +1,6 @@
 //! Open files.
 
+mod announce;
 mod closed;
 mod eviction;
 mod held;

@@ -95,6 +95,7 @@ pub struct World {
     pub caller: Caller,
     pub recalls: Vec<(ShardId, SessionId, Vec<Release>)>,
     pub write_recalls: Vec<(SessionId, WriteLock)>,
+    pub page_recalls: Vec<SessionId>,
     pub peer_messages: usize,
     /// That of each turn of a shard, while they are measured.
     costs: Option<Vec<Cost>>,
@@ -156,6 +157,7 @@ impl World {
             caller: Caller::root(),
             recalls: Vec::new(),
             write_recalls: Vec::new(),
+            page_recalls: Vec::new(),
             peer_messages: 0,
             costs: None,
             servers: (0..shards).map(server).collect(),
@@ -288,6 +290,7 @@ impl World {
                 Output::Client(session, FromShard::Recall(recall))
                 | Output::Broadcast(session, recall) => match recall {
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
+                    Recall::Pages(_) => self.page_recalls.push(session),
                     Recall::WriteLocks(locks) => {
                         self.write_recalls.extend(locks.into_iter().map(|lock| (session, lock)))
                     }

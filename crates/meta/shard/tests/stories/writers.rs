@@ -127,6 +127,33 @@ fn a_leader_that_is_full_of_waiters_still_serves_the_writer_that_they_wait_for()
 }
 
 #[test]
+fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_once() {
+    let (mut world, file, _) = shared_file();
+    world.session = CREATOR;
+    let Ok(Answer::Committed(done)) = world.change(commit(file, FencingToken::CREATOR, true))
+    else {
+        panic!()
+    };
+    let version = done.attr.version;
+    let caught_up = |seen| Query::CaughtUp { file: file.file, seen };
+    let announce = Query::Announce { capability: file, version };
+    for (answer, wait) in [(Some(Some(version)), None), (Some(None), None), (None, Some(LEASE))] {
+        for session in [CREATOR, OTHER] {
+            world.ask_as(session, caught_up(Some(0)));
+        }
+        world.page_recalls.clear();
+        let sync = world.ask_as(CREATOR, announce.clone());
+        world.ask_as(OTHER, caught_up(Some(version - 1)));
+        assert!(world.poll(&sync).is_none() && world.page_recalls.contains(&OTHER));
+        answer.map(|seen| world.ask_as(OTHER, caught_up(seen)));
+        wait.inspect(|span| world.pass(*span));
+        let next = world.ask_as(CREATOR, announce.clone());
+        assert!(world.poll(&sync).is_some() && world.poll(&next).is_some());
+        assert!(!world.page_recalls.contains(&CREATOR));
+    }
+}
+
+#[test]
 fn nobody_is_asked_about_a_file_whose_last_commit_has_closed_it() {
     let (mut world, file, _) = shared_file();
     world.session = CREATOR;

@@ -18,7 +18,7 @@ use shoal_testkit::{cluster, known_bug};
 
 use super::locks::range;
 use super::page_cache::{beside, number_at, open};
-use super::readers::overwrite;
+use super::readers::unless_late;
 use super::{PAGE, can_map_shared, on_both, with_own_descriptors};
 
 pub fn map(file: &File) -> MmapMut {
@@ -219,7 +219,8 @@ fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_o
         fs::write(&there, [0; PAGE]).unwrap();
         let mut mapping = map(&open(&here));
         assert_eq!(mapping[0], 0);
-        overwrite(&there, 1);
+        let unsynced = open(&there);
+        unsynced.write_all_at(&1u64.to_le_bytes(), 0).unwrap();
         mapping[..8].copy_from_slice(&number.to_le_bytes());
         let (is_synced, found) = (mapping.flush().is_ok(), number_at(&open(&there), 0));
         let is_right = found == if is_synced { number } else { 1 };
@@ -229,6 +230,26 @@ fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_o
         [2, 256].into_iter().try_for_each(store).unwrap();
         known_bug::always("store-equal-to-an-old-page", || store(0).and(store(1 << 32)));
     });
+}
+
+#[test]
+fn a_writers_mapping_shows_what_another_mount_has_synced_and_any_store_over_that_is_kept() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [file, writer] = on_both(&cluster, "file").map(|path| open(&path));
+    file.set_len(PAGE as u64).unwrap();
+    let mut mapping = map(&file);
+    assert_eq!(mapping[0], 0);
+    for number in [0, 0, 256, 1 << 32, 0u64] {
+        writer.write_all_at(&1u64.to_le_bytes(), 0).unwrap();
+        unless_late(&file, || writer.sync_all().unwrap());
+        assert_eq!(mapping[..8], 1u64.to_le_bytes());
+        mapping[..8].copy_from_slice(&number.to_le_bytes());
+        mapping.flush().unwrap();
+        assert_eq!(number_at(&writer, 0), number);
+    }
 }
 
 #[test]

@@ -351,7 +351,15 @@ fn sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open() {
     });
 }
 
-/// The kernel answers from its pages and its size, and sends us nothing.
+/// Another mount's `sync` waits one lease for that of `file`. On a machine that is too busy for that, it takes a `stat`.
+pub fn unless_late(file: &File, sync: impl FnOnce()) {
+    let began = std::time::Instant::now();
+    sync();
+    if began.elapsed() >= shoal_proto::timeouts::LEASE {
+        file.metadata().unwrap();
+    }
+}
+
 #[test]
 fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
     let cluster = cluster!(mounts: 2);
@@ -360,14 +368,20 @@ fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
     with_own_descriptors(|| {
         let source = File::options().read(true).write(true).open(&here).unwrap();
         assert_eq!(sent(&cluster, &source), b"old");
-        fs::write(&there, "newer").unwrap();
+        for bytes in [&b"newer"[..], &[7; 3 * PAGE], b"", b"last"] {
+            unless_late(&source, || fs::write(&there, bytes).unwrap());
+            assert_eq!(sent(&cluster, &source), bytes);
+        }
+        // The kernel answers from its pages and its size, and nobody has told us of this write.
+        let mut unsynced = File::options().append(true).open(&there).unwrap();
+        unsynced.write_all(b"!").unwrap();
         let found = String::from_utf8(sent(&cluster, &source)).unwrap();
         // It shows every time, but on kernels that pass it on as a read.
         known_bug::sometimes("sendfile-misses-writes", || {
-            (found == "newer").then_some(()).ok_or(format!("it gave {found:?} for \"newer\""))
+            (found == "last!").then_some(()).ok_or(format!("it gave {found:?} for \"last!\""))
         });
         source.metadata().unwrap();
-        assert_eq!(sent(&cluster, &source), b"newer");
+        assert_eq!(sent(&cluster, &source), b"last!");
     });
 }
 

@@ -1,0 +1,87 @@
+//! Sessions whose kernel has pages of a file that is open to write, and answers from them without asking.
+//!
+//! A writer's sync announces its version, and waits until they have caught up. But a client that stands still
+//! cannot stop its kernel, so it is passed over after one lease. Nothing here is logged: each mapper speaks twice a lease.
+
+use std::collections::BTreeMap;
+
+use shoal_proto::lock::Recall;
+use shoal_proto::meta::{Answer, FromShard};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE};
+use shoal_proto::{FileId, SessionId, Time};
+
+use crate::Output;
+use crate::leader::Turn;
+use crate::query::Answering;
+use crate::waits::{Event, OpId};
+
+const MOST_MAPPERS: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Mappers {
+    all: BTreeMap<(FileId, SessionId), Mapper>,
+    sweep_at: Time,
+}
+
+#[derive(Default)]
+struct Mapper {
+    seen: u64,
+    /// The latest version that has been announced.
+    due: u64,
+    heard_at: Time,
+}
+
+impl Mappers {
+    pub fn pass_time(&mut self, now: Time) {
+        if self.sweep_at <= now {
+            self.all.retain(|_, it| now < it.heard_at + EVICTION_TIMEOUT);
+            self.sweep_at = now + EVICTION_TIMEOUT;
+        }
+    }
+}
+
+impl Turn<'_, '_> {
+    pub fn note_mapper(&mut self, session: SessionId, file: FileId, seen: Option<u64>) -> Answer {
+        let (all, key) = (&mut self.leader.mappers.all, (file, session));
+        match seen {
+            Some(seen) if all.len() < MOST_MAPPERS => {
+                let mapper = all.entry(key).or_default();
+                (mapper.seen, mapper.heard_at) = (seen, self.cx.now);
+                self.cx.outputs.extend((seen < mapper.due).then(|| call(session, file)));
+            }
+            _ => drop(all.remove(&key)),
+        }
+        self.leader.waits.signal(Event::CaughtUp(file, session));
+        Answer::Done
+    }
+
+    /// For a request of `writer`'s, which has `arrived` then.
+    pub fn announce(
+        &mut self,
+        id: OpId,
+        (writer, arrived): (SessionId, Time),
+        file: FileId,
+        version: u64,
+    ) -> Answering {
+        let of_file = (file, SessionId(0))..=(file, SessionId(u64::MAX));
+        let mut behind = Vec::new();
+        for (&(_, session), mapper) in self.leader.mappers.all.range_mut(of_file) {
+            if session != writer && mapper.seen < version {
+                // One that has been called already is called again as it answers.
+                self.cx.outputs.extend((mapper.due <= mapper.seen).then(|| call(session, file)));
+                mapper.due = mapper.due.max(version);
+                behind.push(session);
+            }
+        }
+        if let Some(&first) = behind.first().filter(|_| self.cx.now < arrived + LEASE) {
+            self.block_until(id, arrived + LEASE);
+            return Err(self.block_on(id, Event::CaughtUp(file, first)).into());
+        }
+        behind.into_iter().for_each(|session| _ = self.note_mapper(session, file, None));
+        Ok(Answer::Done)
+    }
+}
+
+fn call(session: SessionId, file: FileId) -> Output {
+    Output::Client(session, FromShard::Recall(Recall::Pages(file)))
+}
