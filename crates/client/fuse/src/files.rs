@@ -278,6 +278,7 @@ impl OpenFile {
         self.pass_pages_by(offset + bytes.len() as u64, write).await?;
         if flags & libc::O_DSYNC != 0 {
             self.file.sync().await?;
+            Box::pin(self.file.announce()).await;
         }
         Ok(bytes.len() as u32)
     }
