@@ -5,8 +5,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## In the fixes of release 0.3
 
 - Seed 7000019 once had a truncation answer `ENOSPC`, on a build that has since changed.
-- `moved.rs` holds a mount's one turn while it waits for a user's threads, so that user can make others wait 10 s in moved directories.
-- With `squash_root` and a top directory that nobody may read, the cure of [stale-mode-race](bugs/stale-mode-race.md) is off, with no word.
 - The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
 
 ## From the reviews of ff69997
@@ -18,9 +16,9 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - A lost table beside an old disk, with the third member far behind, waits for good.
 - `fsync` through a writable descriptor, and another mount's writes. io_uring's close of a registered descriptor.
 - [A reader passes over a live writer whose relay has died](write-locks.md). [An `open` beside another client's close](second-reading.md) may keep the older version.
-- A lock on a directory holds on one node only. `link` mostly gives `ENOENT` while its source is being replaced.
 
 ## No bugs
 
 - **A copy out of a mapping that matches no single write** ([seed 120](../docs/results/reliability.md)). A copy is many loads, and a page may change between two. P39 promises a whole write only to a descriptor, and P33 and P66 are about bytes that nobody wrote.
   Beside a writer, 40 of 178,839 such copies were torn on the local disk and 10 of 459,236 on Shoal. Every byte of each was some write's.
+- **`moved.rs` held a mount's one turn while it waited for a user's threads.** That was so by reading, and was not staged. Each user now has a turn of their own.

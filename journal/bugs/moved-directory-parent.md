@@ -9,21 +9,28 @@ place.
 **Cause.** The kernel takes `..` from its own tree. The daemon showed it the moved directory as a second inode, so the first never
 moved.
 
-**Fix.** The kernel asks for a directory's mode before each step out of it. The daemon then checks the directory's place, and if
-that has changed, a thread of its own looks the new one up, which has the kernel move the inode (`moved.rs`). If that cannot be
-done the step gives `ESTALE`. An `open` or `chdir` of the new name does the same, so a `flock` holds. Within one parent a
-directory always keeps its inode. Two things are left, as the kernel makes no request for them. `getcwd` tells the old place until
-a path leads through the moved directory, and until then a rename below a subdirectory of it can give `EINVAL`. And on a mount
-whose kernel checks no permissions, or whose daemon cannot read kernel stacks, `..` is as before. A callback cannot cure either: a
-node that has been idle for a second holds no lease and is not told of the move, and `FUSE_NOTIFY_INVAL_ENTRY` waits for the
-parent's lock, which a call that waits for this very recall may hold.
+**Fix.** The kernel asks for a directory's mode before each step out of it, now on every mount. The daemon then checks the directory's
+place, and if that has changed, a thread of its own looks the new one up, which has the kernel move the inode (`moved.rs`). If that cannot be
+done the step gives `ESTALE`. A daemon that cannot read kernel stacks does so for every request that may be a step. An `open` or `chdir` of
+the new name does the same, so a `flock` holds. Each user has a turn of their own at this, so nobody can hold up another's.
 
-**Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`,
-`a_directory_that_another_mount_has_moved_keeps_its_flock`. Expected to fail:
-`getcwd_tells_no_old_place_before_a_moved_directory_is_used`,
-`the_parent_of_a_moved_directory_is_the_new_one_on_a_mount_whose_kernel_checks_nothing`.
+For `getcwd` the kernel makes no request. So the daemon *watches* its node's working directories and all above them (`watches.rs`), by a cache lock that
+covers nothing. Whoever has renamed a directory has those locks recalled before the call returns, and a watcher answers once its kernel has moved the inode.
 
-**Cost.** Each step of a path looks the directory's own name up, nearly always in the cache. So a relative path needs the shard of
-its first directory's name too. The first step after a move waits for the kernel's locks, 10 s at most, and lists the new parent
-if the name has changed. A directory whose new place is out of reach (outside the mounted part of the tree, under another mount,
-after `umount -l`, or shut to both root and the caller) refuses relative paths with `ESTALE`.
+What is left is a node that does not answer within its lease of 1.1 s: it is paused, starved or cut off, or its own calls hold the kernel's locks.
+`getcwd` tells the old place there until it has caught up. No FUSE file system can prevent that, short of having renames wait for ever:
+`getcwd` (`fs/d_path.c`) reads only the kernel's tree, calls no method of the file system's, and heeds no timeout. The same goes between the rename's commit and
+its return. Below level 3, and in a `chdir` that the daemon could not see, it catches up within 0.5 s and 5 s. `..` is right in all of these cases.
+
+**Test.** `the_parent_of_a_directory_that_another_mount_has_moved_is_the_new_one`, `the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options`,
+`the_parent_of_a_moved_directory_is_the_new_one_though_the_daemon_cannot_read_stacks`, `a_directory_that_another_mount_has_moved_keeps_its_flock`,
+`getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved`, `an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once`.
+Expected to fail: `getcwd_tells_no_old_place_while_its_daemon_is_paused`.
+
+**Cost.** `single_user` no longer makes paths quicker. On a mount that is not root's each step now costs as much as a `stat`, and a call that meets a move under the
+kernel's locks waits 1 s. Each step looks the directory's own name up, nearly always in the cache, so a relative path needs that shard too. The first step after a move waits
+for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
+relative paths give `ESTALE`.
+
+A directory's rename takes one more request, and waits for its watchers: 1.1 s for a silent one. A `chdir` takes one for each directory on the way that is not yet watched.
+A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries.

@@ -8,11 +8,16 @@ Rank 2. Breaks P23. Partly fixed.
 
 **Fix.** The daemon keeps the last attributes of each inode until the kernel forgets it, and answers from them once the shard has
 none. A regular file whose last name goes through this mount is reported as open until the kernel forgets it, which it does at
-once unless a program holds it. Left: the *bytes* of a file that is held only by `O_PATH` or a bind mount go 45 s after another
-client or the preload library unlinks it, and also if this node has known it under two names. FUSE does not tell a held inode from
-a cached one, and to keep all would pin deleted checkpoints.
+once unless a program holds it.
+
+For any other unlink, the daemon has the kernel drop the unused names of files that have lain idle for 10 s (`FUSE_NOTIFY_PRUNE`). What it does not
+forget then is held. The daemon asks the shards about those every 10 s, and reports the ones without a name as open (`unopened.rs`).
+
+Left: Linux before 6.18 has no such notification, and there the *bytes* of such a file still go 45 s after another client or the preload library unlinks it.
+`FUSE_NOTIFY_INVAL_ENTRY` will not do for a live file, as `d_invalidate` detaches whatever is mounted on it. The same is left with a `kernel_cache` of over 20 s.
 
 **Test.** `what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not`, whose last step is expected to
-fail.
+fail before Linux 6.18.
 
-**Cost.** About 400 bytes of the daemon's memory for each inode in the kernel's cache, by the sizes of the types.
+**Cost.** About 400 bytes of the daemon's memory for each inode in the kernel's cache, by the sizes of the types. The kernel keeps a closed file's name for
+20 s at most, and its pages for ten minutes. While it has such pages or held files, a node sends each of their shards a request every 10 s.

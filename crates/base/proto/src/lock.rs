@@ -25,6 +25,8 @@ pub enum LockKey {
     Subdirs(FileId),
     /// All of an inode: attributes, extended attributes, and bytes or listing.
     Inode(FileId),
+    /// Nothing. Its holder is to hear of an [`Alert`](crate::meta::Query::Alert). From level 3.
+    Watch(FileId),
 }
 
 /// Orders all of one shard's grants and recalls, across its leaders.

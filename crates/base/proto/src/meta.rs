@@ -221,6 +221,11 @@ pub enum Query {
     /// From level 3 on. Waits until the other sessions with pages of the file have seen this version, for one
     /// lease at most. Answer: `Done`.
     Announce { capability: Capability, version: u64 },
+    /// From level 3 on. To the inode's shard. Answer: `Done`, with a `Watch` lock.
+    Watch(FileId),
+    /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved or has a new owner. Answer: `Done`,
+    /// once they are back or have lapsed.
+    Alert(FileId),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -631,6 +636,7 @@ impl Body {
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",
+                Query::Watch(_) | Query::Alert(_) => "watch",
                 Query::Renew { .. } | Query::Hold { .. } | Query::AwaitEnd(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",

@@ -6,6 +6,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::process::Resource;
 
+use crate::message::ALIAS;
+
 /// They are moved up to here, out of the way of programs that count on the lowest free number.
 const HIGH_NUMBER: u64 = 768;
 
@@ -55,7 +57,9 @@ impl Drop for Hidden {
 }
 
 fn identify(descriptor: &OwnedFd) -> Option<(u32, u32, u64)> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let found = rustix::fs::statx(descriptor, c"", flags, StatxFlags::INO).ok()?;
+    let look =
+        |how| rustix::fs::statx(descriptor, c"", AtFlags::EMPTY_PATH | how, StatxFlags::INO).ok();
+    let held = look(AtFlags::STATX_DONT_SYNC)?;
+    let found = if held.stx_ino & ALIAS == 0 { held } else { look(AtFlags::STATX_FORCE_SYNC)? };
     Some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino))
 }

@@ -22,6 +22,9 @@ pub const SYNC_XATTR: &str = "system.shoal.sync";
 pub const VERSION: u32 = 4;
 /// Linux's `PATH_MAX`, which counts the final NUL.
 pub const PATH_BYTES: usize = 4096;
+/// Marks an alias: a number that a lookup has given the kernel in place of a file's id, and that a `stat`
+/// shows if it does not ask. No file id has this bit.
+pub const ALIAS: u64 = 1 << 63;
 /// Room for the longest path, as many bytes of names, and the rest of their request.
 pub const MESSAGE_BYTES: usize = 2 * PATH_BYTES + 64;
 /// The most names in a [`Request::Remove`].

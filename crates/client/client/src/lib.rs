@@ -21,6 +21,7 @@ mod repeats;
 mod request;
 mod session_state;
 mod silent;
+mod watch;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -54,6 +55,7 @@ use lookup::StripeAttrs;
 pub use path::Paths;
 use session_state::SessionState;
 use silent::SilentWriters;
+pub use watch::LOOK_PERIOD;
 
 /// How long `statfs` waits for the managers.
 const SPACE_LIMIT: Duration = Duration::from_secs(2);

@@ -15,6 +15,7 @@ use tokio::sync::broadcast;
 use crate::Options;
 use crate::cache::{Cache, Topic};
 use crate::file::{Losses, OpenFiles};
+use crate::watch::Watchers;
 
 /// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
 const CACHE_CAPACITY: usize = 1 << 20;
@@ -29,6 +30,7 @@ pub struct SessionState {
     pub files: OpenFiles,
     /// The files whose mappers are called.
     pub announced: broadcast::Sender<FileId>,
+    pub watchers: Watchers,
     /// Taken after the locks of `files`.
     cache: Mutex<Cache>,
 }
@@ -46,6 +48,7 @@ impl SessionState {
             data: Data::new(session.clone(), options.data, options.pool.unwrap_or(runtime.clone())),
             files: OpenFiles::new(losses),
             announced: broadcast::Sender::new(CALLS),
+            watchers: Watchers::default(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
@@ -101,11 +104,15 @@ impl SessionState {
         self.learn(shard, topic, outcome).await
     }
 
-    /// What the cache knows of a name. Leases are renewed only from here, so an idle client sends
-    /// nothing.
+    /// What the cache knows of a name.
     pub fn look_up(&self, dir: FileId, name: &Name) -> Option<Found> {
+        self.use_cache(|cache, now| cache.lookup(now, dir, name))
+    }
+
+    /// Leases are renewed only from here, so an idle client sends nothing.
+    pub fn use_cache<T>(&self, act: impl FnOnce(&mut Cache, Time) -> T) -> T {
         let (found, due) =
-            self.with_cache(|cache, now| (cache.lookup(now, dir, name), cache.begin_renewal(now)));
+            self.with_cache(|cache, now| (act(cache, now), cache.begin_renewal(now)));
         if !due.is_empty() {
             self.session.renew(&due);
         }
@@ -134,11 +141,14 @@ impl SessionState {
 
     fn heed(self: &Arc<Self>, notice: Notice) {
         match notice {
-            Notice::Recall(shard, Recall::CacheLocks(locks)) => {
+            Notice::Recall(shard, Recall::CacheLocks(mut locks)) => {
                 self.with_cache(|cache, _| {
                     locks.iter().for_each(|it| cache.handle_recall(shard, *it))
                 });
-                self.session.release(shard, Releases::CacheLocks(locks));
+                locks.retain(|recall| !self.watchers.take(*recall));
+                if !locks.is_empty() {
+                    self.session.release(shard, Releases::CacheLocks(locks));
+                }
             }
             Notice::Recall(shard, Recall::WriteLocks(locks)) => {
                 self.files.answer(self, shard, locks)

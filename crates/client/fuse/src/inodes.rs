@@ -7,15 +7,14 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::mem;
+use std::time::Duration;
 
 use fuser::INodeNo;
+use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
 use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
 
 use crate::walks::Found;
-
-/// Marks an alias. No file id has this bit.
-const ALIAS: u64 = 1 << 63;
 
 /// A name in one of the kernel's directories.
 pub type Place = (INodeNo, Name);
@@ -38,6 +37,15 @@ struct Held {
     /// The hash of a file's place, unless the kernel may have it in several.
     only_place: Option<u64>,
     kept: Option<Kept>,
+    /// The sum of the periods that have begun since its last lookup.
+    age: Duration,
+}
+
+/// A regular file that no lookup has found for `time` at least.
+pub struct Idle {
+    pub inode: INodeNo,
+    pub time: Duration,
+    pub is_kept: bool,
 }
 
 struct Number {
@@ -122,6 +130,24 @@ impl Inodes {
     pub fn whereabouts(&self, inode: INodeNo) -> Option<(FileId, Name)> {
         let (parent, name) = self.place(inode)?;
         Some((plain(*parent).or_else(|| self.aliases.get(parent).copied())?, name.clone()))
+    }
+
+    /// The one that has been entered comes last.
+    pub fn numbers_of(&self, file: FileId) -> Vec<INodeNo> {
+        let mut numbers = Vec::from_iter(self.numbers(file));
+        numbers.sort_by_key(|it| it.role);
+        numbers.into_iter().map(|it| it.inode).collect()
+    }
+
+    /// Whether the kernel has been shown something else under a directory's name.
+    pub fn is_displaced(&self, inode: INodeNo) -> bool {
+        self.place(inode).is_some_and(|place| self.places.get(place) != Some(&inode))
+    }
+
+    /// The place of a directory that the kernel is to lose, unless it has been shown another there since.
+    pub fn evict(&mut self, inode: INodeNo) -> Option<Place> {
+        let place = self.place(inode).filter(|_| !self.is_displaced(inode))?.clone();
+        self.vacate(&place).and(Some(place))
     }
 
     fn place(&self, inode: INodeNo) -> Option<&Place> {
@@ -262,6 +288,26 @@ impl Inodes {
         }
     }
 
+    pub fn keep_until_forgotten(&mut self, file: FileId, keep: impl FnOnce() -> Kept) {
+        if let Some(held) = self.held.get_mut(&file) {
+            held.kept.get_or_insert_with(keep);
+        }
+    }
+
+    /// To be called once in each `period`.
+    pub fn age_files(&mut self, period: Duration) -> Vec<Idle> {
+        let files = self
+            .held
+            .iter_mut()
+            .filter(|(_, it)| it.last.as_ref().is_some_and(|it| it.kind == Kind::File));
+        let age = |(file, held): (&FileId, &mut Held)| {
+            let time = held.age;
+            held.age += period;
+            Idle { inode: INodeNo(file.0), time, is_kept: held.kept.is_some() }
+        };
+        files.map(age).collect()
+    }
+
     pub fn last(&self, file: FileId) -> Option<Attr> {
         self.held.get(&file)?.last.as_deref().cloned()
     }
@@ -315,6 +361,7 @@ impl Inodes {
         let only_place = Some(self.hasher.hash_one(&place));
         let new = || Held { only_place, numbers: Vec::with_capacity(1), ..Held::default() };
         let held = self.held.entry(entry.file).or_insert_with(new);
+        held.age = Duration::ZERO;
         held.only_place = only_place.filter(|_| held.only_place == only_place);
         match held.numbers.iter_mut().find(|it| it.inode == inode) {
             Some(number) => number.replies += 1,

@@ -294,7 +294,7 @@ impl Filesystem for Kernel {
     ) {
         let name = convert::name(name);
         self.names.serve_change(request, reply, move |volume, walker| async move {
-            let linked = volume.link(&walker.caller, volume.file(inode), (dir, name?)).await?;
+            let linked = volume.link(&walker, volume.file(inode), (dir, name?)).await?;
             volume.enter(walker.thread, linked).await
         });
     }

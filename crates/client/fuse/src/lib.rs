@@ -13,6 +13,7 @@
 //! `write_calls` tells which requests are one write, and `read_calls` where a read's bytes go. `prefetch` makes lookups before the kernel
 //! asks. `bypass` serves programs that have the preload library.
 //! `permissions` answers the kernel's own checks, and `users` bounds what each local user may hold, with `backlog` for writes.
+//! `watches` corrects what the kernel uses without asking, and `unopened` keeps the files that it holds without an open.
 //! `threads` tells what a request is for. `model` stands in for the kernel, in the load generator.
 
 mod acl;
@@ -42,10 +43,12 @@ mod read_calls;
 mod removed;
 mod stop;
 mod threads;
+mod unopened;
 mod users;
 mod volume;
 mod walks;
 mod watchdog;
+mod watches;
 mod write_calls;
 mod xattrs;
 
@@ -178,6 +181,8 @@ impl Mount {
         // A kernel that keeps names would not hear of what is done behind its back.
         let _bypass = volume.kernel_cache.is_zero().then(|| bypass::start(&volume, &names));
         let _losses = AbortOnDropHandle::new(names.spawn(volume.clone().drop_pages_at_losses()));
+        let _watches = AbortOnDropHandle::new(names.spawn(volume.clone().tend_watches()));
+        let _unopened = AbortOnDropHandle::new(names.spawn(volume.clone().keep_unopened_files()));
         let (end, ended) = oneshot::channel();
         let (_, minor) = volume.page_cache().device;
         std::thread::Builder::new().name("mount".into()).spawn(move || {

@@ -25,6 +25,10 @@ impl OpenDirectory {
         }
     }
 
+    pub fn opening(&self) -> (Caller, FileId) {
+        (self.opener.clone(), self.dir)
+    }
+
     /// Offers the names from `position` on, each with the position after it, until `add` says that it
     /// is full. Going to the start, as `rewinddir` does, takes a new snapshot.
     pub async fn read(

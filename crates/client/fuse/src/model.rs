@@ -147,7 +147,7 @@ impl ModelMount {
             }
             let _source_lock = self.lock(source.ino).write_owned().await;
             let file = self.volume.file(source.ino);
-            self.volume.link(&call.walker().caller, file, place.clone()).await?;
+            self.volume.link(&call.walker(), file, place.clone()).await?;
             self.dentries.lock().insert(place);
             Ok(())
         })

@@ -5,6 +5,7 @@
 //! only a call that holds none waits for it: one that is walking a path, or has come to its end.
 
 use std::ffi::OsStr;
+use std::future::ready;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -82,6 +83,37 @@ impl Volume {
         }
     }
 
+    /// Has `getcwd` in the directory `inode` tell where it is, or fail.
+    pub async fn keep_in_place(&self, caller: &Caller, inode: INodeNo) {
+        let is_lost = match self.follow(caller, inode, PATIENCE).await {
+            Ok(()) => self.is_removed(caller, inode).await,
+            Err(errno) => errno == Errno::Stale,
+        };
+        if is_lost {
+            let (inodes, kernel) = (self.inodes.clone(), self.page_cache().clone());
+            let drop_name = move || {
+                let place = inodes.lock().evict(inode);
+                place.map(|place| kernel.drop_name(&place))
+            };
+            self.users.get(caller.uid).run_blocking(drop_name).await;
+        }
+    }
+
+    /// `getcwd` fails in a directory whose name the kernel has for another number of it.
+    pub async fn give_name_to(&self, caller: &Caller, inode: INodeNo) {
+        let has_name = || !self.inodes.lock().is_displaced(inode);
+        if !has_name() {
+            let bring = self.bring(caller, inode, SHORT_PATIENCE, || ready(Ok(has_name())));
+            let _or_getcwd_fails = bring.await;
+        }
+    }
+
+    async fn is_removed(&self, caller: &Caller, inode: INodeNo) -> bool {
+        let is_directory = self.inodes.lock().is_directory(inode);
+        is_directory
+            && self.client().directory_access(caller, self.file(inode)).await == Err(Errno::Stale)
+    }
+
     /// Returns once the kernel has the directory `inode` in the right parent, or fails.
     async fn follow(
         &self,
@@ -89,11 +121,11 @@ impl Volume {
         inode: INodeNo,
         patience: Duration,
     ) -> Result<(), Errno> {
-        let is_done = || self.is_in_place(caller, inode);
+        let (dir, is_done) = (self.file(inode), || self.is_in_place(caller, inode));
         if is_done().await? || Box::pin(self.bring(caller, inode, patience, is_done)).await? {
             return Ok(());
         }
-        let parent = unless_gone(self.client().parent(caller, self.file(inode)).await)?;
+        let parent = unless_gone(self.client().parent(caller, dir).await)?;
         let shown = self.inodes.lock().whereabouts(inode);
         let is_right = parent.is_none() || parent == shown.map(|it| it.0);
         is_right.then_some(()).ok_or(Errno::Stale)

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle, INodeNo};
+use futures_util::future::join_all;
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
 use shoal_proto::{Access, Attr, Caller, Entry, Errno, FileId, Kind, Name, Rights};
 
@@ -174,6 +175,9 @@ impl Volume {
             if mode.is_some() || uid.is_some() || gid.is_some() {
                 self.inodes.lock().observe(inode, None);
             }
+            if uid.is_some_and(|uid| uid != 0) {
+                self.client().alert(file).await;
+            }
             return Ok(changed);
         }
         // What has been removed can be changed, as in Linux. That shows on this node alone.
@@ -231,11 +235,29 @@ impl Volume {
         }
         let (source, target) =
             (walker.trail.found_at(dir, &from.1), walker.trail.found_at(to_dir, &to.1));
-        self.inodes.lock().renamed((from, source), (to, target), mode == RenameMode::Exchange);
+        let is_exchange = mode == RenameMode::Exchange;
+        self.inodes.lock().renamed((from, source), (to, target), is_exchange);
+        let moved = source.into_iter().chain(target.filter(|_| is_exchange)).map(|it| it.entry);
+        join_all(
+            moved.filter(|it| it.kind == Kind::Directory).map(|it| self.client().alert(it.file)),
+        )
+        .await;
         Ok(())
     }
 
-    pub async fn link(&self, caller: &Caller, file: FileId, place: Place) -> Result<Inode, Errno> {
+    /// The kernel names the source by its inode. If another client has replaced that since its lookup, it
+    /// is made to look again.
+    pub async fn link(&self, walker: &Walker, file: FileId, place: Place) -> Result<Inode, Errno> {
+        match self.add_name(&walker.caller, file, place).await {
+            Err(Errno::NotFound | Errno::Stale) if !walker.trail.is_second_try() => {
+                Err(self.walks.retry(walker.thread, Retry::Plain))
+            }
+            Err(Errno::Stale) => Err(Errno::NotFound),
+            linked => linked,
+        }
+    }
+
+    async fn add_name(&self, caller: &Caller, file: FileId, place: Place) -> Result<Inode, Errno> {
         // Asked first, since once the link is made no failure may be reported.
         let mut attr = self.client().stat(caller, file).await?;
         if is_protected(&attr, caller) {

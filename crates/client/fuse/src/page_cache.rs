@@ -22,6 +22,7 @@ use fuser::{FileAttr, FileType, INodeNo, Notifier, Session};
 use parking_lot::Mutex;
 use procfs::{Current, Meminfo};
 use rustix::fs::Statx;
+use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::EVICTION_TIMEOUT;
 use shoal_proto::{Attr, Caller, Errno, HashMap, HashSet};
 use tokio::sync::OwnedMutexGuard;
@@ -109,6 +110,22 @@ impl PageCache {
     /// Has the kernel keep no ACL that it has asked for by now. It drops no page, and so never waits.
     pub fn forget_acls(&self, inode: INodeNo) {
         let _forgotten = self.notifier.as_ref().map(|it| it.inval_inode(inode, -1, 0));
+    }
+
+    /// Has the kernel drop those names of `inodes` that nothing holds. It then forgets all that have no other.
+    pub async fn prune(&self, inodes: Vec<INodeNo>) -> io::Result<()> {
+        const FUSE_NOTIFY_PRUNE: u32 = 9;
+        let channel = self.channel.clone().ok_or(io::ErrorKind::Unsupported)?;
+        let send = move |inodes: &[INodeNo]| {
+            // A `fuse_out_header` and a `fuse_notify_prune_out`.
+            let count = inodes.len() as u32;
+            let head =
+                [32 + 8 * count, FUSE_NOTIFY_PRUNE, 0, 0, count, 0, 0, 0].map(u32::to_ne_bytes);
+            let numbers = inodes.iter().flat_map(|it| it.0.to_ne_bytes());
+            let message = Vec::from_iter(head.into_iter().flatten().chain(numbers));
+            Ok(rustix::io::write(&channel, &message).map(drop)?)
+        };
+        spawn_blocking(move || inodes.chunks(PAGE_ITEMS).try_for_each(send)).await?
     }
 
     /// Has the kernel take a name for removed, until it looks it up again. It waits for the directory's lock.

@@ -41,6 +41,10 @@ impl Volume {
         match purpose {
             Purpose::Walk | Purpose::Unknown => self.step_out(&walker, inode, purpose).await?,
             Purpose::Access => self.enter_directory(&walker, inode).await?,
+            Purpose::Chdir => {
+                self.enter_directory(&walker, inode).await?;
+                Box::pin(self.watch_directory(&walker.caller, inode)).await;
+            }
             Purpose::Step => {}
             _ => return Box::pin(self.stat(&walker, inode)).await,
         }
@@ -55,7 +59,7 @@ impl Volume {
         if is_outdated && !is_ours && !is_fetched() {
             Box::pin(self.impress(&walker.caller, inode)).await?;
         }
-        if purpose != Purpose::Access {
+        if !matches!(purpose, Purpose::Access | Purpose::Chdir) {
             // It comes between the requests of one call, and must not hide them from each other.
             self.walks.record(walker.thread, walker.trail.checking(file));
         }
@@ -71,13 +75,24 @@ impl Volume {
     ) -> Result<FileAttr, Errno> {
         let (file, attr) = (self.file(inode), self.owner_and_mode(&walker.caller, inode).await);
         let attr = match why {
-            Purpose::Access => Box::pin(self.unless_removed(walker, inode, attr)).await?,
+            Purpose::Access | Purpose::Chdir => {
+                Box::pin(self.unless_removed(walker, inode, attr)).await?
+            }
             _ => unless_gone(attr)?,
         };
-        Ok(attr.unwrap_or_else(|| match self.inodes.lock().last(file) {
+        let attr = attr.unwrap_or_else(|| match self.inodes.lock().last(file) {
             Some(last) => convert::attributes(&last),
             None => guarded(file, None, &walker.caller),
-        }))
+        });
+        // Or the kernel would refuse a `link` by itself, and not look for its source again.
+        Ok(FileAttr { nlink: attr.nlink.max(1), ..attr })
+    }
+
+    /// For calls on a descriptor, which the kernel checks by the owner that it holds.
+    pub async fn update_owner(&self, caller: &Caller, inode: INodeNo) -> Result<(), Errno> {
+        self.owner_and_mode(caller, inode).await?;
+        let is_outdated = self.inodes.lock().is_outdated(inode);
+        if is_outdated { self.impress(caller, inode).await } else { Ok(()) }
     }
 
     /// Returns once the kernel holds the inode's latest owner and mode. It silently discards those in our

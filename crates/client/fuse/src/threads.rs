@@ -34,8 +34,10 @@ pub enum Purpose {
     Unknown,
     /// Or any lookup but those below.
     Stat,
-    /// A check of permissions that is all of its call, as in `access` and `chdir`.
+    /// A check of permissions that is all of its call, as in `access`.
     Access,
+    /// The same in `chdir` and `fchdir`.
+    Chdir,
     /// A check of a directory that a path leads through. The thread holds no lock.
     Walk,
     /// Any other check of permissions on the way to other requests.
@@ -154,7 +156,8 @@ impl Threads for Procfs {
             }),
             false => shows(" fuse_").then_some(Purpose::Stat),
             true if shows("path_walk") || shows("path_lookupat") => Some(Purpose::Walk),
-            true if shows("faccessat") || shows("chdir") => Some(Purpose::Access),
+            true if shows("faccessat") => Some(Purpose::Access),
+            true if shows("chdir") => Some(Purpose::Chdir),
             true => Some(Purpose::Step),
         }
     }

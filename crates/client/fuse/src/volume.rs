@@ -27,6 +27,7 @@ use crate::stop::Unsaved;
 use crate::threads::Threads;
 use crate::users::Users;
 use crate::walks::Walks;
+use crate::watches::Watches;
 
 pub struct Volume {
     /// Set before the first request is taken from the kernel, which may be long after mounting.
@@ -43,6 +44,7 @@ pub struct Volume {
     pub inodes: Arc<Mutex<Inodes>>,
     pub moves: Moves,
     pub walks: Walks,
+    pub watches: Watches,
     pub files: Handles<OpenFile>,
     pub mappings: Mappings,
     pub copies: Copies,
@@ -70,6 +72,7 @@ impl Volume {
             inodes: Arc::default(),
             moves: Moves::default(),
             walks: Walks::default(),
+            watches: Watches::default(),
             files: Handles::default(),
             mappings: Mappings::default(),
             copies: Copies::default(),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_locks::Purpose;
+use shoal_locks::{Purpose, Round, Scope};
 use shoal_namespace::{Inode, Record, Summary, Ticket};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
@@ -54,6 +54,8 @@ pub struct Reader {
     /// The locks to ask for along with the answer.
     pub locks: SmallVec<[LockKey; 4]>,
     pub cut: CutState,
+    /// The recall that its alert has made.
+    alerted: Option<Round>,
     /// To be probed along with the answer.
     pub listed_writers: Vec<SessionId>,
 }
@@ -111,6 +113,7 @@ impl Turn<'_, '_> {
             renewed_at: None,
             locks: SmallVec::new(),
             cut: CutState::Unasked,
+            alerted: None,
             listed_writers: Vec::new(),
         };
         QueryOp { query, reader, blocker: None }
@@ -215,6 +218,11 @@ impl Turn<'_, '_> {
             Query::IsSilent(session) => {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }
+            Query::Watch(file) => {
+                reader.locks.push(LockKey::Watch(file));
+                Answer::Done
+            }
+            Query::Alert(file) => self.alert(id, reader, file)?,
             Query::Xattrs(file) => self.xattrs(id, reader, file)?,
             Query::List { dir, with_attrs } => {
                 Answer::Page(self.list(id, reader, dir, with_attrs)?)
@@ -448,6 +456,20 @@ impl Turn<'_, '_> {
             }
         }
         Ok(held)
+    }
+
+    /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so
+    /// misses no later alert.
+    fn alert(&mut self, id: OpId, reader: &mut Reader, file: FileId) -> Answering {
+        if self.cx.now < self.leader.changes_from {
+            return Err(self.block_until(id, self.leader.changes_from).into());
+        }
+        let (locks, scope) = (&mut self.leader.cache_locks, Scope::One(LockKey::Watch(file)));
+        let round = *reader.alerted.get_or_insert_with(|| locks.recall(self.cx.now, scope, None));
+        match locks.is_clear(scope, round) {
+            true => Ok(Answer::Done),
+            false => Err(self.block_on(id, Event::Cleared(scope)).into()),
+        }
     }
 
     fn xattrs(&mut self, id: OpId, reader: &Reader, file: FileId) -> Answering {

@@ -17,6 +17,7 @@ pub enum Fact {
     /// In order.
     Subdirs(Box<[(Name, FileId)]>),
     Inode(Box<Inode>),
+    Watch,
 }
 
 /// As much of an inode as replies have told under one lock.
@@ -57,7 +58,7 @@ impl Fact {
             Self::Inode(inode) => 1 + inode.extra_bytes() / BYTES_PER_WEIGHT,
             Self::Subdirs(subdirs) => 1 + subdirs.len() / 4,
             Self::Access(access) => 1 + access.acls.names() * ACL_ENTRY_BYTES / BYTES_PER_WEIGHT,
-            Self::Name(..) => 1,
+            Self::Name(..) | Self::Watch => 1,
         }
     }
 
@@ -87,6 +88,7 @@ impl Fact {
 pub enum Topic {
     Name(FileId, Name),
     Listing(FileId),
+    Watch(FileId),
     Other,
 }
 
@@ -97,6 +99,7 @@ impl Topic {
             Query::List { dir, .. } | Query::Page { dir, .. } | Query::Glance { dir, .. } => {
                 Self::Listing(*dir)
             }
+            Query::Watch(file) => Self::Watch(*file),
             _ => Self::Other,
         }
     }
@@ -126,6 +129,7 @@ impl Topic {
                     facts.extend(listed.attr.as_ref().map(Fact::of_attr));
                 }
             }
+            (Self::Watch(file), _) => facts.push((LockKey::Watch(*file), Fact::Watch)),
             (_, Answer::Node(node)) => {
                 facts.push((
                     LockKey::Access(node.attr.file),

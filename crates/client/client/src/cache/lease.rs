@@ -49,6 +49,7 @@ impl Lease {
             LockKey::Subdirs(dir) | LockKey::Access(dir) => {
                 self.locks.contains_key(&LockKey::Subdirs(dir))
             }
+            LockKey::Watch(_) => true,
             LockKey::Name(..) | LockKey::Inode(_) => false,
         };
         let oldest = || self.locks.keys().copied();

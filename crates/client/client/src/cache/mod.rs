@@ -135,6 +135,17 @@ impl Cache {
         }
     }
 
+    /// Whether an alert about `file` would wait for us. Its lease counts as in use.
+    pub fn is_watching(&mut self, now: Time, file: FileId) -> bool {
+        self.leases.entry(file.shard()).or_default().note_use(now);
+        self.fact(now, file.shard(), LockKey::Watch(file)).is_some()
+    }
+
+    /// Answers a recall along with the next request to `shard`.
+    pub fn answer_later(&mut self, shard: ShardId, recall: Release) {
+        self.leases.entry(shard).or_default().release(recall);
+    }
+
     fn fact(&mut self, now: Time, shard: ShardId, key: LockKey) -> Option<&Fact> {
         self.leases.get_mut(&shard)?.fact(now, key)
     }

@@ -116,7 +116,7 @@ impl File {
         self.standing.0.lock().is_evicted = true;
     }
 
-    pub(super) fn caller(&self) -> Caller {
+    pub fn caller(&self) -> Caller {
         self.standing.0.lock().binding.permit.caller.clone()
     }
 

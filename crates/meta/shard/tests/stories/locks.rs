@@ -180,3 +180,28 @@ fn a_holder_that_a_split_has_passed_does_not_wait_for_its_own_lock() {
     world.pass(LEASE / 10);
     assert!(!own.is_empty() && own.iter().all(|call| world.poll(call).is_some()));
 }
+
+#[test]
+fn an_alert_waits_for_a_watcher_or_its_lease_and_lets_it_watch_again_at_once() {
+    let mut world = world_with_holder();
+    let watch = |world: &mut World| {
+        let others = std::mem::replace(&mut world.session, HOLDER);
+        let call = world.send(ROOT.shard(), Body::Query(Query::Watch(ROOT)));
+        world.session = others;
+        assert_eq!(
+            world.poll(&call).unwrap().grant.unwrap().locks[..],
+            [lock::LockKey::Watch(ROOT)]
+        );
+    };
+    for is_silent in [false, true] {
+        watch(&mut world);
+        let alert = world.send(ROOT.shard(), Body::Query(Query::Alert(ROOT)));
+        world.pass(LEASE / 2);
+        assert!(world.poll(&alert).is_none());
+        match is_silent {
+            true => world.pass(LEASE),
+            false => world.answer_recalls(),
+        }
+        assert_eq!(world.poll(&alert).unwrap().result, Ok(Answer::Done));
+    }
+}

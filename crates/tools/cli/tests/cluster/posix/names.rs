@@ -3,15 +3,16 @@
 use std::fs::{self, File, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
+use procfs::KernelVersion;
 use shoal_proto::timeouts::READER_GRACE;
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
@@ -98,18 +99,65 @@ fn a_directory_that_another_mount_has_moved_keeps_its_flock() {
     }
 }
 
+/// Whether `is_right` holds as soon as `change` has returned, in any of many turns. A lease may lapse on a
+/// busy machine, and then it must come to hold by itself.
+fn holds_at_once(change: impl Fn(u32), is_right: impl Fn(u32) -> bool) -> bool {
+    let at_once = (1..=20).filter(|&turn| {
+        change(turn);
+        let at_once = is_right(turn);
+        eventually("the kernel is told", Duration::from_secs(60), || is_right(turn));
+        at_once
+    });
+    at_once.count() >= 10
+}
+
+/// A program that works in `dir`, and the link that tells what its `getcwd` would.
+fn idle_in(dir: &Path) -> (Daemon, PathBuf) {
+    let idle = Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap();
+    let link = format!("/proc/{}/cwd", idle.id());
+    (Daemon(idle), link.into())
+}
+
 #[test]
-fn getcwd_tells_no_old_place_before_a_moved_directory_is_used() {
+fn getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved() {
     let cluster = cluster!(mounts: 2);
-    let [[old, from], [_, to]] = ["old", "new"].map(|name| on_both(&cluster, name));
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    let place = |turn: u32| format!("{}/{turn}", turn % 3);
+    ["0/0/job", "1", "2"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let (_idle, link) = idle_in(&here.join("0/0/job"));
+    let told = || fs::read_link(&link).unwrap();
+    let rename = |turn| fs::rename(there.join(place(turn - 1)), there.join(place(turn))).unwrap();
+    assert!(holds_at_once(rename, |turn| told() == here.join(place(turn)).join("job")));
+
+    fs::remove_dir(there.join(place(20)).join("job")).unwrap();
+    let is_removed = || told().to_string_lossy().ends_with("(deleted)");
+    eventually("it is seen to be removed", Duration::from_secs(60), is_removed);
+}
+
+/// The kernel answers alone, so only a rename that waited for ever could prevent this.
+#[test]
+fn getcwd_tells_no_old_place_while_its_daemon_is_paused() {
+    let cluster = cluster!(mounts: 2);
+    let [[old, from], [new, to]] = ["old", "new"].map(|name| on_both(&cluster, name));
     fs::create_dir(&old).unwrap();
-    let mut idle = Command::new("sleep").arg("600").current_dir(&old).spawn().unwrap();
+    let (_idle, link) = idle_in(&old);
+    cluster.pause("mount0");
     fs::rename(from, to).unwrap();
-    let told = fs::read_link(format!("/proc/{}/cwd", idle.id()));
-    idle.kill().and_then(|()| idle.wait()).unwrap();
-    known_bug::always("moved-directory-parent", || match told.unwrap() == old {
-        true => Err("the working directory has its old name".into()),
-        false => Ok(()),
+    let told = fs::read_link(&link).unwrap();
+    cluster.resume("mount0");
+    eventually("it catches up", Duration::from_secs(60), || fs::read_link(&link).unwrap() == new);
+    known_bug::always("moved-directory-parent", || {
+        (told != old).then_some(()).ok_or("the working directory has its old name".into())
+    });
+}
+
+#[test]
+fn a_lock_on_a_directory_keeps_other_mounts_out() {
+    let cluster = cluster!(mounts: 2);
+    let [holder, rival] = [0, 1].map(|it| File::open(cluster.mount(it)).unwrap());
+    holder.lock().unwrap();
+    known_bug::always("directory-locks-are-local", || {
+        rival.try_lock().err().map(drop).ok_or("both mounts have the lock".into())
     });
 }
 
@@ -284,9 +332,13 @@ async fn what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_
         held.each_ref().map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
     File::options().read(true).write(true).open(fifo).unwrap();
     assert_eq!(fs::read_to_string(ours).unwrap(), "text");
-    known_bug::sometimes("unlinked-fifo", || {
-        fs::read(theirs).map(drop).map_err(|error| format!("after another mount's unlink: {error}"))
-    });
+    let kept = fs::read(theirs)
+        .map(drop)
+        .map_err(|error| format!("after another mount's unlink: {error}"));
+    match KernelVersion::current().unwrap() >= KernelVersion::new(6, 18, 0) {
+        true => kept.unwrap(),
+        false => known_bug::sometimes("unlinked-fifo", || kept),
+    }
 }
 
 #[test]
@@ -367,12 +419,78 @@ fn a_descriptor_shows_the_acl_that_another_mount_has_set() {
 #[test]
 fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descriptor() {
     let cluster = cluster!(mounts: 2);
+    let [file, dir] = ["file", "dir"].map(|it| on_both(&cluster, it));
+    fs::write(&file[1], "").and(fs::create_dir(&dir[1])).unwrap();
+    for [here, there] in [file, dir] {
+        let held = as_user(1000, || File::open(here)).unwrap();
+        let give = |turn| chown(&there, Some(1000 + turn % 2), None).unwrap();
+        let may_change = |turn| {
+            as_user(1000 + turn % 2, || {
+                held.set_modified(SystemTime::now())
+                    .and(held.set_permissions(Permissions::from_mode(0o755)))
+            })
+            .is_ok()
+        };
+        assert!(holds_at_once(give, may_change));
+    }
+}
+
+/// No descriptor is watched in its first second, and none of root's.
+#[test]
+fn a_new_owner_may_change_the_mode_through_a_descriptor_that_has_just_been_opened() {
+    let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     let held = File::create(here).unwrap();
     chown(there, Some(1000), None).unwrap();
     let changed = as_user(1000, || held.set_permissions(Permissions::from_mode(0o600)));
     known_bug::always("stale-owner-and-acl", || {
         changed.map_err(|error| format!("fchmod: {error}"))
+    });
+}
+
+#[test]
+fn a_link_finds_a_source_that_is_replaced_now_and_then() {
+    let cluster = cluster!(mounts: 2);
+    let [source, next, dir] = ["source", "next", "dir"].map(|it| on_both(&cluster, it));
+    fs::write(&source[1], "old")
+        .and(fs::write(&next[1], "new"))
+        .and(fs::create_dir(&dir[1]))
+        .unwrap();
+    // A path of many steps keeps the call between its source's lookup and its end.
+    let target = dir[0].join("../dir/".repeat(500)).join("link");
+    for turn in 0..20 {
+        thread::scope(|threads| {
+            let linker = threads.spawn(|| fs::hard_link(&source[0], &target));
+            thread::sleep(Duration::from_millis(turn));
+            fs::rename(&next[1], &source[1]).unwrap();
+            linker.join().unwrap().unwrap();
+        });
+        fs::remove_file(dir[1].join("link")).and(fs::write(&next[1], "new")).unwrap();
+    }
+}
+
+#[test]
+fn a_link_finds_a_source_that_is_replaced_without_a_pause() {
+    let cluster = cluster!(mounts: 4);
+    let source = cluster.mount(0).join("source");
+    fs::write(&source, "").unwrap();
+    let replace = |root: &Path, new: &str| {
+        fs::write(root.join(new), "").and(fs::rename(root.join(new), root.join("source"))).unwrap();
+    };
+    let absent = AtomicUsize::new(0);
+    beside_rivals(&cluster, replace, || {
+        for _ in 0..20 {
+            if let Err(error) =
+                fs::hard_link(&source, cluster.mount(0).join(fastrand::u64(..).to_string()))
+            {
+                assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
+                absent.fetch_add(1, Relaxed);
+            }
+        }
+    });
+    known_bug::sometimes("link-misses-a-replaced-source", || match absent.into_inner() {
+        0 => Ok(()),
+        absent => Err(format!("{absent} of 40 links gave ENOENT")),
     });
 }
 

@@ -1,5 +1,6 @@
 //! A call has one point at which it takes effect, whatever happens to its path or its thread meanwhile.
 
+use std::ffi::CString;
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -10,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use shoal_testkit::{Role, TestCluster, cluster, eventually, run};
 
+use super::answers::await_service;
 use super::{Rank, compile, preloaded};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -97,4 +99,22 @@ fn a_shell_may_redirect_the_numbers_of_hidden_descriptors() {
         run(preloaded().command("bash").args(["-ec", &script]).arg(&log));
         assert_eq!(fs::read_to_string(log).unwrap(), "saved\n");
     }
+}
+
+#[test]
+fn a_file_that_is_made_in_a_moved_directory_is_open_under_its_own_name() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = [0, 1].map(|it| cluster.mount(it));
+    ["job", "new"].iter().for_each(|it| fs::create_dir(here.join(it)).unwrap());
+    await_service(&here);
+    fs::rename(there.join("job"), there.join("new/job")).unwrap();
+    let path = here.join("new/job/file");
+    let text = CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
+    let made = shoal_bypass::open(&text, libc::O_CREAT | libc::O_WRONLY | libc::O_CLOEXEC, 0o644)
+        .unwrap()
+        .unwrap();
+    let name = fs::read_link(format!("/proc/self/fd/{made}"));
+    // SAFETY: it is ours alone.
+    unsafe { libc::close(made) };
+    assert_eq!(name.unwrap(), path);
 }

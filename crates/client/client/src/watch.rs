@@ -1,0 +1,107 @@
+//! Tells a client of a change that it must pass on before it is asked, as a kernel asks nothing for `getcwd`.
+//!
+//! An alert comes after its change. So a watcher finds what is new, and the change waits for it as for
+//! any cache lock: no longer than a lease.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_proto::level::Level;
+use shoal_proto::lock::{LockKey, Release};
+use shoal_proto::meta::Query;
+use shoal_proto::timeouts::{LEASE, RENEWAL_NOTICE, RENEWAL_PERIOD, STUCK_CLIENT_LIMIT};
+use shoal_proto::{Caller, FileId, HashMap};
+use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Client;
+use crate::session_state::SessionState;
+
+/// How often a watcher looks without an alert. None comes of a removal, nor from a client that dies
+/// just after its change.
+pub const LOOK_PERIOD: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+
+/// Who answers the recall of each `Watch` lock.
+#[derive(Default)]
+pub struct Watchers(Mutex<HashMap<FileId, mpsc::Sender<Release>>>);
+
+impl Watchers {
+    /// False if nobody is there to answer it. One that finds no room is sent again.
+    pub fn take(&self, recall: Release) -> bool {
+        let LockKey::Watch(file) = recall.key else { return false };
+        let sent = self.0.lock().get(&file).map(|watcher| watcher.try_send(recall));
+        matches!(sent, Some(Ok(()) | Err(TrySendError::Full(_))))
+    }
+
+    fn join(&self, file: FileId) -> mpsc::Receiver<Release> {
+        let ((watcher, recalls), mut all) = (mpsc::channel(1), self.0.lock());
+        all.retain(|_, watcher| !watcher.is_closed());
+        all.insert(file, watcher);
+        recalls
+    }
+}
+
+impl Client {
+    /// Runs `look` at once, and then before each [`Self::alert`] about `file` returns. It never ends,
+    /// and keeps a lease alive. A file has one watcher at a time.
+    pub async fn watch<F: Future<Output = ()>>(&self, file: FileId, look: impl Fn() -> F) {
+        loop {
+            let Ok(state) = self.session_state().await else {
+                sleep(LEASE).await;
+                continue;
+            };
+            let (mut recalls, mut due) = (state.watchers.join(file), Instant::now());
+            let is_watching = || state.use_cache(|cache, now| cache.is_watching(now, file));
+            while !state.session.is_ended() {
+                let is_new = !is_watching();
+                let pause = match !is_new || self.take_watch(&state, file, is_watching).await {
+                    true => RENEWAL_NOTICE,
+                    // Without the lock this is a poll.
+                    false => RENEWAL_PERIOD,
+                };
+                if is_new || Instant::now() >= due {
+                    due = Instant::now() + LOOK_PERIOD;
+                    look().await;
+                }
+                if let Ok(recall) = timeout(pause, recalls.recv()).await {
+                    let Some(recall) = recall else { return };
+                    look().await;
+                    state.with_cache(|cache, _| cache.answer_later(file.shard(), recall));
+                }
+            }
+        }
+    }
+
+    /// A shard grants nothing to a session that owes it an answer, which is mostly for a moment.
+    async fn take_watch(
+        &self,
+        state: &SessionState,
+        file: FileId,
+        is_watching: impl Fn() -> bool,
+    ) -> bool {
+        let mut pause = FIRST_PAUSE;
+        while self.has_alerts() && pause < RENEWAL_PERIOD {
+            let _seen_below = state.query(file.shard(), &Caller::root(), Query::Watch(file)).await;
+            if is_watching() {
+                return true;
+            }
+            sleep(pause).await;
+            pause *= 3;
+        }
+        false
+    }
+
+    /// For one who has just moved `file` or given it a new owner. That stands, whether or not this works.
+    pub async fn alert(&self, file: FileId) {
+        if self.has_alerts() {
+            let root = Caller::root();
+            let alert = self.query(file.shard(), &root, Query::Alert(file));
+            let _seen_later = timeout(STUCK_CLIENT_LIMIT, alert).await;
+        }
+    }
+
+    fn has_alerts(&self) -> bool {
+        self.map().level.active >= Level::SAFEGUARDS
+    }
+}

@@ -1,0 +1,166 @@
+//! What the kernel uses without asking: the place of a working directory, for `getcwd`, and the owner
+//! of an open file, for `fchmod` and its like.
+//!
+//! We watch those inodes, and the directories above them. Whoever moves one or gives it away waits
+//! until we have told the kernel.
+
+use std::fs;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use fuser::INodeNo;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use shoal_client::LOOK_PERIOD;
+use shoal_proto::timeouts::{STUCK_CLIENT_LIMIT, scale};
+use shoal_proto::{Caller, FileId, HashMap, HashSet};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::volume::Volume;
+
+/// How soon a file is watched after its open. Most are closed by then.
+const OPEN_PERIOD: Duration = Duration::from_secs(1);
+/// A watch ends when nothing has wanted it for this long. What is watched wants its parent at each look.
+const LIFETIME: Duration = scale(LOOK_PERIOD, 5, 2);
+/// Beyond so many watches only working directories get one, and not at once.
+const MOST_WATCHES: usize = 2048;
+
+#[derive(Default)]
+pub struct Watches {
+    /// Absent under the model of a kernel.
+    volume: OnceLock<Weak<Volume>>,
+    all: Mutex<HashMap<FileId, Watch>>,
+}
+
+struct Watch {
+    /// The number that last became a working directory.
+    entered: Option<INodeNo>,
+    wanted: Instant,
+    has_looked: watch::Receiver<bool>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Volume {
+    /// Finds what is to be watched, and ends the watches of all else.
+    pub async fn tend_watches(self: Arc<Self>) {
+        self.watches.volume.get_or_init(|| Arc::downgrade(&self));
+        let open_files = async {
+            loop {
+                sleep(OPEN_PERIOD).await;
+                for (opener, file) in self.opened_by_strangers() {
+                    self.watch(&opener, file, MOST_WATCHES);
+                }
+                self.watches.all.lock().retain(|_, watch| watch.wanted.elapsed() < LIFETIME);
+            }
+        };
+        // Nothing tells us when a process leaves a directory.
+        let working_directories = async {
+            let device = self.page_cache().device;
+            while let Ok(found) = spawn_blocking(move || working_directories(device)).await {
+                for inode in found {
+                    let dir = self.file(inode);
+                    self.watch(&Caller::root(), dir, usize::MAX);
+                }
+                sleep(LOOK_PERIOD).await;
+            }
+        };
+        tokio::join!(open_files, working_directories);
+    }
+
+    /// Before `inode` becomes a working directory.
+    pub async fn watch_directory(&self, caller: &Caller, inode: INodeNo) {
+        let dir = self.file(inode);
+        self.watch_way_to(caller, dir, MOST_WATCHES).await;
+        self.watches.all.lock().entry(dir).and_modify(|watch| watch.entered = Some(inode));
+        self.give_name_to(caller, inode).await;
+    }
+
+    /// Returns once `dir` and all above it are watched and in place, unless that takes long.
+    async fn watch_way_to(&self, caller: &Caller, dir: FileId, most: usize) {
+        if dir != FileId::ROOT
+            && let Some(mut has_looked) = self.watch(caller, dir, most)
+        {
+            let _later = timeout(STUCK_CLIENT_LIMIT, has_looked.wait_for(|it| *it)).await;
+        }
+    }
+
+    /// Begins no watch if there are `most` already.
+    fn watch(&self, caller: &Caller, file: FileId, most: usize) -> Option<watch::Receiver<bool>> {
+        let (volume, mut all) = (self.watches.volume.get()?.upgrade()?, self.watches.all.lock());
+        if !all.contains_key(&file) && all.len() < most {
+            let (tell, has_looked) = watch::channel(false);
+            let _task =
+                AbortOnDropHandle::new(tokio::spawn(volume.keep_watch(caller.clone(), file, tell)));
+            all.insert(file, Watch { entered: None, wanted: Instant::now(), has_looked, _task });
+        }
+        let watch = all.get_mut(&file)?;
+        watch.wanted = Instant::now();
+        Some(watch.has_looked.clone())
+    }
+
+    fn keep_watch(
+        self: Arc<Self>,
+        caller: Caller,
+        file: FileId,
+        has_looked: watch::Sender<bool>,
+    ) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let look = || async {
+                self.look_at(&caller, file).await;
+                has_looked.send_replace(true);
+            };
+            self.client().watch(file, look).await;
+        })
+    }
+
+    /// The kernel may have a directory under several numbers, and a working directory below any of them.
+    async fn look_at(&self, caller: &Caller, file: FileId) {
+        let inodes = self.inodes.lock().numbers_of(file);
+        for &inode in &inodes {
+            self.keep_in_place(caller, inode).await;
+            let whereabouts = self.inodes.lock().whereabouts(inode);
+            if let Some((parent, _)) = whereabouts {
+                self.watch_way_to(caller, parent, usize::MAX).await;
+            }
+            if self.inodes.lock().numbers_of(file).contains(&inode) {
+                let _looked_at_again = self.update_owner(caller, inode).await;
+            }
+        }
+        let entered = self.watches.all.lock().get(&file).and_then(|watch| watch.entered);
+        if let Some(entered) = entered {
+            self.give_name_to(caller, entered).await;
+        }
+    }
+
+    /// The open files and directories to which a `chown` would give their openers new rights.
+    fn opened_by_strangers(&self) -> Vec<(Caller, FileId)> {
+        let files = self.files.all().into_iter().map(|(_, it)| (it.file.caller(), it.file.id()));
+        let directories = self
+            .directories
+            .all()
+            .into_iter()
+            .filter_map(|(_, it)| Some(it.try_lock().ok()?.opening()));
+        let is_owner =
+            |uid, file| self.inodes.lock().last(file).is_none_or(|it| it.access.uid == uid);
+        files
+            .chain(directories)
+            .filter(|(opener, file)| !opener.is_root() && !is_owner(opener.uid, *file))
+            .collect()
+    }
+}
+
+/// Those that are on `device`, by the numbers that the kernel shows. May block.
+fn working_directories(device: (u32, u32)) -> HashSet<INodeNo> {
+    let working_directory = |process: fs::DirEntry| {
+        process.file_name().to_str()?.parse::<u32>().ok()?;
+        let path = process.path().join("cwd");
+        let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let is_ours = (found.stx_dev_major, found.stx_dev_minor) == device;
+        Some(INodeNo(found.stx_ino)).filter(|it| is_ours && *it != INodeNo::ROOT)
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(working_directory).collect()
+}
