@@ -1,13 +1,13 @@
-# A large truncation frees its bytes step by step
+# What had been freed still counted for a while
 
-Rank 3. Breaks P56. Open.
+Rank 3. Breaks P56. Fixed.
 
-**How it showed.** By reading, beside [quota-overshoot-after-truncation](quota-overshoot-after-truncation.md). Right after a truncation of more than about 2,000 segments, a write to another file gets `EDQUOT` though it fits.
+**How it showed.** Right after a truncation of more than about 2,000 segments, a write to another file got `EDQUOT` though it fitted. So could a `mkdir` right after an `rmdir`, if a message between shards was lost.
 
-**Cause.** Dropped segments count until they are reclaimed, some 2,000 with each log entry. Only then is it known how many bytes they had.
+**Cause.** Dropped segments count until they are reclaimed, some 2,000 with each log entry. And a removal is acknowledged before the inode's shard has heard its outcome.
 
-**Fix.** None yet. A write to the truncated file itself waits. For other files, a shard could say in its count that the account has a backlog, and the master withhold its refusal.
+**Fix.** With its count, a shard tells the quota master how much may be about to be freed. No refusal rests on that, so the change waits.
 
-**Test.** `what_a_large_truncation_frees_can_be_used_at_once_for_another_file` is expected to fail.
+**Test.** `what_a_large_truncation_frees_can_be_used_at_once_for_another_file` was the expected failure. `a_removal_that_its_inodes_shard_has_yet_to_hear_of_makes_room` shows the other way.
 
-**Cost.** None.
+**Cost.** A message, at level 3. A change that does not fit may wait for a truncation to be reclaimed before it is refused.

@@ -41,6 +41,8 @@ mod past;
 #[cfg(test)]
 mod patience;
 mod perform;
+#[cfg(test)]
+mod quotas;
 mod server;
 mod shared_files;
 mod slips;

@@ -79,6 +79,24 @@ pub struct Release {
     pub stamp: Stamp,
 }
 
+/// Tells one shard's censuses apart. In a census, from level 3 on, it has sessions report their open files at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CensusId(pub u64);
+
+impl CensusId {
+    /// A census goes out as a recall from before every term. That ends no lock, so it does no harm to a client
+    /// of level 2.
+    pub fn to_recall(self) -> Recall {
+        let stamp = Stamp { term: Term(0), serial: self.0 };
+        Recall::CacheLocks(vec![Release { key: LockKey::Inode(FileId::ROOT), stamp }])
+    }
+
+    pub fn of(recall: &Recall) -> Option<Self> {
+        let Recall::CacheLocks(locks) = recall else { return None };
+        locks.first().filter(|it| it.stamp.term == Term(0)).map(|it| Self(it.stamp.serial))
+    }
+}
+
 /// The sole right to have unflushed writes in these bytes. It has no lease: it lasts until it is
 /// released, or its session is fenced.
 ///

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::data::{Extent, Layout, Object, ObjectId, Segment, Verdict};
 use crate::load::ServerLoad;
 use crate::lock::{
-    Ahead, FencingToken, FileLock, Generation, Grant, HeldLock, Recall, Release, Releases, Stamp,
-    WriteLock,
+    Ahead, CensusId, FencingToken, FileLock, Generation, Grant, HeldLock, Recall, Release,
+    Releases, Stamp, WriteLock,
 };
 use crate::quota::{Account, SetLimit, Usage};
 use crate::{
@@ -203,7 +203,7 @@ pub enum Query {
     Usage { first: Account, count: u16 },
     /// Answer: `Report`.
     Report,
-    /// From level 3 on. As `Renew`, and those of `open` that have no name count against quotas until
+    /// From level 3 on. As `Renew`, and those of `open` that have no name are known to be in use until
     /// they are `closed`. Answer: their `Attrs`.
     Hold { open: Vec<FileId>, closed: Vec<FileId> },
     /// From [`Level::SAFEGUARDS`](crate::level::Level::SAFEGUARDS) on. Opens a file again that an evicted
@@ -226,6 +226,8 @@ pub enum Query {
     /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved or has a new owner. Answer: `Done`,
     /// once they are back or have lapsed.
     Alert(FileId),
+    /// From level 3 on. Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
+    Reported(CensusId),
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -637,7 +639,10 @@ impl Body {
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",
                 Query::Watch(_) | Query::Alert(_) => "watch",
-                Query::Renew { .. } | Query::Hold { .. } | Query::AwaitEnd(_) => "renew",
+                Query::Renew { .. }
+                | Query::Hold { .. }
+                | Query::AwaitEnd(_)
+                | Query::Reported(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",
             },

@@ -53,8 +53,7 @@ impl Client {
 
     pub async fn unlink(&self, caller: &Caller, dir: FileId, name: &Name) -> Result<(), Errno> {
         let change = Change::Unlink { dir, name: name.clone() };
-        let unlink = async { self.change_name(caller, &change).await.map(drop) };
-        self.displacing(caller, (dir, name), unlink).await
+        self.change_name(caller, &change).await.map(drop)
     }
 
     /// `ESTALE` if `name` stands for another directory than `only`.
@@ -98,8 +97,7 @@ impl Client {
             Change::Rename { dir, name, to_dir, to_name, to_stripes, mode }
         };
         let send = |shard| async move { self.try_change(shard, caller, &rename()).await };
-        let rename = async { self.at_stripe(dir, name, send).await.map(drop) };
-        self.displacing(caller, (to_dir, to_name), rename).await
+        self.at_stripe(dir, name, send).await.map(drop)
     }
 
     /// Returns the attributes afterwards.

@@ -124,7 +124,7 @@ impl Client {
         let (runtime, losses) = (Handle::current(), Arc::<Losses>::default());
         let session_state =
             SessionState::begin(&runtime, &endpoint, options.clone(), losses.clone()).await?;
-        Ok(Self(Arc::new(Shared {
+        let client = Self(Arc::new(Shared {
             endpoint,
             options,
             runtime,
@@ -142,7 +142,9 @@ impl Client {
             repeats: SingleFlight::default(),
             probes: SingleFlight::default(),
             silent: SilentWriters::default(),
-        })))
+        }));
+        client.current().client.get_or_init(|| Arc::downgrade(&client.0));
+        Ok(client)
     }
 
     /// Commits the writes to all files that have begun by now. Returns the files for which that has
@@ -248,6 +250,7 @@ impl Client {
                 tracing::warn!(%error, "cannot open a new session");
                 Errno::Io
             })?;
+            new.client.get_or_init(|| Arc::downgrade(&self.0));
             let mut former = self.0.former.lock();
             former.retain(|session_state| session_state.strong_count() > 0);
             let mut current = session_state.write();

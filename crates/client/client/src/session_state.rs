@@ -1,10 +1,10 @@
 //! All that lasts as long as one session, and the driver between that session and its cache.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{Recall, Releases, Renewed};
+use shoal_proto::lock::{CensusId, Recall, Releases, Renewed};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
@@ -12,10 +12,10 @@ use shoal_session::{Notice, Notices, OpenError, Outcome, Session};
 use tokio::runtime::Handle;
 use tokio::sync::broadcast;
 
-use crate::Options;
 use crate::cache::{Cache, Topic};
 use crate::file::{Losses, OpenFiles};
 use crate::watch::Watchers;
+use crate::{Client, Options, Shared};
 
 /// Room for the names and inodes of a whole checkpoint, in about 300 MiB if it is ever filled.
 const CACHE_CAPACITY: usize = 1 << 20;
@@ -31,6 +31,8 @@ pub struct SessionState {
     /// The files whose mappers are called.
     pub announced: broadcast::Sender<FileId>,
     pub watchers: Watchers,
+    /// Who answers a census.
+    pub(crate) client: OnceLock<Weak<Shared>>,
     /// Taken after the locks of `files`.
     cache: Mutex<Cache>,
 }
@@ -49,6 +51,7 @@ impl SessionState {
             files: OpenFiles::new(losses),
             announced: broadcast::Sender::new(CALLS),
             watchers: Watchers::default(),
+            client: OnceLock::new(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
@@ -141,6 +144,11 @@ impl SessionState {
 
     fn heed(self: &Arc<Self>, notice: Notice) {
         match notice {
+            Notice::Recall(shard, recall) if let Some(census) = CensusId::of(&recall) => {
+                if let Some(client) = self.client.get().and_then(Weak::upgrade) {
+                    self.runtime.spawn(Client(client).answer_census(shard, census));
+                }
+            }
             Notice::Recall(shard, Recall::CacheLocks(mut locks)) => {
                 self.with_cache(|cache, _| {
                     locks.iter().for_each(|it| cache.handle_recall(shard, *it))

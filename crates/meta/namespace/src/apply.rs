@@ -1,5 +1,6 @@
 //! Applying the log: the only code that writes to a shard's store.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use shoal_state_machine::{Read, Store};
 
 use crate::content::{Budget, Editor};
 use crate::file_locks::FileLocks;
-use crate::ledger::{Charge, adds_bytes};
+use crate::ledger::{Charge, adds_bytes, xattr_charge};
 use crate::replies::Replies;
 use crate::step::{Author, Obstacle};
 use crate::tables::*;
@@ -25,6 +26,9 @@ use crate::{
     Applied, Change, Discards, Fact, Inode, Ledger, Outcome, Prepared, Record, Registration,
     RequestId, Step, Ticket, TxnId, Update, View, WriterChange, writers,
 };
+
+/// No session's. Among the readers, it says that none is missing who opened a file below level 3.
+pub const ALL_READERS: SessionId = SessionId(u64::MAX);
 
 /// One replica of a shard: the little that it keeps in memory beside its store.
 ///
@@ -39,6 +43,7 @@ pub struct Namespace {
     replies: Replies,
     locks: FileLocks,
     ledger: Ledger,
+    readers: BTreeSet<SessionId>,
 }
 
 impl Namespace {
@@ -47,7 +52,8 @@ impl Namespace {
         let replies = Replies::load(store, &fences);
         let locks = FileLocks::load(store, &fences);
         let (header, ledger) = (HEADER.get(store, &()), Ledger::load(store));
-        Self { shard, name_key, header, fences, replies, locks, ledger }
+        let readers = View(store).readers().into_iter().collect();
+        Self { shard, name_key, header, fences, replies, locks, ledger, readers }
     }
 
     pub fn is_formatted(&self) -> bool {
@@ -60,6 +66,11 @@ impl Namespace {
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The live sessions that may have files open.
+    pub fn readers(&self) -> &BTreeSet<SessionId> {
+        &self.readers
     }
 
     pub fn last_serial(&self) -> u64 {
@@ -161,11 +172,10 @@ impl Writer<'_> {
             Record::Quotas(round) => self.shard.ledger.heed(self.store, round),
             Record::Joined(limits) => self.shard.ledger.join(self.store, limits),
             Record::CountShards(shards) => self.shard.ledger.count_shards(self.store, shards),
-            Record::Held(file, is_held) => {
-                if let Some(mut inode) = self.view().inode(file) {
-                    let before = self.charge_of(&inode);
-                    inode.is_held = is_held;
-                    self.restate(before, &inode);
+            Record::Readers(sessions) => {
+                for session in sessions.into_iter().filter(|it| !self.shard.fences.has_ended(*it)) {
+                    self.shard.readers.insert(session);
+                    READERS.put(self.store, &session, &session);
                 }
             }
             Record::Handover(_) => {}
@@ -278,14 +288,21 @@ impl Writer<'_> {
     }
 
     fn charge_of(&self, inode: &Inode) -> Charge {
-        Charge::of(inode, self.shard.shard)
+        Charge::of(self.view(), inode, self.shard.shard)
     }
 
     /// Stores an inode whose charge was `before`.
     fn restate(&mut self, before: Charge, inode: &Inode) {
         let after = self.charge_of(inode);
-        self.shard.ledger.recharge(before, after);
+        self.recharge(inode, before, after);
         INODES.put(self.store, &inode.attr.file, inode);
+    }
+
+    fn recharge(&mut self, inode: &Inode, before: Charge, after: Charge) {
+        self.shard.ledger.recharge(before, after);
+        if inode.counts_unlinked {
+            self.discards.recharged.push((inode.attr.file, after));
+        }
     }
 
     fn fence(&mut self, fences: Arc<Fences>) {
@@ -305,6 +322,9 @@ impl Writer<'_> {
         merged.version = merged.version.max(fences.version);
         merged.ended.extend(fences.ended.iter().cloned());
         merged.settled.extend(fences.settled.iter().cloned());
+        for session in self.shard.readers.extract_if(.., |it| merged.has_ended(*it)) {
+            READERS.delete(self.store, &session);
+        }
         FENCES.put(self.store, &(), &merged);
         self.shard.fences = Arc::new(merged);
     }
@@ -327,7 +347,12 @@ impl Writer<'_> {
             Step::Make(inode) => self.make(inode),
             Step::Link(file) => drop(self.edit(file, |_, inode| inode.attr.links += 1)),
             Step::Unlink(file) | Step::Replaced(file) => {
-                if self.edit(file, |_, inode| inode.attr.links -= 1).links == 0 {
+                let has_joined = self.shard.ledger.standing().has_joined;
+                let attr = self.edit(file, |_, Inode { attr, counts_unlinked, .. }| {
+                    attr.links -= 1;
+                    *counts_unlinked = has_joined && attr.links == 0 && attr.kind == Kind::File;
+                });
+                if attr.links == 0 {
                     UNLINKED.put(self.store, &file, &file);
                     self.discards.unlinked.push(file);
                 }
@@ -335,17 +360,7 @@ impl Writer<'_> {
             Step::Renamed { file, parent } => {
                 self.edit(file, |_, inode| inode.attr.parent = parent.or(inode.attr.parent));
             }
-            Step::SetXattr { file, name, value, .. } => {
-                let mut xattrs = self.view().xattrs(file);
-                match value {
-                    Some(value) => xattrs.insert(name, value),
-                    None => xattrs.remove(&name),
-                };
-                XATTRS.put(self.store, &file, &xattrs);
-                self.edit(file, |_, inode| {
-                    (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
-                });
-            }
+            Step::SetXattr { file, name, value, .. } => self.set_xattr(file, name, value),
             Step::Lock(file, wanted) => {
                 self.shard.locks.set(self.store, file, wanted, &mut self.lock_budget)
             }
@@ -406,6 +421,25 @@ impl Writer<'_> {
         });
     }
 
+    fn set_xattr(&mut self, file: FileId, name: Bytes, value: Option<Bytes>) {
+        let may_rise = value.is_some() && self.shard.ledger.standing().has_joined;
+        let mut xattrs = self.view().xattrs(file);
+        match value {
+            Some(value) => xattrs.insert(name, value),
+            None => xattrs.remove(&name),
+        };
+        XATTRS.put(self.store, &file, &xattrs);
+        self.edit(file, |writer, inode| {
+            let (old, new) = (writer.view().xattr_charge(&inode.attr), xattr_charge(&xattrs));
+            match if may_rise { new } else { new.min(old) } {
+                bytes if bytes == old => {}
+                0 => XATTR_CHARGES.delete(writer.store, &file),
+                bytes => XATTR_CHARGES.put(writer.store, &file, &bytes),
+            }
+            (inode.attr.xattrs, inode.has_extras) = (xattrs.len() as u16, true);
+        });
+    }
+
     fn split(&mut self, dir: FileId, stripes: Stripes) {
         let mut inode = self.existing(dir);
         assert!(!inode.attr.stripes.is_split(), "{dir:?} splits twice");
@@ -448,7 +482,7 @@ impl Writer<'_> {
     ) -> Committed {
         let mut inode = self.existing(file);
         let before = self.charge_of(&inode);
-        inode.is_held |= inode.attr.links == 0 && adds_bytes(&commit);
+        inode.counts_unlinked |= inode.attr.links == 0 && adds_bytes(&commit);
         let attr = &mut inode.attr;
         let old_size = attr.size;
         let end = commit.extents.iter().map(Extent::end).fold(commit.min_size, u64::max);
@@ -561,7 +595,10 @@ impl Writer<'_> {
     fn remove(&mut self, mut inode: Inode) {
         let Attr { file, size, stored, version, .. } = inode.attr;
         let charge = self.charge_of(&inode);
-        self.shard.ledger.recharge(charge, charge.ended());
+        self.recharge(&inode, charge, charge.ended());
+        if self.view().xattr_charge(&inode.attr) > 0 {
+            XATTR_CHARGES.delete(self.store, &file);
+        }
         self.header.inodes -= 1;
         INODES.delete(self.store, &file);
         if inode.has_extras {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shoal_proto::data::Extent;
@@ -16,8 +17,12 @@ use shoal_proto::{Access, Attr, HashMap, ShardId};
 use shoal_state_machine::{Read, Store};
 use smallvec::SmallVec;
 
+use crate::step::xattr_bytes;
 use crate::tables::{ALLOWANCES, QUOTA_ROUND, QUOTA_STANDING, USAGE};
 use crate::{Inode, Outcome, Step, View};
+
+/// So many bytes of extended attributes come with the inode, as does the target of a symlink.
+const FREE_XATTR_BYTES: usize = 4096;
 
 /// One message of the quota master's, and the record that a shard makes of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +61,7 @@ pub struct Standing {
 
 /// What an inode counts for, and against whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Charge([Account; 3], Amount);
+pub struct Charge(pub [Account; 3], pub Amount);
 
 /// What a change needs of each of its limited accounts, if any of their allowances falls short. It
 /// must ask for all at once, or it could lose one while it waits for the next.
@@ -80,12 +85,12 @@ impl Charge {
         Self(Account::all_of(&attr.access), Amount::new(0, 1))
     }
 
-    /// Nothing for a stripe, or for a file that has lost its last name and is not known to be open. That
-    /// file is kept for possible readers, and a user who has made room should not have to wait for them.
-    pub fn of(inode: &Inode, shard: ShardId) -> Self {
-        let Inode { attr, is_held, .. } = inode;
-        let counts = attr.file.shard() == shard && (attr.links > 0 || *is_held);
-        let amount = if counts { Amount::new(attr.stored, 1) } else { Amount::ZERO };
+    /// Nothing for a stripe.
+    pub fn of(view: View<'_>, inode: &Inode, shard: ShardId) -> Self {
+        let Inode { attr, counts_unlinked, .. } = inode;
+        let counts = attr.file.shard() == shard && (attr.links > 0 || *counts_unlinked);
+        let bytes = attr.stored.saturating_add(view.xattr_charge(attr));
+        let amount = if counts { Amount::new(bytes, 1) } else { Amount::ZERO };
         Self(Account::all_of(&attr.access), amount)
     }
 
@@ -172,9 +177,13 @@ impl Ledger {
 
     /// The charge of the inode that `step` alters, and the most that it can be afterwards.
     fn foresee(&self, view: View<'_>, shard: ShardId, step: &Step) -> Option<(Charge, Charge)> {
-        let (Step::Commit { file, .. } | Step::Update(file, _)) = step else { return None };
+        let (Step::Commit { file, .. } | Step::Update(file, _) | Step::SetXattr { file, .. }) =
+            step
+        else {
+            return None;
+        };
         let mut inode = view.inode(*file)?;
-        let before = Charge::of(&inode, shard);
+        let before = Charge::of(view, &inode, shard);
         match step {
             Step::Commit { commit, .. } if adds_bytes(commit) => {
                 let Attr { size, stored, links, .. } = inode.attr;
@@ -186,13 +195,19 @@ impl Ledger {
                 let ends = commit.extents.iter().map(|it| it.offset.saturating_add(it.bytes()));
                 let is_within = !inode.is_reclaiming() || !self.standing.has_joined;
                 let most = if is_within { ends.fold(size, u64::max) } else { u64::MAX };
-                (inode.attr.stored, inode.is_held) = (laid.min(most), links == 0);
+                (inode.attr.stored, inode.counts_unlinked) = (laid.min(most), links == 0);
             }
             Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
             Step::Update(_, update) => inode.attr.access = update.access.clone(),
+            Step::SetXattr { name, value: Some(value), .. } if self.standing.has_joined => {
+                let mut xattrs = view.xattrs(*file);
+                xattrs.insert(name.clone(), value.clone());
+                inode.attr.stored +=
+                    xattr_charge(&xattrs).saturating_sub(view.xattr_charge(&inode.attr));
+            }
             _ => {}
         }
-        Some((before, Charge::of(&inode, shard)))
+        Some((before, Charge::of(view, &inode, shard)))
     }
 
     /// What is freed does not return to an allowance. The quota master finds it when it next counts.
@@ -269,6 +284,11 @@ impl Ledger {
             }
         }
     }
+}
+
+/// The bytes that an inode's extended attributes count for.
+pub(crate) fn xattr_charge(xattrs: &BTreeMap<Bytes, Bytes>) -> u64 {
+    xattr_bytes(xattrs).saturating_sub(FREE_XATTR_BYTES) as u64
 }
 
 /// How many bytes a compaction lays where there were none, as it does in a segment with very many holes.

@@ -19,9 +19,9 @@ mod tables;
 mod view;
 mod writers;
 
-pub use apply::Namespace;
+pub use apply::{ALL_READERS, Namespace};
 pub use fact::{Fact, Probe, Summary};
-pub use ledger::{Count, Ledger, Round, Shortfall};
+pub use ledger::{Charge, Count, Ledger, Round, Shortfall};
 pub use record::{
     Applied, Atime, Batch, Change, Decision, Discards, Handover, Outcome, Prepared, Record,
     RequestId, Ticket, TxnId,

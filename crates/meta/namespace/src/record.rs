@@ -11,7 +11,7 @@ use shoal_proto::meta::{Committed, CutId, DirView, Scattered};
 use shoal_proto::quota::{Account, Amount};
 use shoal_proto::{Attr, Errno, FileId, RequestSeq, SessionId, ShardId, Slot, Term, Timestamp};
 
-use crate::{Registration, Round, Step, WriterChange};
+use crate::{Charge, Registration, Round, Step, WriterChange};
 
 /// One entry of the log: all that the leader proposed in one turn.
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,8 +60,8 @@ pub enum Record {
     Joined(Vec<(Account, Amount)>),
     /// On the quota master: every round from now on must count so many shards.
     CountShards(u16),
-    /// Whether somebody has this unlinked file open.
-    Held(FileId, bool),
+    /// These sessions may have files open.
+    Readers(Vec<SessionId>),
 }
 
 /// The last record of a leader that gives way on purpose.
@@ -185,6 +185,8 @@ pub struct Discards {
     /// Sessions may have ended, and left their write locks.
     pub has_new_fences: bool,
     pub unlinked: Vec<FileId>,
+    /// What inodes without a name have come to count for, in order.
+    pub recharged: Vec<(FileId, Charge)>,
     pub overwritten: Vec<Object>,
     /// The objects of reaped files, whose readers have had their time already.
     pub reaped: Vec<Object>,

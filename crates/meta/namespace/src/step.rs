@@ -1,5 +1,7 @@
 //! The few things that can be done to a shard. Every change is a list of them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -29,8 +31,9 @@ pub struct Inode {
     /// It may have rows beyond one segment: objects, writers or extended attributes. Most
     /// inodes never do, and are first written, and deleted, without searching for any.
     pub(crate) has_extras: bool,
-    /// It has no name and is known to be open, by a report or a write, and so counts against quotas.
-    pub is_held: bool,
+    /// It has no name, and counts against quotas until it is reaped. From level 3 on that is so for every
+    /// regular file, and before only for one that is written.
+    pub(crate) counts_unlinked: bool,
     /// What the first session to abandon objects would have in `ABANDONED`. Most files have no other.
     pub(crate) abandoned: Option<(SessionId, u64)>,
     /// Segments, by index, that a truncation or a hole took away at this version of the file, and
@@ -140,7 +143,7 @@ impl Inode {
             writers: Writers::default(),
             reserved_links: 0,
             has_extras: false,
-            is_held: false,
+            counts_unlinked: false,
             abandoned: None,
             dropped: RangeMap::new(),
         }
@@ -232,6 +235,10 @@ impl Step {
     }
 }
 
+pub(crate) fn xattr_bytes(xattrs: &BTreeMap<Bytes, Bytes>) -> usize {
+    xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
 fn check_xattr(
     view: View<'_>,
     file: FileId,
@@ -241,7 +248,7 @@ fn check_xattr(
 ) -> Result<(), Errno> {
     let mut others = view.xattrs(file);
     let exists = others.remove(name).is_some();
-    let held: usize = others.iter().map(|(name, value)| name.len() + value.len()).sum();
+    let held = xattr_bytes(&others);
     match (value, mode) {
         (None, _) | (_, XattrMode::Replace) if !exists => Err(Errno::NoAttribute),
         (Some(_), XattrMode::Create) if exists => Err(Errno::Exists),

@@ -27,6 +27,8 @@ pub const FENCES: Table<(), Fences> = Table::new(b'f');
 pub const INODES: Table<FileId, Inode> = Table::new(b'i');
 pub const NAMES: Table<(FileId, Name), Entry> = Table::new(b'n');
 pub const XATTRS: Table<FileId, BTreeMap<Bytes, Bytes>> = Table::new(b'a');
+/// The bytes that those count for, if any. None do that were last set below level 3.
+pub const XATTR_CHARGES: Table<FileId, u64> = Table::new(b'x');
 /// By owner and first byte. They outlast their file, until their owner unlocks or is gone.
 pub const FILE_LOCKS: Table<(Owner, u64), (FileId, HeldLock)> = Table::new(b'l');
 /// The lock that is set on a file, while the locks that it replaces are still being deleted.
@@ -37,6 +39,8 @@ pub const WRITERS: Table<(FileId, SessionId), (Generation, FencingToken)> = Tabl
 pub const STRIKES: Table<SessionId, (SessionId, u32)> = Table::new(b'q');
 /// Inodes with no name left, kept for those who have them open.
 pub const UNLINKED: Table<FileId, FileId> = Table::new(b'u');
+/// The sessions that may have files open, from level 3 on.
+pub const READERS: Table<SessionId, SessionId> = Table::new(b'R');
 
 /// By index.
 pub const SEGMENTS: Table<(FileId, u64), Root> = Table::bulk(b'r');
@@ -247,11 +251,13 @@ fn it_is_encoded_as_listed() {
     check(INODES);
     check(NAMES);
     check(XATTRS);
+    check(XATTR_CHARGES);
     check(FILE_LOCKS);
     check(REPLACING);
     check(WRITERS);
     check(STRIKES);
     check(UNLINKED);
+    check(READERS);
     check(SEGMENTS);
     check(PAGES);
     check(BACKLOGS);

@@ -33,6 +33,12 @@ impl Default for Leftovers {
     }
 }
 
+impl Leftovers {
+    pub fn are_taken(&self) -> bool {
+        self.0.iter().all(Option::is_none)
+    }
+}
+
 impl View<'_> {
     pub fn inode(self, file: FileId) -> Option<Inode> {
         INODES.get(self.0, &file)
@@ -59,6 +65,10 @@ impl View<'_> {
 
     pub fn xattrs(self, file: FileId) -> BTreeMap<Bytes, Bytes> {
         XATTRS.get(self.0, &file).unwrap_or_default()
+    }
+
+    pub(crate) fn xattr_charge(self, attr: &Attr) -> u64 {
+        (attr.xattrs > 0).then(|| XATTR_CHARGES.get(self.0, &attr.file)).flatten().unwrap_or(0)
     }
 
     /// The segment at the start of a file, unless it takes more than `budget` bytes to send.
@@ -126,6 +136,10 @@ impl View<'_> {
         STRIKES.all(self.0, &())
     }
 
+    pub fn readers(self) -> Vec<SessionId> {
+        READERS.all(self.0, &())
+    }
+
     /// Only the quota master knows.
     pub fn limit(self, account: Account) -> Amount {
         LIMITS.get(self.0, &account).map_or(Amount::UNLIMITED, |(_, limit)| limit)
@@ -148,6 +162,7 @@ impl View<'_> {
             unlinked: self.page(&UNLINKED, unlinked, |_, file| file),
             overwritten: self.page(&GARBAGE, garbage, |_, object| object),
             reaped: Vec::new(),
+            recharged: Vec::new(),
             backlogs: self.page(&BACKLOGS, backlogs, |key, _| FileId(number(key))),
         }
     }

@@ -10,14 +10,14 @@ use shoal_namespace::{Discards, Leftovers, View};
 use shoal_proto::data::{Object, ObjectId};
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, READER_GRACE};
-use shoal_proto::{FileId, HashMap, SessionId, Time};
+use shoal_proto::{FileId, HashMap, Time};
 
 #[derive(Default)]
 pub struct Collector {
     /// When each unlinked inode may go.
     unlinked: HashMap<FileId, Time>,
-    /// Who has told this leader that it has one of those open.
-    holders: HashMap<FileId, BTreeSet<SessionId>>,
+    /// Those that go now, unless a census is still waiting to hear of them.
+    pub unreported: BTreeSet<FileId>,
     /// In order of time. An entry is out of date if the inode has since been kept.
     reaping: VecDeque<(Time, FileId)>,
     ripening: VecDeque<(Time, Object)>,
@@ -28,16 +28,19 @@ pub struct Collector {
     last_offered: Option<ObjectId>,
     /// Files with rows to reclaim, but for the one whose step is under way.
     backlogs: BTreeSet<FileId>,
-    is_reclaiming: bool,
+    reclaiming: Option<FileId>,
     leftovers: Leftovers,
 }
 
 impl Collector {
-    /// Takes in some of what earlier leaders left. It may meet what this one has added meanwhile,
+    /// Some more of what earlier leaders left. It may meet what this one has added meanwhile,
     /// which is then reaped or offered twice, to no effect.
-    pub fn load_page(&mut self, now: Time, view: View<'_>) {
-        let discards = view.leftovers(&mut self.leftovers);
-        self.add(now, discards);
+    pub fn leftovers(&mut self, view: View<'_>) -> Discards {
+        view.leftovers(&mut self.leftovers)
+    }
+
+    pub fn knows_all(&self) -> bool {
+        self.leftovers.are_taken()
     }
 
     pub fn add(&mut self, now: Time, discards: Discards) {
@@ -52,6 +55,7 @@ impl Collector {
 
     /// Someone has this file open.
     pub fn keep(&mut self, now: Time, file: FileId) {
+        self.unreported.remove(&file);
         if let Some(due) = self.unlinked.get_mut(&file).filter(|due| **due < now + READER_GRACE) {
             *due = now + READER_GRACE;
             self.reaping.push_back((*due, file));
@@ -62,32 +66,24 @@ impl Collector {
         self.unlinked.contains_key(&file)
     }
 
-    /// Notes whether a session has an unlinked file open, and returns whether any has.
-    pub fn set_holder(&mut self, file: FileId, session: SessionId, is_open: bool) -> bool {
-        let holders = self.holders.entry(file).or_default();
-        if is_open {
-            holders.insert(session)
-        } else {
-            holders.remove(&session)
-        };
-        !holders.is_empty()
-    }
-
     /// A reader may be out of reach and not evicted. Should it return, it has as long to report its
     /// files as one that returns just before its eviction.
     pub fn hold(&mut self, now: Time) {
         self.held_until = now + (READER_GRACE - EVICTION_TIMEOUT);
     }
 
-    /// Takes some of the unlinked inodes whose time is up.
-    pub fn reap(&mut self, now: Time) -> Vec<FileId> {
-        let (mut files, is_due) = (Vec::new(), self.is_due(now));
+    /// Takes some of the unlinked inodes whose time is up, or that nobody has reported in a census.
+    pub fn reap(&mut self, now: Time, has_heard_all: bool) -> Vec<FileId> {
+        let unreported = std::iter::from_fn(|| self.unreported.pop_first());
+        let mut files = Vec::from_iter(unreported.take(if has_heard_all { PAGE_ITEMS } else { 0 }));
+        files.retain(|file| self.unlinked.remove(file).is_some());
+        let is_due = self.is_due(now);
         while files.len() < PAGE_ITEMS
             && let Some((due, file)) = self.reaping.pop_front_if(|(due, _)| is_due(*due))
         {
             if self.unlinked.get(&file) == Some(&due) {
                 self.unlinked.remove(&file);
-                self.holders.remove(&file);
+                self.unreported.remove(&file);
                 files.push(file);
             }
         }
@@ -96,13 +92,20 @@ impl Collector {
 
     /// A file to take one step for. Steps follow one another, so other work gets in between.
     pub fn begin_reclaiming(&mut self) -> Option<FileId> {
-        let file = (!self.is_reclaiming).then(|| self.backlogs.pop_first())??;
-        self.is_reclaiming = true;
-        Some(file)
+        if self.reclaiming.is_some() {
+            return None;
+        }
+        self.reclaiming = self.backlogs.pop_first();
+        self.reclaiming
     }
 
     pub fn end_reclaiming(&mut self) {
-        self.is_reclaiming = false;
+        self.reclaiming = None;
+    }
+
+    pub fn backlogs(&self) -> impl Iterator<Item = FileId> {
+        let stepping = self.reclaiming.filter(|file| !self.backlogs.contains(file));
+        self.backlogs.iter().copied().chain(stepping)
     }
 
     /// Some objects that may be deleted. Offers go round, so that objects on a dead server do not

@@ -20,6 +20,7 @@ use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term,
 use shoal_state_machine::Context;
 
 use crate::atimes::PendingAtimes;
+use crate::census::Census;
 use crate::change::{ChangeOp, Deliveries, Lines, Task};
 use crate::claims::Claims;
 use crate::collector::Collector;
@@ -88,6 +89,7 @@ pub struct Leader {
     /// Directories that are being split, and until when new names wait for that.
     pub splitting: HashMap<FileId, Time>,
     pub collector: Collector,
+    pub census: Census,
     pub watches: Watches,
     pub atimes: PendingAtimes,
     pub quotas: Quotas,
@@ -103,6 +105,7 @@ impl Leader {
         namespace: &Namespace,
         view: View<'_>,
         term: Term,
+        now: Time,
         vacant_since: Time,
     ) -> Self {
         // No leader grants anything before the shard is formatted.
@@ -132,6 +135,7 @@ impl Leader {
             heat: Heat::new(config.thresholds),
             splitting: HashMap::default(),
             collector: Collector::default(),
+            census: Census::new(now, namespace),
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
             quotas: Quotas::default(),
@@ -283,7 +287,10 @@ impl Turn<'_, '_> {
             Message::Wants(wants) => self.leader.quotas.master.on_wants(from, wants),
             Message::Allotment(allotment) => self.on_allotment(allotment),
             Message::Holdings(round, holdings) => {
-                self.leader.quotas.master.on_holdings(from, round, holdings);
+                self.leader.quotas.master.on_holdings(from, round, holdings, Vec::new());
+            }
+            Message::FallingHoldings(round, holdings, falls) => {
+                self.leader.quotas.master.on_holdings(from, round, holdings, falls);
             }
         }
     }
@@ -313,12 +320,20 @@ impl Turn<'_, '_> {
                 self.leader.ops.insert(id, op);
             }
         }
-        self.leader.collector.add(self.cx.now, discards);
+        self.discard(discards);
         self.leader.waits.signal(Event::Applied);
         self.cx.outputs.push(Output::Inodes(self.namespace.inodes()));
         if has_new_fences {
+            self.forget_ended_readers();
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
         }
+    }
+
+    fn discard(&mut self, mut discards: Discards) {
+        for (file, charge) in discards.recharged.drain(..) {
+            self.leader.quotas.unlinked.recharge(file, charge);
+        }
+        self.leader.collector.add(self.cx.now, discards);
     }
 
     pub fn flush(&mut self) {
@@ -363,12 +378,12 @@ impl Turn<'_, '_> {
             leader.log.note(Record::FreeLocks);
             leader.locks_freed_at = leader.log.end();
         }
-        leader.collector.load_page(self.cx.now, View(self.cx.store));
-        let files = leader.collector.reap(self.cx.now);
-        if !files.is_empty() {
-            leader.log.note(Record::Reap(files));
-        }
-        if let Some(file) = leader.collector.begin_reclaiming() {
+        let mut leftovers = leader.collector.leftovers(View(self.cx.store));
+        let charged = |file: &FileId| Some((*file, self.charge_of(*file)?));
+        leftovers.recharged = leftovers.unlinked.iter().filter_map(charged).collect();
+        self.discard(leftovers);
+        self.reap();
+        if let Some(file) = self.leader.collector.begin_reclaiming() {
             self.start(Task::Reclaim(file), self.cx.now);
         }
     }

@@ -16,6 +16,7 @@
 //! | `collector`, `heat`, `atimes`, `openers`, `idle` | the leader's own housekeeping: space, splits, access times, who may be about to write, purges |
 
 mod atimes;
+mod census;
 mod change;
 mod claims;
 mod collector;
@@ -167,8 +168,14 @@ impl Machine for Shard {
     }
 
     fn lead(&mut self, cx: &mut Context<'_, Output>, term: Term, vacant_since: Time) {
-        self.leader =
-            Some(Leader::new(&self.config, &self.namespace, View(cx.store), term, vacant_since));
+        self.leader = Some(Leader::new(
+            &self.config,
+            &self.namespace,
+            View(cx.store),
+            term,
+            cx.now,
+            vacant_since,
+        ));
         let (fences, handover) = (self.fences.clone(), self.handover.take());
         let mut turn = self.turn(cx).expect("just now");
         turn.take_over(fences);

@@ -37,6 +37,8 @@ pub enum Message {
     Join,
     /// Answers `Join`.
     Limits(Vec<(Account, Amount)>),
+    /// As `Holdings`, from level 3 on, with how much of each may be about to be freed.
+    FallingHoldings(Stamp, Vec<Holding>, Vec<Amount>),
 }
 
 #[test]

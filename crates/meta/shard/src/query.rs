@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_locks::{Purpose, Round, Scope};
-use shoal_namespace::{Inode, Record, Summary, Ticket};
+use shoal_namespace::{Inode, Summary, Ticket, View};
 use shoal_proto::data::{INLINE_BYTES, ObjectId};
 use shoal_proto::lock::{FileLock, HeldLock, LockKey, WHOLE_FILE};
 use shoal_proto::meta::{
@@ -14,6 +14,7 @@ use shoal_proto::meta::{
 use shoal_proto::{
     Attr, Caller, Capability, Errno, FileId, Kind, Name, Rights, SessionId, Time, mark,
 };
+use shoal_state_machine::LEADER_TURN;
 use smallvec::SmallVec;
 
 use crate::Output;
@@ -237,11 +238,17 @@ impl Turn<'_, '_> {
             Query::TestLock { file, lock, wait } => {
                 self.test_lock(id, reader, blocker, file, lock, wait)?
             }
+            Query::Reported(census) => {
+                self.leader.census.on_reported(census, reader.asker.session);
+                Answer::Done
+            }
             Query::Renew { ref open } => {
+                self.note_reader(reader.asker.session);
                 open.iter().for_each(|file| self.note_open(*file));
                 Answer::Done
             }
             Query::Hold { ref open, ref closed } => {
+                self.note_reader(reader.asker.session);
                 Answer::Attrs(self.hold(id, reader, open, closed)?)
             }
             Query::Judge(ref objects) => self.judge(objects)?,
@@ -252,6 +259,9 @@ impl Turn<'_, '_> {
             Query::Scan { table, ref after } => {
                 let (rows, next) = self.view().rows(table, after.as_deref(), PAGE_ITEMS);
                 Answer::Rows { rows, next }
+            }
+            Query::Usage { .. } if !self.leader.collector.knows_all() => {
+                return Err(self.block_until(id, self.cx.now + LEADER_TURN).into());
             }
             Query::Usage { first, count } => {
                 Answer::Usage(self.usage(&reader.caller, first, count))
@@ -351,6 +361,10 @@ impl Turn<'_, '_> {
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
             attr.check_open(&reader.caller, rights)?;
+            if attr.kind == Kind::File {
+                let riders = reader.riders.iter().map(|rider| rider.session);
+                self.admit_readers(id, &attr, riders.chain([session]))?;
+            }
             if attr.kind == Kind::File && rights != Rights::WRITE && !reader.caller.leaves_atimes {
                 self.renew_old_atime(id, reader, &attr)?;
             }
@@ -426,7 +440,6 @@ impl Turn<'_, '_> {
             .collect())
     }
 
-    /// The answer need not wait for the log: any count that could miss these records came before them.
     fn hold(
         &mut self,
         id: OpId,
@@ -440,22 +453,10 @@ impl Turn<'_, '_> {
         open.iter().for_each(|file| self.note_open(*file));
         open.iter()
             .try_for_each(|file| self.await_outcome(id, LockKey::Inode(*file), reader.horizon))?;
-        let mut held = Vec::new();
-        for (files, is_open) in [(open, true), (closed, false)] {
-            for &file in files {
-                let is_unlinked = self.leader.collector.is_unlinked(file);
-                let Some(inode) = is_unlinked.then(|| self.view().inode(file)).flatten() else {
-                    continue;
-                };
-                let is_held = self.leader.collector.set_holder(file, reader.asker.session, is_open);
-                // A `false` may have to follow a `true` that is still in the log.
-                if !(is_held && inode.is_held) && self.namespace.ledger().standing().has_joined {
-                    self.leader.log.note(Record::Held(file, is_held));
-                }
-                held.extend(is_open.then_some(inode.attr));
-            }
-        }
-        Ok(held)
+        let (session, unlinked) = (reader.asker.session, &mut self.leader.quotas.unlinked);
+        closed.iter().for_each(|file| _ = unlinked.set_holder(*file, session, false));
+        let held = open.iter().filter(|file| unlinked.set_holder(**file, session, true));
+        Ok(held.filter_map(|file| View(self.cx.store).attr(*file)).collect())
     }
 
     /// It withholds nothing: a watcher takes its lock again in the request that gives it back, and so

@@ -26,6 +26,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
+use shoal_proto::level::Level;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
 
@@ -72,24 +73,37 @@ enum Edit<'a> {
     Allocate { size: u64 },
 }
 
+/// What an open notes before it asks.
+struct Start {
+    /// So that a capability is never from an older session than its handle.
+    session_state: Arc<SessionState>,
+    censuses: u64,
+}
+
 impl Client {
+    async fn start_open(&self) -> Result<Start, Errno> {
+        Ok(Start { session_state: self.session_state().await?, censuses: self.censuses() })
+    }
+
     async fn bind(
         &self,
-        session_state: Arc<SessionState>,
+        Start { session_state, censuses }: Start,
         caller: &Caller,
         Node { mut attr, opened, .. }: Node,
         flags: OpenFlags,
         is_new: bool,
     ) -> Result<File, Errno> {
         let opened = opened.ok_or(Errno::Io)?;
-        let is_limited = opened.room.is_some();
         if let Some(open) = session_state.files.get(attr.file) {
             open.write_off(&session_state).await;
         }
         let binding = Binding::new(session_state, caller.clone(), &attr, opened, is_new);
         attr.size = binding.inode.data.size();
-        self.begin_reporting(&attr, caller, flags.rights, is_limited);
-        Ok(File {
+        self.begin_reporting(&attr, caller, flags.rights);
+        // A census may have had it reaped since the shard answered, or since the answer was cached.
+        let is_in_doubt = attr.links == 0 || self.censuses() != censuses;
+        let query = is_in_doubt.then(|| binding.permit.reopening());
+        let file = File {
             client: self.clone(),
             flags,
             attr,
@@ -98,7 +112,11 @@ impl Client {
             lock_budget: None,
             standing: Standing::new(binding),
             pattern: Mutex::default(),
-        })
+        };
+        if let Some(query) = query.filter(|_| self.map().level.active >= Level::SAFEGUARDS) {
+            Box::pin(self.query(file.id().shard(), caller, query)).await?;
+        }
+        Ok(file)
     }
 }
 

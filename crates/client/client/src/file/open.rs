@@ -1,17 +1,14 @@
 //! Opening and creating regular files.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use shoal_proto::level::Level;
-use shoal_proto::meta::{Intent, NewNode, Node, Query, SetAttr};
+use shoal_proto::meta::{Intent, NewNode, Node, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, Kind, Name, Rights};
 
-use super::{File, Permit};
+use super::{File, Permit, Start};
 use crate::Client;
 use crate::lookup::RACES;
 use crate::request::unpack;
-use crate::session_state::SessionState;
 
 /// The flags of `open(2)` that concern a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,9 +76,9 @@ impl Client {
         file: FileId,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
-        let session_state = self.session_state().await?;
+        let start = self.start_open().await?;
         let node = self.node(caller, file, flags.intent()).await?;
-        self.open_existing(session_state, caller, node, flags).await?.not_following()
+        self.open_existing(start, caller, node, flags).await?.not_following()
     }
 
     /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
@@ -90,8 +87,7 @@ impl Client {
         if self.map().level.require(Level::SAFEGUARDS).is_err() {
             return self.node(caller, capability.file, Intent::Open(capability.rights)).await;
         }
-        let query = Query::Reopen { capability: *capability, of: old.session_state.session.id() };
-        unpack!(self.query(capability.file.shard(), caller, query).await?, Node(node) => node)
+        unpack!(self.query(capability.file.shard(), caller, old.reopening()).await?, Node(node) => node)
     }
 
     /// Opens or creates the regular file called `name`. A symlink is `ELOOP`.
@@ -116,25 +112,25 @@ impl Client {
     ) -> Result<Opening, Errno> {
         let is_known = || self.peek(|cache, now| cache.lookup(now, dir, name)?.entry).is_some();
         for _ in 0..RACES {
-            // Taken first, so that a capability is never from an older session than its handle.
-            let session_state = self.session_state().await?;
+            let start = self.start_open().await?;
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
                 let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
-                    Ok(node) => {
-                        let file = self.bind(session_state, caller, node, flags, true).await?;
-                        return Ok(Opening::File(file));
-                    }
+                    Ok(node) => match self.bind(start, caller, node, flags, true).await {
+                        Err(Errno::Stale) => continue,
+                        file => return file.map(Opening::File),
+                    },
                     Err(Errno::Exists) if !create.exclusive => {}
                     Err(errno) => return Err(errno),
                 }
             }
             let existing = Box::pin(async {
                 let node = self.node_at(caller, dir, name, flags.intent()).await?;
-                self.open_existing(session_state, caller, node, flags).await
+                self.open_existing(start, caller, node, flags).await
             });
             match existing.await {
                 Err(Errno::NotFound) if flags.create.is_some() => {}
+                Err(Errno::Stale) => {}
                 result => return result,
             }
         }
@@ -143,13 +139,13 @@ impl Client {
 
     async fn open_existing(
         &self,
-        session_state: Arc<SessionState>,
+        start: Start,
         caller: &Caller,
         node: Node,
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
         let mut file = match node.attr.kind {
-            Kind::File => self.bind(session_state, caller, node, flags, false).await?,
+            Kind::File => self.bind(start, caller, node, flags, false).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
             // The kernel opens these itself.

@@ -25,6 +25,11 @@ impl Permit {
         Self { session_state, caller, capability, is_closing: false }
     }
 
+    /// What opens the file again with these rights, in any session of the client's.
+    pub fn reopening(&self) -> Query {
+        Query::Reopen { capability: self.capability, of: self.session_state.session.id() }
+    }
+
     pub fn may_write(&self) -> bool {
         self.capability.rights.contains(Rights::WRITE)
     }

@@ -1,5 +1,5 @@
-//! Tells shards which files are open, which keeps them readable if they are unlinked, and has those count
-//! against quotas.
+//! Tells shards which files are open, which keeps them readable if they are unlinked. It does so
+//! now and then, and at once in a shard's census.
 //!
 //! A file that stays open to read also has its access time renewed each day, or a purge would take
 //! it just after its close.
@@ -12,9 +12,10 @@ use std::sync::{Arc, Weak};
 use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
+use shoal_proto::lock::CensusId;
 use shoal_proto::meta::{Answer, Intent, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::OPEN_REPORT_PERIOD;
-use shoal_proto::{Attr, Caller, Errno, FileId, Name, Rights, ShardId, Timestamp};
+use shoal_proto::{Attr, Caller, Errno, FileId, Rights, ShardId, Timestamp};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Client, Shared};
@@ -25,8 +26,10 @@ pub struct Reports(Mutex<Schedule>);
 #[derive(Default)]
 struct Schedule {
     open: BTreeMap<(ShardId, FileId), Open>,
-    /// How many of those are [`Open::is_limited`].
-    limited: usize,
+    /// How many censuses have been answered.
+    censuses: u64,
+    /// Those that are being answered.
+    answering: Vec<(ShardId, CensusId)>,
     /// When to report next. `None` just while no task is there to do it.
     due: Option<Instant>,
 }
@@ -34,8 +37,6 @@ struct Schedule {
 #[derive(Default)]
 struct Open {
     handles: usize,
-    /// It was under a quota of bytes when it was first opened.
-    is_limited: bool,
     /// Its shard knows that we have it open without a name, and is to hear of its close.
     is_held: bool,
     /// Who last opened it to read, and its access time.
@@ -53,17 +54,16 @@ impl Drop for Kept {
 
 impl Client {
     pub fn keep(&self, attr: &Attr) -> Kept {
-        self.begin_reporting(attr, &Caller::root(), Rights::WRITE, false);
+        self.begin_reporting(attr, &Caller::root(), Rights::WRITE);
         Kept(self.clone(), attr.file)
     }
 
-    pub(super) fn begin_reporting(
-        &self,
-        attr: &Attr,
-        caller: &Caller,
-        rights: Rights,
-        is_limited: bool,
-    ) {
+    /// If this changes during an open, a census may have missed the file.
+    pub(super) fn censuses(&self) -> u64 {
+        self.0.reports.0.lock().censuses
+    }
+
+    pub(super) fn begin_reporting(&self, attr: &Attr, caller: &Caller, rights: Rights) {
         let (file, schedule) = (attr.file, &mut *self.0.reports.0.lock());
         // So a client that only opens files briefly, as in a checkpoint, never reports.
         if schedule.open.is_empty()
@@ -71,10 +71,7 @@ impl Client {
         {
             self.0.runtime.spawn(report_while_open(Arc::downgrade(&self.0)));
         }
-        let open = schedule.open.entry((file.shard(), file)).or_insert_with(|| {
-            schedule.limited += usize::from(is_limited);
-            Open { is_limited, ..Open::default() }
-        });
+        let open = schedule.open.entry((file.shard(), file)).or_default();
         open.handles += 1;
         if rights != Rights::WRITE && !caller.leaves_atimes {
             open.read = Some((caller.clone(), attr.accessed));
@@ -85,34 +82,31 @@ impl Client {
         let (mut schedule, key) = (self.0.reports.0.lock(), (file.shard(), file));
         let open = schedule.open.get_mut(&key).expect("a handle is counted from its open");
         open.handles -= 1;
-        if let Open { handles: 0, is_limited, is_held, .. } = *open {
+        if let Open { handles: 0, is_held, .. } = *open {
             schedule.open.remove(&key);
-            schedule.limited -= usize::from(is_limited);
             if is_held {
                 self.let_go(file);
             }
         }
     }
 
-    /// Makes a change that may take the last name of a file. If we have that open, its shard hears so
-    /// before the caller can use the room that it would leave in a quota.
-    pub(crate) async fn displacing(
-        &self,
-        caller: &Caller,
-        (dir, name): (FileId, &Name),
-        change: impl Future<Output = Result<(), Errno>>,
-    ) -> Result<(), Errno> {
-        if self.0.reports.0.lock().limited == 0 {
-            return change.await;
+    /// The shard reaps whatever unlinked file we leave out, so it hears that this is all only if it has heard all.
+    pub(crate) async fn answer_census(self, shard: ShardId, census: CensusId) {
+        let files = {
+            let schedule = &mut *self.0.reports.0.lock();
+            if schedule.answering.contains(&(shard, census)) {
+                return;
+            }
+            schedule.answering.push((shard, census));
+            schedule.censuses += 1;
+            let open = schedule.open.range((shard, FileId(0))..=(shard, FileId(u64::MAX)));
+            Vec::from_iter(open.map(|((_, file), _)| *file))
+        };
+        let pages = files.chunks(PAGE_ITEMS).map(|open| self.report_page(open.to_vec()));
+        if join_all(pages).await.iter().all(Result::is_ok) {
+            let _asked_again = self.query(shard, &Caller::root(), Query::Reported(census)).await;
         }
-        let entry = Box::pin(self.lookup(caller, dir, name)).await;
-        change.await?;
-        let is_open =
-            |file: &FileId| self.0.reports.0.lock().open.contains_key(&(file.shard(), *file));
-        if let Some(file) = entry.ok().map(|entry| entry.file).filter(is_open) {
-            Box::pin(self.report(vec![file])).await;
-        }
-        Ok(())
+        self.0.reports.0.lock().answering.retain(|it| *it != (shard, census));
     }
 
     /// A shard without a leader holds up neither the others nor the next report.
@@ -123,14 +117,14 @@ impl Client {
         let _due_again = timeout(OPEN_REPORT_PERIOD, reports).await;
     }
 
-    async fn report_page(&self, open: Vec<FileId>) {
+    async fn report_page(&self, open: Vec<FileId>) -> Result<(), Errno> {
         let shard = open[0].shard();
         let query = match self.map().level.active >= Level::SAFEGUARDS {
             true => Query::Hold { open, closed: Vec::new() },
             false => Query::Renew { open },
         };
-        let Ok(Answer::Attrs(held)) = self.query(shard, &Caller::root(), query).await else {
-            return;
+        let Answer::Attrs(held) = self.query(shard, &Caller::root(), query).await? else {
+            return Ok(());
         };
         let mut schedule = self.0.reports.0.lock();
         for Attr { file, .. } in held {
@@ -139,6 +133,7 @@ impl Client {
                 None => self.let_go(file),
             }
         }
+        Ok(())
     }
 
     /// Should this be lost, the file counts until it is reaped.

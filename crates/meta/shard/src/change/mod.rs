@@ -234,12 +234,7 @@ impl Turn<'_, '_> {
         let shortfall = ledger.shortfall(self.view(), self.config.id, &here, &outcome);
         if !shortfall.is_empty() {
             self.retire(op);
-            if here.iter().any(|step| self.is_reclaiming(step)) {
-                // What was truncated makes room as it is reclaimed, so only a later count may refuse.
-                op.came = self.new_op();
-                return Err(self.block_on(id, Event::Applied));
-            }
-            self.await_allowance(id, op.came, &shortfall)?;
+            self.await_allowance(id, op.came, op.began, &shortfall)?;
             let refused = Outcome::Refused(Errno::OverQuota);
             return Err(self.log_change(id, op, Vec::new(), refused, None));
         }
@@ -280,11 +275,6 @@ impl Turn<'_, '_> {
             outcome,
         )));
         self.advance_ballot(id, op)
-    }
-
-    fn is_reclaiming(&self, step: &Step) -> bool {
-        let Step::Commit { file, .. } = step else { return false };
-        self.view().inode(*file).is_some_and(|inode| inode.is_reclaiming())
     }
 
     fn plan(&self, op: &ChangeOp) -> Result<Plan, Halt> {
@@ -391,6 +381,12 @@ impl Turn<'_, '_> {
         (op.stage, op.logged) = (Stage::Logging(decision.clone()), self.cx.now);
         let bulk_bytes = if steps.is_empty() { 0 } else { op.task.bulk_bytes() };
         let handling = Handling { bulk_bytes, lingers_until: op.began + op.task.linger() };
+        // It may open the file that it creates, or hold one that it unlinks.
+        if let Task::Request { asker, change, .. } = &op.task
+            && change.name().is_some()
+        {
+            self.note_reader(asker.session);
+        }
         let change =
             shoal_namespace::Change { request: op.task.request_id(), steps, outcome, decision };
         self.leader.log.push(Record::Change(change), id, handling);

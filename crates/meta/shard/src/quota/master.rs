@@ -35,6 +35,8 @@ pub struct Master {
     awaited: BTreeMap<ShardId, Allotment>,
     /// The other shards' answers, each in the order of `counting`.
     holdings: BTreeMap<ShardId, Vec<Holding>>,
+    /// How much of what those use may be about to be freed, in the same order. No grant rests on that, and no refusal.
+    falls: Vec<Amount>,
     stamp: Stamp,
     resend_at: Time,
     /// How many shards have been told of all limits.
@@ -61,10 +63,17 @@ impl Master {
         self.wants.insert(from, wants);
     }
 
-    pub fn on_holdings(&mut self, from: ShardId, stamp: Stamp, holdings: Vec<Holding>) {
+    pub fn on_holdings(
+        &mut self,
+        from: ShardId,
+        stamp: Stamp,
+        holdings: Vec<Holding>,
+        falls: Vec<Amount>,
+    ) {
         let fits = stamp == self.stamp && holdings.len() == self.counting.len();
         if fits && self.awaited.remove(&from).is_some() {
             self.holdings.insert(from, holdings);
+            self.falls.iter_mut().zip(falls).for_each(|(sum, fall)| *sum += fall);
         }
     }
 
@@ -85,6 +94,7 @@ impl Master {
             self.settle();
         }
         self.holdings.clear();
+        self.falls = vec![Amount::ZERO; self.counting.len()];
         for (count, _) in &mut self.counting {
             count.limit = view.limit(count.account);
             self.awaited.values_mut().for_each(|allotment| allotment.round.counts.push(*count));
@@ -124,10 +134,14 @@ impl Master {
 
             let (grants, is_enough) = share_out(free, &claims);
             let is_any_left = claims.iter().any(|(_, left, _)| *left != Amount::ZERO);
-            if !is_enough && !count.is_recall && is_any_left {
+            // A recall also has the shards find out which unlinked files can go.
+            let fall = self.falls[index];
+            let is_short = !is_enough || demand.values().any(|want| !free.covers(want.need));
+            if !count.is_recall && (!is_enough && is_any_left || is_short && fall != Amount::ZERO) {
                 (count.is_recall, is_settled) = (true, false);
             }
-            shares.push((free, claims.into_iter().map(|(shard, ..)| shard).zip(grants)));
+            let most_free = (count.limit - used + fall).positive();
+            shares.push((most_free, claims.into_iter().map(|(shard, ..)| shard).zip(grants)));
         }
         if !is_settled {
             return;

@@ -2,18 +2,20 @@
 //! quota master for more, and logging its rounds.
 
 mod master;
+mod unlinked;
 
 use std::collections::BTreeMap;
 
 pub use master::Master;
 use serde::{Deserialize, Serialize};
-use shoal_namespace::{Record, Round, Shortfall};
+use shoal_namespace::{Charge, Count, Record, Round, Shortfall, Step};
 use shoal_proto::level::Level;
 use shoal_proto::lock::Stamp;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::quota::{Account, Amount, QUOTA_MASTER, Usage};
 use shoal_proto::timeouts::RESEND_PERIOD;
-use shoal_proto::{Caller, HashMap, HashSet, Time};
+use shoal_proto::{Caller, FileId, HashMap, HashSet, Time};
+use unlinked::Unlinked;
 
 use crate::leader::{Blocked, Turn};
 use crate::peer::Message;
@@ -27,7 +29,7 @@ pub struct Want {
     asked: Stamp,
 }
 
-/// How much of a limit was unused, by a count that began after a [`Want`] was sent.
+/// How much of a limit was unused, or might be about to be freed, by a count that began after a [`Want`] was sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Verdict {
     free: Amount,
@@ -57,6 +59,7 @@ pub struct Quotas {
     verdicts: HashMap<Account, Verdict>,
     /// The round in the log, and the position after it.
     logging: Option<(Allotment, u64)>,
+    pub unlinked: Unlinked,
     /// It has work only on the [`QUOTA_MASTER`].
     pub master: Master,
 }
@@ -81,25 +84,26 @@ impl Turn<'_, '_> {
         &mut self,
         id: OpId,
         came: OpId,
+        began: Time,
         shortfall: &Shortfall,
     ) -> Result<(), Blocked> {
         let came = Stamp { term: self.leader.term(), serial: came.0 };
         let quotas = &mut self.leader.quotas;
-        let is_refused = |(account, need): &(Account, Amount)| {
-            quotas
-                .verdicts
-                .get(account)
-                .is_some_and(|it| came <= it.asked && !it.free.covers(*need))
-        };
-        if shortfall.iter().any(is_refused) {
+        let verdict = |account| quotas.verdicts.get(account).filter(|it| came <= it.asked);
+        let is_refused = |(account, need)| verdict(account).is_some_and(|it| !it.free.covers(need));
+        if shortfall.iter().map(|(account, need)| (account, *need)).any(is_refused) {
             return Ok(());
         }
         // Those that find no place are woken with the rest, and ask then.
         if quotas.wants.len() < PAGE_ITEMS {
+            // Room can be long in coming, and each round costs every shard a sync.
+            let pause = (self.cx.now - began).saturating_sub(4 * RESEND_PERIOD).min(RESEND_PERIOD);
+            let ask_at = self.cx.now + pause;
+            quotas.ask_at =
+                if quotas.wants.is_empty() { ask_at } else { quotas.ask_at.min(ask_at) };
             for (account, need) in shortfall {
                 *quotas.wants.entry(*account).or_default() += *need;
             }
-            quotas.ask_at = self.cx.now;
         }
         Err(self.block_on(id, Event::Allotted))
     }
@@ -142,7 +146,40 @@ impl Turn<'_, '_> {
             used: usage.get(&count.account).map_or(Amount::ZERO, |usage| usage.used),
             left: ledger.left(count.account),
         });
-        self.send(QUOTA_MASTER, Message::Holdings(round.stamp, holdings.collect()));
+        let holdings = Vec::from_iter(holdings);
+        if !ledger.standing().has_joined {
+            return self.send(QUOTA_MASTER, Message::Holdings(round.stamp, holdings));
+        }
+        let falls = sums(self.falling_charges());
+        let fall = |(count, holding): (&Count, &Holding)| match self.leader.collector.knows_all() {
+            true => falls.get(&count.account).copied().unwrap_or_default(),
+            false => holding.used.positive(),
+        };
+        let falls = round.counts.iter().zip(&holdings).map(fall).collect();
+        self.send(QUOTA_MASTER, Message::FallingHoldings(round.stamp, holdings, falls));
+
+        let recalled = round.counts.iter().filter(|count| count.is_recall);
+        let recalled = HashSet::from_iter(recalled.map(|count| count.account));
+        if self.may_begin_census() {
+            self.begin_census(self.leader.quotas.unlinked.unheld_files(|it| recalled.contains(it)));
+        }
+    }
+
+    /// The most that still counts though its deletion may have been acknowledged: unlinked files that nobody
+    /// is known to have open, truncated ones that are being reclaimed, and what a prepared step would remove.
+    fn falling_charges(&self) -> impl Iterator<Item = Charge> {
+        let steps = self.view().prepared().into_iter().flat_map(|prepared| prepared.steps);
+        let removed = steps.filter_map(|step| match step {
+            Step::Unlink(file) | Step::Replaced(file) | Step::RemoveStripe(file) => Some(file),
+            _ => None,
+        });
+        let files = self.leader.collector.backlogs().chain(removed);
+        let charges = files.filter_map(|file| self.charge_of(file));
+        charges.chain(self.leader.quotas.unlinked.unheld_charges())
+    }
+
+    pub fn charge_of(&self, file: FileId) -> Option<Charge> {
+        Some(Charge::of(self.view(), &self.view().inode(file)?, self.config.id))
     }
 
     fn ask_master(&mut self) {
@@ -158,6 +195,7 @@ impl Turn<'_, '_> {
         self.send(QUOTA_MASTER, message);
     }
 
+    /// Without the unlinked files that nobody is known to have open.
     pub fn usage(&self, caller: &Caller, first: Account, count: u16) -> Vec<Usage> {
         let is_visible = |account| match account {
             Account::User(uid) => caller.is_root() || caller.uid == uid,
@@ -165,6 +203,20 @@ impl Turn<'_, '_> {
             Account::Project(_) => true,
         };
         let usage = self.namespace.ledger().usage(|it| first <= it && is_visible(it));
-        usage.into_values().take(PAGE_ITEMS.min(count.into())).collect()
+        let unheld = sums(self.leader.quotas.unlinked.unheld_charges());
+        let shown = usage.into_values().map(|usage| Usage {
+            used: usage.used - unheld.get(&usage.account).copied().unwrap_or_default(),
+            ..usage
+        });
+        let shown = shown.filter(|it| it.used != Amount::ZERO || it.limit != Amount::UNLIMITED);
+        shown.take(PAGE_ITEMS.min(count.into())).collect()
     }
+}
+
+fn sums(charges: impl Iterator<Item = Charge>) -> HashMap<Account, Amount> {
+    let mut sums = HashMap::<_, Amount>::default();
+    for Charge(accounts, amount) in charges {
+        accounts.into_iter().for_each(|account| *sums.entry(account).or_default() += amount);
+    }
+    sums
 }

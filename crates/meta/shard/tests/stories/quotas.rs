@@ -171,6 +171,7 @@ fn a_file_that_is_written_after_its_unlink_counts_until_it_is_reaped() {
     let (mut world, dir) = world_with_dir(2, 1);
     limit(&mut world, ALICE, 1000, 0);
     let file = world.make(dir, "temporary", Kind::File);
+    world.open.push((world.session, file.attr.file));
     world.change(unlink(dir, "temporary")).unwrap();
     world.change(write(&file, 0, 600)).unwrap();
     assert_eq!(world.change(write(&file, 600, 600)), OVER);
@@ -371,6 +372,125 @@ fn an_unlinked_file_counts_until_the_last_of_those_who_reported_it_has_closed_it
     }
 }
 
+const READER: SessionId = SessionId(2);
+
+/// Alice has room for 1,000 bytes. Returns a file of 600 that [`READER`] has opened, and an empty one.
+fn opened_by_another_session(seed: u64) -> (World, FileId, FileId, Node) {
+    let (mut world, dir) = world_with_dir(4, seed);
+    limit(&mut world, ALICE, 1000, 0);
+    let [node, next] = ["read", "next"].map(|text| world.make(dir, text, Kind::File));
+    let mut last = write(&node, 0, 600);
+    let Change::Commit { is_last, .. } = &mut last else { unreachable!() };
+    *is_last = true;
+    world.change(last).unwrap();
+    open_as(&mut world, READER, node.attr.file).unwrap();
+    (world, dir, node.attr.file, next)
+}
+
+fn open_as(world: &mut World, session: SessionId, file: FileId) -> Result<(), Refusal> {
+    let present = std::mem::replace(&mut world.session, session);
+    let open = Query::Inode { file, intent: Intent::Open(Rights::READ), silent: Vec::new() };
+    let result = world.query(file.shard(), open).map(drop);
+    world.session = present;
+    result
+}
+
+#[test]
+fn an_unlinked_file_counts_while_a_session_that_has_not_reported_it_has_it_open() {
+    for (seed, is_open) in (0..20).map(|seed| (seed, seed % 2 == 0)) {
+        let (mut world, dir, file, next) = opened_by_another_session(seed);
+        world.open.extend(is_open.then_some((READER, file)));
+        for stage in 0..2 {
+            if seed / 2 % 3 == stage {
+                world.fail_over(file.shard());
+            }
+            if stage == 0 {
+                world.change(unlink(dir, "read")).unwrap();
+            }
+        }
+        let began = world.now;
+        assert_eq!(world.change(write(&next, 0, 600)) == OVER, is_open, "seed {seed}");
+        assert!(world.now - began < Duration::from_secs(3), "seed {seed}");
+        // Its room is not to be had twice, as through an `O_PATH` descriptor.
+        assert_eq!(open_as(&mut world, READER, file).is_ok(), is_open, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_unlinked_file_that_is_opened_during_a_census_is_kept() {
+    let (mut world, dir, file, next) = opened_by_another_session(1);
+    world.change(unlink(dir, "read")).unwrap();
+    world.silent = Some(READER);
+    let call = world.begin(write(&next, 0, 600));
+    for _ in 0..200 {
+        world.answer_recalls();
+        world.tick();
+    }
+    assert!(world.poll(&call).is_none(), "it is not known whether there is room");
+    open_as(&mut world, SessionId(3), file).unwrap();
+    world.open.push((SessionId(3), file));
+    world.silent = None;
+    assert_eq!(world.finish(&call).0, OVER);
+}
+
+#[test]
+fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_only_for_their_grace()
+{
+    let (mut world, dir, file, next) = opened_by_another_session(1);
+    world.silent = Some(READER);
+    let texts = Vec::from_iter((0..100).map(|rank| format!("{rank}")));
+    let text = texts.iter().find(|text| world.locate(dir, &name(text)) == file.shard()).unwrap();
+    let began = world.now;
+    for _ in 0..3 {
+        let later = world.make(dir, text, Kind::File);
+        world.change(write(&later, 0, 400)).unwrap();
+        world.change(unlink(dir, text)).unwrap();
+    }
+    assert!(world.now - began < Duration::from_secs(1));
+
+    world.change(unlink(dir, "read")).unwrap();
+    world.peer_messages = 0;
+    world.change(write(&next, 0, 1000)).unwrap();
+    assert!(world.now - began >= timeouts::READER_GRACE);
+    assert!(world.peer_messages < 6000, "{} messages", world.peer_messages);
+}
+
+#[test]
+fn a_removal_that_its_inodes_shard_has_yet_to_hear_of_makes_room() {
+    for seed in 0..40 {
+        let (mut world, dir) = world_with_dir(4, seed);
+        limit(&mut world, ALICE, 0, 1);
+        world.unreliability = 0.2;
+        for rank in 0..10 {
+            let text = format!("{rank}");
+            world.mkdir(dir, &text);
+            world.change(Change::RemoveDir { dir, name: name(&text), only: None }).unwrap();
+        }
+    }
+}
+
+#[test]
+fn extended_attributes_count_beyond_their_first_four_kib() {
+    let (mut world, dir) = world_with_dir(2, 1);
+    limit(&mut world, ALICE, 1000, 0);
+    let file = world.make(dir, "file", Kind::File).attr.file;
+    let subdir = world.mkdir(dir, "dir");
+    let set = |file, text: &'static str, bytes: Option<usize>| {
+        let value = bytes.map(|bytes| vec![1; bytes - text.len()].into());
+        Change::SetXattr { file, name: text.into(), value, mode: XattrMode::Either }
+    };
+    assert_eq!(world.change(set(file, "user.a", Some(4096 + 1001))), OVER);
+    world.change(set(file, "user.a", Some(4096 + 600))).unwrap();
+    world.change(set(subdir, "user.a", Some(4096))).unwrap();
+    assert_eq!(world.change(set(subdir, "user.b", Some(401))), OVER);
+    world.change(set(subdir, "user.b", Some(400))).unwrap();
+    assert_eq!(reported(&mut world)[&ALICE], Amount::new(1000, 2));
+    world.change(set(file, "user.a", None)).unwrap();
+    world.change(Change::RemoveDir { dir, name: name("dir"), only: None }).unwrap();
+    world.assert_sound();
+    assert_eq!(reported(&mut world)[&ALICE], Amount::new(0, 1));
+}
+
 /// Alice has room for 1,000 bytes, and has just truncated all her files. Returns one that is still being
 /// reclaimed, and one that never had bytes.
 fn just_after_large_truncations() -> (World, Node, Node) {
@@ -407,7 +527,5 @@ fn what_is_written_while_a_truncation_is_being_reclaimed_counts() {
 #[test]
 fn what_a_large_truncation_frees_can_be_used_at_once_for_another_file() {
     let (mut world, _, empty) = just_after_large_truncations();
-    shoal_testkit::known_bug::always("truncated-bytes-count-a-while", || {
-        world.change(write(&empty, 0, 1000)).map(drop).map_err(|refusal| format!("{refusal:?}"))
-    });
+    world.change(write(&empty, 0, 1000)).unwrap();
 }

@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_namespace::View;
-use shoal_proto::lock::{FencingToken, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock};
+use shoal_proto::lock::{
+    CensusId, FencingToken, Grant, Recall, Release, Releases, WHOLE_FILE, WriteLock,
+};
 use shoal_proto::meta::*;
 use shoal_proto::*;
 use shoal_shard::{Config, Input, Output, Shard, Thresholds};
@@ -97,6 +99,11 @@ pub struct World {
     pub write_recalls: Vec<(SessionId, WriteLock)>,
     pub page_recalls: Vec<SessionId>,
     pub peer_messages: usize,
+    /// What sessions report in a census.
+    pub open: Vec<(SessionId, FileId)>,
+    /// A session that answers no census.
+    pub silent: Option<SessionId>,
+    censuses: Vec<(ShardId, SessionId, CensusId)>,
     /// That of each turn of a shard, while they are measured.
     costs: Option<Vec<Cost>>,
     servers: Vec<Server>,
@@ -159,6 +166,9 @@ impl World {
             write_recalls: Vec::new(),
             page_recalls: Vec::new(),
             peer_messages: 0,
+            open: Vec::new(),
+            silent: None,
+            censuses: Vec::new(),
             costs: None,
             servers: (0..shards).map(server).collect(),
             in_flight: VecDeque::new(),
@@ -190,6 +200,8 @@ impl World {
         let (term, committed) = (server.term, std::mem::take(&mut server.log));
         self.turn(id, |shard, cx| {
             shard.follow(cx);
+            // It may be a new process.
+            shard.load(cx.store);
             committed.iter().for_each(|entry| shard.apply(cx, entry));
             shard.load(cx.store);
             shard.lead(cx, term, cx.now);
@@ -289,6 +301,9 @@ impl World {
                 }
                 Output::Client(session, FromShard::Recall(recall))
                 | Output::Broadcast(session, recall) => match recall {
+                    _ if let Some(census) = CensusId::of(&recall) => {
+                        self.censuses.push((id, session, census))
+                    }
                     Recall::CacheLocks(locks) => self.recalls.push((id, session, locks)),
                     Recall::Pages(_) => self.page_recalls.push(session),
                     Recall::WriteLocks(locks) => {
@@ -383,6 +398,16 @@ impl World {
     }
 
     pub fn answer_recalls(&mut self) {
+        for (shard, session, census) in std::mem::take(&mut self.censuses) {
+            let own = self.open.iter().filter(|it| it.0 == session && it.1.shard() == shard);
+            let report = Query::Hold { open: own.map(|it| it.1).collect(), closed: Vec::new() };
+            let present = std::mem::replace(&mut self.session, session);
+            if self.silent != Some(session) {
+                self.send(shard, Body::Query(report));
+                self.send(shard, Body::Query(Query::Reported(census)));
+            }
+            self.session = present;
+        }
         for (shard, session, locks) in std::mem::take(&mut self.recalls) {
             self.release(shard, session, Releases::CacheLocks(locks));
         }

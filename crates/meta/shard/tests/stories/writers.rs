@@ -100,6 +100,8 @@ fn only_a_files_sole_writer_may_cache_it() {
 fn an_open_tells_for_a_while_of_a_writer_that_has_written_nothing() {
     let has_writers = |world: &mut World, file| {
         let open = world.ask_as(READER, inode(file, Intent::Open(Rights::READ)));
+        // A session's first open waits for the log.
+        world.tick();
         let Ok(Answer::Node(node)) = world.poll(&open).unwrap().result else { panic!() };
         node.opened.unwrap().has_writers
     };

@@ -2,7 +2,8 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,7 +13,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+use shoal_testkit::{TestCluster, cluster, eventually, run};
 
 use super::users::as_user;
 use super::{errno, on_both};
@@ -204,9 +205,23 @@ fn an_open_file_counts_though_another_mount_has_unlinked_it() {
     let cluster = cluster!(meta: 3, mounts: 2);
     let (_held, stored) =
         store_beside_an_unlinked_file(&cluster, |dirs| fs::remove_file(dirs[1].join("held")));
-    known_bug::sometimes("quota-dodged-by-unlinking", || match stored {
-        Ok(()) => Err("12 MiB are held under a limit of 8".into()),
-        Err(_) => Ok(()),
-    });
-    await_used_bytes(&cluster, |used| used > 6 * MIB);
+    assert_eq!(errno(stored), libc::EDQUOT);
+    await_used_bytes(&cluster, |used| used >= 6 * MIB);
+}
+
+#[test]
+fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    let hold = |number: usize| {
+        let name = number.to_string();
+        as_user(USER, || store(&here.join(&name), &vec![1; 6 * MIB])).ok()?;
+        let held = File::options().read(true).custom_flags(libc::O_PATH).open(here.join(&name));
+        fs::remove_file(there.join(&name)).unwrap();
+        held.ok()
+    };
+    let held = Vec::from_iter((0..4).filter_map(hold));
+    let read = |file: &File| fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
+    assert_eq!(held.iter().filter_map(read).count(), 1);
 }
