@@ -148,6 +148,13 @@ impl Access {
         Self { uid, gid, mode, acls: Acls::default(), project: 0 }
     }
 
+    /// What a user's change leaves of a mode: not the bits that would lend its owner's rights to a program that
+    /// another changed. As in Linux, a member of its group leaves set-group-id without group-execute.
+    pub fn after_write(mode: u16, is_member: bool) -> u16 {
+        let keeps_setgid = is_member && mode & 0o010 == 0;
+        mode & !Self::SETUID & if keeps_setgid { mode } else { !Self::SETGID }
+    }
+
     /// Whether `caller` has all of `wanted` on an inode of this `kind`.
     pub fn check(&self, kind: Kind, caller: &Caller, wanted: Rights) -> Result<(), Errno> {
         let granted = if caller.is_root() {

@@ -17,6 +17,11 @@ pub trait Read {
 
     /// Visits the keys from `from` up to but not including `until`, in order.
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>);
+
+    /// How much memory a snapshot keeps. What it shares with others, it counts its share of.
+    fn kept_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// Writes are read back at once. After a crash the host holds all of an entry's writes or none,

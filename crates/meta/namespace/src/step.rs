@@ -169,13 +169,11 @@ pub enum Author {
 }
 
 impl Author {
-    /// What is left of a mode: not the bits that would lend its owner's rights to a program that
-    /// another changed. As in Linux, a member leaves set-group-id without group-execute.
+    /// What its change leaves of a mode.
     pub(crate) fn leaves(self, mode: u16) -> u16 {
         match self {
             Self::Root => mode,
-            Self::Member if mode & 0o010 == 0 => mode & !Access::SETUID,
-            Self::Member | Self::Outsider => mode & !(Access::SETUID | Access::SETGID),
+            _ => Access::after_write(mode, self == Self::Member),
         }
     }
 }

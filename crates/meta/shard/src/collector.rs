@@ -18,8 +18,8 @@ pub struct Collector {
     unlinked: HashMap<FileId, Time>,
     /// Those that go now, unless a census is still waiting to hear of them.
     pub unreported: BTreeSet<FileId>,
-    /// In order of time. An entry is out of date if the inode has since been kept.
-    reaping: VecDeque<(Time, FileId)>,
+    /// The same in order of time.
+    reaping: BTreeSet<(Time, FileId)>,
     ripening: VecDeque<(Time, Object)>,
     /// No grace period ends before this.
     held_until: Time,
@@ -47,8 +47,7 @@ impl Collector {
         let Discards { unlinked, overwritten, reaped, backlogs, .. } = discards;
         self.backlogs.extend(backlogs);
         let due = now + READER_GRACE;
-        self.unlinked.extend(unlinked.iter().map(|file| (*file, due)));
-        self.reaping.extend(unlinked.into_iter().map(|file| (due, file)));
+        unlinked.into_iter().for_each(|file| self.schedule(file, due));
         self.ripening.extend(overwritten.into_iter().map(|object| (due, object)));
         self.ripe.extend(reaped.into_iter().map(|object| (object.id, object)));
     }
@@ -56,10 +55,19 @@ impl Collector {
     /// Someone has this file open.
     pub fn keep(&mut self, now: Time, file: FileId) {
         self.unreported.remove(&file);
-        if let Some(due) = self.unlinked.get_mut(&file).filter(|due| **due < now + READER_GRACE) {
-            *due = now + READER_GRACE;
-            self.reaping.push_back((*due, file));
+        if self.is_unlinked(file) {
+            self.schedule(file, now + READER_GRACE);
         }
+    }
+
+    fn schedule(&mut self, file: FileId, due: Time) {
+        self.unschedule(file);
+        self.unlinked.insert(file, due);
+        self.reaping.insert((due, file));
+    }
+
+    fn unschedule(&mut self, file: FileId) -> bool {
+        self.unlinked.remove(&file).is_some_and(|due| self.reaping.remove(&(due, file)))
     }
 
     pub fn is_unlinked(&self, file: FileId) -> bool {
@@ -76,16 +84,14 @@ impl Collector {
     pub fn reap(&mut self, now: Time, has_heard_all: bool) -> Vec<FileId> {
         let unreported = std::iter::from_fn(|| self.unreported.pop_first());
         let mut files = Vec::from_iter(unreported.take(if has_heard_all { PAGE_ITEMS } else { 0 }));
-        files.retain(|file| self.unlinked.remove(file).is_some());
+        files.retain(|file| self.unschedule(*file));
         let is_due = self.is_due(now);
         while files.len() < PAGE_ITEMS
-            && let Some((due, file)) = self.reaping.pop_front_if(|(due, _)| is_due(*due))
+            && let Some(&(_, file)) = self.reaping.first().filter(|(due, _)| is_due(*due))
         {
-            if self.unlinked.get(&file) == Some(&due) {
-                self.unlinked.remove(&file);
-                self.unreported.remove(&file);
-                files.push(file);
-            }
+            self.unschedule(file);
+            self.unreported.remove(&file);
+            files.push(file);
         }
         files
     }
@@ -134,5 +140,20 @@ impl Collector {
     pub fn is_due(&self, now: Time) -> impl Fn(Time) -> bool + use<> {
         let held_until = self.held_until;
         move |due| due.max(held_until) <= now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn reports_of_an_unlinked_file_take_no_memory() {
+        let (mut collector, file) = (Collector::default(), FileId(7));
+        collector.add(Time::default(), Discards { unlinked: vec![file], ..Discards::default() });
+        (0..1000).for_each(|millis| collector.keep(Time(Duration::from_millis(millis)), file));
+        assert_eq!(collector.reaping.len(), 1);
     }
 }

@@ -18,8 +18,11 @@ use crate::leader::{Op, Turn};
 use crate::query::{Answering, CutState, Reader, Unanswered};
 use crate::waits::OpId;
 
-/// Beyond this many pins, the least lately used goes.
+/// Beyond this many pins, or this much memory in them, the least lately used go. Each keeps the writes that
+/// were in memory when it was taken. Those of one moment fit twice.
 const MAX_PINS: usize = 8192;
+const MAX_PINNED_BYTES: usize = 640 << 20;
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// After a cut, changes have the directory for as long as the cut took, up to this.
 const MAX_REST: Duration = Duration::from_millis(100);
 
@@ -46,9 +49,23 @@ struct Cutting {
 impl Listings {
     pub fn pass_time(&mut self, now: Time) {
         if self.review_at <= now {
-            self.review_at = now + PIN_LIFETIME / 10;
+            self.review_at = now + REVIEW_PERIOD;
             self.pins.retain(|_, pin| now < pin.used + PIN_LIFETIME);
+            while self.kept_bytes() > MAX_PINNED_BYTES {
+                // Memory is freed only with the last pin that shares it.
+                self.drop_stalest(self.pins.len().div_ceil(8));
+            }
         }
+    }
+
+    fn kept_bytes(&self) -> usize {
+        self.pins.values().map(|pin| pin.snapshot.kept_bytes()).sum()
+    }
+
+    fn drop_stalest(&mut self, count: usize) {
+        let mut all = Vec::from_iter(self.pins.iter().map(|(cut, pin)| (pin.used, *cut)));
+        all.select_nth_unstable_by_key(count - 1, |(used, _)| *used);
+        all[..count].iter().for_each(|(_, cut)| drop(self.pins.remove(cut)));
     }
 }
 
@@ -180,13 +197,13 @@ impl Turn<'_, '_> {
 
     /// Keeps the store as it is now. A late copy of a cut's prepare must not replace its pin.
     pub fn pin(&mut self, cut: CutId) {
-        let pins = &mut self.leader.listings.pins;
-        if pins.len() >= MAX_PINS {
-            let (&stalest, _) =
-                pins.iter().min_by_key(|(_, pin)| pin.used).expect("there are many");
-            pins.remove(&stalest);
+        let listings = &mut self.leader.listings;
+        if listings.pins.len() >= MAX_PINS {
+            listings.drop_stalest(1);
         }
-        pins.entry(cut)
+        listings
+            .pins
+            .entry(cut)
             .or_insert_with(|| Pin { snapshot: self.cx.store.snapshot(), used: self.cx.now });
     }
 
@@ -220,5 +237,43 @@ impl Turn<'_, '_> {
             let rest = MAX_REST.min(self.cx.now - cutting.began);
             self.begin_cut(dir, cutting.next, self.cx.now + rest);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::borrow::Cow;
+
+    use shoal_proto::lock::Stamp;
+    use shoal_proto::{ShardId, Term};
+    use shoal_state_machine::Visitor;
+
+    use super::*;
+
+    struct Heavy;
+
+    impl Read for Heavy {
+        fn get(&self, _: &[u8]) -> Option<Cow<'_, [u8]>> {
+            None
+        }
+
+        fn scan(&self, _: &[u8], _: &[u8], _: &mut Visitor<'_>) {}
+
+        fn kept_bytes(&self) -> usize {
+            48 << 20
+        }
+    }
+
+    #[test]
+    fn pins_are_bounded_in_bytes_and_the_latest_stay() {
+        let cut = |serial| CutId { home: ShardId(0), stamp: Stamp { term: Term(1), serial } };
+        let mut listings = Listings::default();
+        for serial in 0..100 {
+            let used = Time(REVIEW_PERIOD * serial as u32);
+            listings.pins.insert(cut(serial), Pin { snapshot: Box::new(Heavy), used });
+            listings.pass_time(used);
+            assert!(listings.kept_bytes() <= MAX_PINNED_BYTES);
+        }
+        assert!((90..100).all(|serial| listings.pins.contains_key(&cut(serial))));
     }
 }

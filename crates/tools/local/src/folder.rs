@@ -23,19 +23,22 @@ pub fn make(dir: &Path) -> Result<(), Error> {
 /// Refuses a folder that a stranger could have prepared, and sees to it that none can from now on.
 /// It fails with `NoCluster` if there is none yet.
 pub fn claim(dir: &Path) -> Result<(), Error> {
-    // A stranger's may come and go between our looks. Our own stays.
-    let found = dir.metadata();
+    let missing = |_| Error::NoCluster(dir.into());
     let ways = [Some(path::absolute(dir).at(dir)?), dir.canonicalize().ok()];
-    for step in ways.iter().flatten().flat_map(|way| way.ancestors()) {
+    // From the root down. A stranger's name may come and go between our looks, and only one that was seen to be ours stays.
+    for step in
+        ways.iter().flatten().flat_map(|way| Vec::from_iter(way.ancestors()).into_iter().rev())
+    {
+        let found = fs::symlink_metadata(step).map_err(missing)?;
         // In a place such as /tmp, a name belongs to whoever came first.
         if let Some(place) = step.parent().and_then(|it| it.metadata().ok()).filter(is_open)
-            && fs::symlink_metadata(step)
-                .is_ok_and(|it| is_strangers(&it) && it.uid() != place.uid())
+            && is_strangers(&found)
+            && found.uid() != place.uid()
         {
             return Err(Error::Foreign(step.into()));
         }
     }
-    close(dir, &found.map_err(|_| Error::NoCluster(dir.into()))?)?;
+    close(dir, &dir.metadata().map_err(missing)?)?;
     for part in PARTS.map(|part| dir.join(part)) {
         if fs::symlink_metadata(&part).is_ok_and(|it| is_strangers(&it)) {
             return Err(Error::Foreign(part));
@@ -76,4 +79,33 @@ fn is_strangers(found: &Metadata) -> bool {
 
 fn is_open(found: &Metadata) -> bool {
     found.mode() & 0o022 != 0
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{lchown, symlink};
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_strangers_link_that_comes_and_goes_is_never_taken_for_our_folder() {
+        let place = tempfile::tempdir().unwrap();
+        fs::set_permissions(&place, Permissions::from_mode(0o1777)).unwrap();
+        let [ours, here, away] = ["ours", "here", "away"].map(|name| place.path().join(name));
+        make(&ours).unwrap();
+        symlink(&ours, &away).unwrap();
+        // Only root can stage this.
+        let Ok(()) = lchown(&away, Some(geteuid().as_raw() + 1), None) else { return };
+        thread::scope(|scope| {
+            let stranger = scope.spawn(|| {
+                for _ in 0..20_000 {
+                    fs::rename(&away, &here).and(fs::rename(&here, &away)).unwrap();
+                }
+            });
+            while !stranger.is_finished() {
+                assert!(claim(&here).is_err());
+            }
+        });
+    }
 }

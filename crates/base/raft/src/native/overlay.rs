@@ -32,6 +32,13 @@ impl Overlay {
         self.plain.layers().chain(self.bulk.layers()).map(Layer::bytes).sum()
     }
 
+    /// Over an overlay and its snapshots, this adds up to the memory that they take.
+    pub fn share_of_bytes(&self) -> usize {
+        let share = |layer: &Arc<Layer>| layer.bytes().div_ceil(Arc::strong_count(layer));
+        let of_stack = |it: &Stack| it.top.bytes() + it.sealed.iter().map(share).sum::<usize>();
+        of_stack(&self.plain) + of_stack(&self.bulk)
+    }
+
     /// The most sealed layers that a read may have to look in.
     pub fn depth(&self) -> usize {
         self.plain.sealed.len().max(self.bulk.sealed.len())

@@ -374,6 +374,10 @@ impl Read for View {
             let _ = self.overlay.scan((from, until), &scan_stored, visit);
         }
     }
+
+    fn kept_bytes(&self) -> usize {
+        self.overlay.share_of_bytes()
+    }
 }
 
 struct GroupTable {

@@ -16,7 +16,7 @@ use shoal_file_data::FileData;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
-use shoal_proto::{Attr, Errno, FileId, Time, Timestamp};
+use shoal_proto::{Attr, Caller, Errno, FileId, Time, Timestamp};
 use shoal_session::Session;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -59,7 +59,7 @@ pub struct OpenInode {
 
 struct Writing {
     held: HeldBytes,
-    /// That of any handle that is open to write, but not root's once another user has written.
+    /// That of any handle that is open to write, but not root's while another user's write is unflushed.
     permit: Option<Permit>,
     /// When the latest write began, by our wall clock.
     written_at: Timestamp,
@@ -273,7 +273,7 @@ impl OpenInode {
         let shares = if is_alone || matches!(span, Span::Tail) { ALONE } else { 1 };
         let gate = self.hold(by, span, shares).await?;
         // Only now, since the wait may have been as long as an eviction.
-        self.note_write(by);
+        self.note_write(by, &gate);
         Ok(gate)
     }
 
@@ -378,12 +378,18 @@ impl OpenInode {
         self.gate.acquire_many(shares).await.expect("a gate is never closed")
     }
 
-    fn note_write(&self, by: &Permit) {
+    fn note_write(&self, by: &Permit, gate: &SemaphorePermit<'_>) {
         let mut writing = self.writing.lock();
         writing.writes += 1;
         writing.written_at = by.session_state.session.env().wall();
         writing.dirty_since.get_or_insert(by.session_state.now());
-        if !by.caller.is_root() && writing.permit.as_ref().is_some_and(|it| it.caller.is_root()) {
+        let is_first = || {
+            self.gate.available_permits() + gate.num_permits() == ALONE as usize
+                && !self.is_unsettled_by(&writing)
+        };
+        let is_anothers =
+            writing.permit.as_ref().is_some_and(|it| it.caller.is_root() != by.caller.is_root());
+        if is_anothers && (!by.caller.is_root() || is_first()) {
             writing.permit = Some(by.clone());
         }
     }
@@ -570,8 +576,9 @@ impl OpenInode {
     }
 
     /// The time of the latest write, if the shard does not know of it yet.
-    pub(super) fn unflushed_write(&self) -> Option<Timestamp> {
-        self.data.is_dirty().then(|| self.writing.lock().written_at)
+    pub(super) fn unflushed_write(&self) -> Option<(Timestamp, Option<Caller>)> {
+        let writing = self.data.is_dirty().then(|| self.writing.lock())?;
+        Some((writing.written_at, writing.permit.as_ref().map(|it| it.caller.clone())))
     }
 
     /// For how long there have been writes that no commit has taken up.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use shoal_proto::lock::{Generation, LockKey, Releases, WriteLock};
 use shoal_proto::meta::Opened;
-use shoal_proto::{Attr, Caller, FileId, HashMap, ShardId, Time};
+use shoal_proto::{Access, Attr, Caller, FileId, HashMap, ShardId, Time};
 
 use super::closed::Closed;
 use super::held::HandleId;
@@ -87,7 +87,7 @@ impl OpenFiles {
         self.table.lock().latest.note(now, attr.clone());
     }
 
-    /// Adds our own writes to size and times, and if the file is open tells it what its shard said.
+    /// Adds our own writes to size, times and mode, and if the file is open tells it what its shard said.
     pub fn reconcile(&self, attr: &mut Attr) {
         // In this order, as a commit is noted before its writes stop being unflushed.
         let inode = self.get(attr.file);
@@ -95,7 +95,11 @@ impl OpenFiles {
         self.table.lock().latest.catch_up(attr);
         if let Some(inode) = inode {
             inode.data.reconcile(attr);
-            if let Some(written) = written {
+            if let Some((written, author)) = written {
+                if let Some(author) = author.filter(|it| !it.is_root()) {
+                    attr.access.mode =
+                        Access::after_write(attr.access.mode, author.is_in(attr.access.gid));
+                }
                 attr.modified = attr.modified.max(written);
                 attr.changed = attr.changed.max(written);
             }

@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             match args.output.json {
                 true => drop(found.insert(shown(), id.into())),
                 false if args.project.is_some() => {}
-                false => printed(writeln!(stdout(), "{id:>5} {}", shown()))?,
+                false => printed(writeln!(stdout(), "{id:>5} {}", tree::escaped(item)))?,
             }
             anyhow::Ok(())
         };

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, major, minor, openat2, readlinkat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, major, minor, openat2, readlinkat};
 use rustix::io::Errno;
 use shoal_proto::FileId;
 
@@ -129,7 +129,7 @@ pub fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Follows only root's symlinks and the caller's. Anybody else's may have been put there a moment
-/// ago, to turn the caller's rights on another tree.
+/// ago, to turn the caller's rights on another tree. So may root's own, by whoever can rename it.
 fn resolve(path: &Path) -> io::Result<File> {
     let names = |path: &[u8]| {
         let names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
@@ -147,6 +147,17 @@ fn resolve(path: &Path) -> io::Result<File> {
         }
         if ![0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
             let reason = format!("{name:?} is another user's symlink; name what it leads to");
+            return Err(io::Error::other(reason));
+        }
+        let dir =
+            rustix::fs::statat(at.as_ref().map_or(CWD, File::as_fd), "", AtFlags::EMPTY_PATH)?;
+        let writers = if dir.st_gid == 0 { 0o002 } else { 0o022 };
+        let is_open =
+            dir.st_uid != 0 || dir.st_mode & writers != 0 && dir.st_mode & Mode::SVTX.bits() == 0;
+        if is_open && rustix::process::geteuid().is_root() {
+            let reason = format!(
+                "{name:?} is a symlink that another user can rename; name what it leads to"
+            );
             return Err(io::Error::other(reason));
         }
         symlinks += 1;

@@ -111,6 +111,12 @@ fn no_tool_follows_another_users_symlink_or_enters_another_mount() {
         let said = complaint(shoal(&cluster, tool).arg(link.join("in")));
         assert!(said.contains("another user's symlink"), "{said}");
     }
+    // Root has made this one, and the user has given it the name that root is about to use.
+    let home = cluster.mount(0).join("home");
+    fs::create_dir(&home).and(std::os::unix::fs::chown(&home, Some(1000), None)).unwrap();
+    std::os::unix::fs::symlink(&kept, home.join("tmp")).unwrap();
+    let said = complaint(shoal(&cluster, "rm -r").arg(home.join("tmp/in")));
+    assert!(said.contains("another user can rename"), "{said}");
 
     let script = r#"mount --bind kept top/bound
         "$0" find top ! -type l && "$0" project -p 9 -r top &&

@@ -67,6 +67,7 @@ fn a_lone_writer_is_refused_at_the_limit_and_keeps_all_that_it_wrote_before() {
     let table = run(&mut shoal(&cluster, "quota -q -u 1000", &here));
     assert!(table.split_whitespace().skip(1).eq("21504* 0 21504 - 2 0 0 -".split(' ')), "{table}");
 
+    drop(file);
     as_user(USER, || fs::remove_file(there.join("large"))).unwrap();
     as_user(USER, || store(&there.join("next"), &expected)).unwrap();
 }

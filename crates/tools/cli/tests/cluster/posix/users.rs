@@ -621,3 +621,21 @@ fn setuid_outlives_neither_an_empty_chown_nor_a_users_change_through_roots_descr
     as_user(USER, || file.write_all_at(b"x", 0)).and(file.sync_all()).unwrap();
     assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o755);
 }
+
+#[test]
+fn setuid_goes_at_a_users_write_and_not_at_roots_next_beside_the_users_descriptor() {
+    let cluster = cluster!(mounts: 1);
+    let tool = cluster.mount(0).join("tool");
+    let roots = File::create(&tool).unwrap();
+    let mode = || roots.metadata().unwrap().mode() & 0o7777;
+    give(&tool, 0, 0, 0o6777);
+    let users = as_user(USER, || File::options().write(true).open(&tool)).unwrap();
+    as_user(USER, || users.write_all_at(b"x", 0)).unwrap();
+    assert_eq!(mode(), 0o777);
+    roots.write_all_at(b"y", 1).and(roots.sync_all()).unwrap();
+    assert_eq!(mode(), 0o777);
+
+    give(&tool, 0, 0, 0o6755);
+    roots.write_all_at(b"z", 0).and(roots.sync_all()).unwrap();
+    assert_eq!(mode(), 0o6755);
+}
