@@ -16,4 +16,4 @@ and `what_was_written_before_the_groups_had_widened_gets_its_parity`.
 
 **Cost.** Nothing records what an object was promised. So a site of two domains that gets a third has most of its data written again, in a narrower code, and so has what was written on one or two servers when the parity grows.
 The cluster is not healthy meanwhile, which holds up a rolling restart that waits for that. The work waits while a server is down or full, and gives way to a writer that overwrites the same 32 MiB.
-An exposed object whose file was just deleted counts for 45 s more. A mount of the earlier build can still close a file with too little, which is mended afterwards.
+A mount of the earlier build can still close a file with too little, which is reported at once and mended afterwards. If that object's first server restarted between the put and the commit, it is reported a second later.

@@ -281,7 +281,10 @@ impl Duties {
             self.is_vetting
                 || self.surveyed.get(&group) != Some(&epoch)
                 || next_wanted.is_some_and(|(cursor, _)| cursor.group == group)
-                || self.exposure.exposed_in(group).any(|(it, _)| self.has_exposed(it))
+                || self
+                    .exposure
+                    .exposed_in(group)
+                    .any(|(it, count)| count > 0 && self.has_exposed(it))
         };
         let exposed: u64 = self.exposure.exposed().values().sum();
         ObjectReport {

@@ -3,14 +3,17 @@
 //! That depends only on an object's placement and on the map. A server has few different placements,
 //! however many fragments, so it knows at once what each new map does to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_proto::data::{Placement, PlacementGroupId};
+use shoal_proto::data::{Object, ObjectId, Placement, PlacementGroupId};
 use shoal_proto::group::Group;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::spread::{Promise, Spread};
 
-/// So many fragments of each placement, or fewer.
+/// Beyond this many, an object that is committed is missed until the next look.
+const MOST_NEW: usize = 1 << 16;
+
+/// So many fragments of each placement, or fewer. One with none is looked at again all the same.
 pub type Counts = BTreeMap<Placement, u64>;
 
 /// Invariant: a fragment is counted before its put is answered, or its group's survey ends. Only a
@@ -20,6 +23,8 @@ pub struct Exposure {
     promise: Promise,
     safe: Counts,
     exposed: Counts,
+    /// Those that were exposed when a writer put them, and that no file has been seen to refer to.
+    new: BTreeSet<(Placement, ObjectId)>,
 }
 
 impl Exposure {
@@ -37,15 +42,30 @@ impl Exposure {
         *counts.entry(placement).or_default() += 1;
     }
 
+    pub fn note_new(&mut self, Object { placement, id, .. }: Object) {
+        if self.exposed.contains_key(&placement) && self.new.len() < MOST_NEW {
+            self.new.insert((placement, id));
+        }
+    }
+
+    pub fn is_new(&self, object: Object) -> bool {
+        self.new.contains(&(object.placement, object.id))
+    }
+
+    pub fn note_live(&mut self, object: Object) {
+        self.new.remove(&(object.placement, object.id));
+    }
+
     /// Of the fragments that were `counted` when a look at the store began, it has found these `left`.
     pub fn recount(&mut self, counted: Counts, left: &Counts) {
         for (placement, before) in counted {
-            if let Some(now) = self.exposed.remove(&placement)
-                && let count @ 1.. = now.saturating_sub(before) + left.get(&placement).unwrap_or(&0)
-            {
-                self.exposed.insert(placement, count);
+            let Some(now) = self.exposed.remove(&placement) else { continue };
+            match (now.saturating_sub(before), left.get(&placement)) {
+                (0, None) => {}
+                (more, left) => _ = self.exposed.insert(placement, more + left.unwrap_or(&0)),
             }
         }
+        self.new.retain(|(placement, _)| self.exposed.contains_key(placement));
     }
 
     pub fn exposed(&self) -> &Counts {

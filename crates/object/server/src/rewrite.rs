@@ -8,14 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use shoal_proto::FileId;
 use shoal_proto::data::{ObjectId, PlacementGroupId, Verdict};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::PAGE_ITEMS;
 use shoal_proto::object::Part;
-use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{FileId, HashMap};
 use shoal_session::Session;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::collect::judge;
 use crate::exposure::Counts;
@@ -32,7 +31,7 @@ const LEFT_FREE: u64 = 20;
 
 /// Returns when the session has ended.
 pub async fn run(server: &Server, session: &Session, packs: &Packs<'_>) {
-    let mut rewriter = Rewriter { server, session, packs, were_live: BTreeMap::new(), listed: 0 };
+    let mut rewriter = Rewriter { server, session, packs, listed: 0 };
     while !session.is_ended() {
         let due = server.duties.lock().due_rewrites();
         for group in due {
@@ -49,14 +48,12 @@ struct Rewriter<'a> {
     server: &'a Server,
     session: &'a Session,
     packs: &'a Packs<'a>,
-    /// One of these that is pending is garbage. Any other may yet be committed.
-    were_live: BTreeMap<ObjectId, Instant>,
     listed: u32,
 }
 
 impl Rewriter<'_> {
-    /// Rewrites what it can of a group's objects with these placements. Counts those that were this
-    /// server's to rewrite, and that a file referred to or yet might.
+    /// Rewrites what it can of a group's objects with these placements, and counts those that are this
+    /// server's to rewrite.
     async fn look(&mut self, group: PlacementGroupId, exposed: &Counts) -> Option<Counts> {
         let (mut left, mut after) = (Counts::new(), None);
         loop {
@@ -64,9 +61,7 @@ impl Rewriter<'_> {
             self.listed = self.listed.saturating_add(page.parts.len() as u32);
             page.parts.retain(|part| exposed.contains_key(&part.object.placement));
             page.parts.retain(|&part| self.server.duties.lock().must_rewrite(part));
-            for part in self.rewrite(&*self.server.map()?, page.parts).await {
-                *left.entry(part.object.placement).or_default() += 1;
-            }
+            self.rewrite(&*self.server.map()?, page.parts, &mut left).await;
             if page.next.is_none() {
                 return Some(left);
             }
@@ -74,23 +69,30 @@ impl Rewriter<'_> {
         }
     }
 
-    /// Returns those that are not yet known to be done with.
-    async fn rewrite(&mut self, map: &ClusterMap, parts: Vec<Part>) -> Vec<Part> {
-        let (claims, mut left) = self.packs.claims(parts).await;
+    /// Counts in `left` those that a file referred to, or is about to. Any other that is pending is
+    /// most likely garbage, and must not keep the cluster from being healthy for its readers' grace.
+    async fn rewrite(&self, map: &ClusterMap, parts: Vec<Part>, left: &mut Counts) {
+        let (claims, unread) = self.packs.claims(parts).await;
+        unread.iter().for_each(|part| *left.entry(part.object.placement).or_default() += 1);
         let said = judge(self.session, claims.iter().flat_map(|(_, ids)| ids).copied()).await;
-        self.were_live.retain(|_, at| at.elapsed() < 2 * READER_GRACE);
 
         let mut has_room = self.has_room(map);
         // By what is stored: a file's own objects together, and each pack by itself.
         let mut moves = BTreeMap::<(FileId, Option<ObjectId>), BTreeSet<ObjectId>>::new();
         for (part, mut ids) in claims {
-            ids.retain(|id| !self.is_done_with(id, &said));
-            left.extend((!ids.is_empty()).then_some(part));
+            let verdict = ids.iter().map(|id| said.get(id)).min().unwrap_or(Some(&Verdict::Dead));
+            if verdict != Some(&Verdict::Dead) {
+                let exposure = &mut self.server.duties.lock().exposure;
+                let counts = verdict != Some(&Verdict::Pending) || exposure.is_new(part.object);
+                *left.entry(part.object.placement).or_default() += u64::from(counts);
+                if verdict == Some(&Verdict::Live) {
+                    exposure.note_live(part.object);
+                }
+            }
             ids.retain(|id| said.get(id) == Some(&Verdict::Live));
             let id = part.object.id;
             has_room = has_room && (ids.is_empty() || self.packs.advance(id, stored_bytes(&part)));
             if has_room && !ids.is_empty() {
-                self.were_live.extend(ids.iter().map(|&id| (id, Instant::now())));
                 let pack = part.object.is_pack().then_some(id);
                 moves.entry((id.file, pack)).or_default().extend(ids);
             }
@@ -104,15 +106,6 @@ impl Rewriter<'_> {
             _ = moved.inspect_err(|errno| tracing::debug!(?ids, %errno, "exposed for now"));
         };
         stream::iter(moves).for_each_concurrent(REWRITES_AT_ONCE, make).await;
-        left
-    }
-
-    fn is_done_with(&self, id: &ObjectId, said: &HashMap<ObjectId, Verdict>) -> bool {
-        match said.get(id) {
-            Some(Verdict::Dead) => true,
-            Some(Verdict::Pending) => self.were_live.contains_key(id),
-            Some(Verdict::Live) | None => false,
-        }
     }
 
     /// A full disk would take these puts, in the room that it keeps for emptying packs.

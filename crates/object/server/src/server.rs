@@ -177,7 +177,11 @@ impl Server {
         let job = self.take_disk(from, fragment.bytes.len()).await;
         self.keep(part, fragment).await?;
         drop(job);
-        self.duties.lock().admit(part.group(), epoch).map(|()| Answer::Done)
+        let mut duties = self.duties.lock();
+        if part.index == 0 && matches!(from, Identity::Session(_)) {
+            duties.exposure.note_new(part.object);
+        }
+        duties.admit(part.group(), epoch).map(|()| Answer::Done)
     }
 
     async fn get(
