@@ -9,11 +9,11 @@ pub mod status;
 pub mod wall_clock;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -149,7 +149,22 @@ impl Rig {
 
     /// What a command prints with `--json`, whatever it then exits with.
     pub fn json<T: DeserializeOwned>(&self, arguments: &str) -> Result<T, Error> {
-        let output = self.command(arguments).arg("--json").output()?;
+        Self::await_json(arguments, self.begin_json(arguments)?)
+    }
+
+    /// The first half of [`Self::json`].
+    pub fn begin_json(&self, arguments: &str) -> io::Result<Child> {
+        let mut command = self.command(arguments);
+        command
+            .arg("--json")
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+    }
+
+    pub fn await_json<T: DeserializeOwned>(arguments: &str, process: Child) -> Result<T, Error> {
+        let output = process.wait_with_output()?;
         serde_json::from_slice(&output.stdout).map_err(|error| Error::Tool {
             command: format!("shoal {arguments}"),
             why: format!("{error}; {}", String::from_utf8_lossy(&output.stderr).trim()),

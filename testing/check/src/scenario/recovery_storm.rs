@@ -5,9 +5,12 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use shoal_bench::checkpoint;
 use shoal_bench::door::{Calls, Library};
 use shoal_local::{Node, Role, Shape};
@@ -23,6 +26,8 @@ const SHAPE: Shape = Shape { meta: 8, object: 6, mounts: 2 };
 const STALL_LIMIT: Duration = Duration::from_secs(5);
 /// No silent death is got over sooner.
 const FAILOVER: Duration = Duration::from_secs(2);
+/// The job pauses for 3 s before its checkpoint. If the strike is not ready after this, it is held there.
+const READY_WITHIN: Duration = Duration::from_secs(2);
 /// Enough that a client sends it on as objects without waiting for the close.
 const DOOMED_WRITE_BYTES: usize = 64 << 20;
 /// About what one server logs for each create of the job: three eighths of the records.
@@ -43,8 +48,10 @@ pub fn recovery_storm(dir: &Path, storm: Storm, slack: u32) -> Result<Verdict, E
     let job =
         format!("bench checkpoint --clients {clients} --ranks {ranks} --bytes 4096 --pause 3");
     let (report, Death { cut, unix_s: died_unix_s, at: died }) = thread::scope(|scope| {
-        let job = scope.spawn(|| rig.json::<checkpoint::Report>(&job));
-        let death = strike(&rig, victim, ranks / 50, || job.is_finished())?;
+        let process = rig.begin_json(&job)?;
+        let pid = Pid::from_raw(process.id() as i32);
+        let job = scope.spawn(|| Rig::await_json::<checkpoint::Report>(&job, process));
+        let death = strike(&rig, victim, ranks / 50, pid, || job.is_finished())?;
         Ok::<_, Error>((job.join().expect("the job does not panic")?, death))
     })?;
 
@@ -104,6 +111,7 @@ fn strike(
     rig: &Rig,
     victim: &Node,
     creates: u64,
+    job: Pid,
     is_over: impl Fn() -> bool,
 ) -> Result<Death, Error> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -116,14 +124,16 @@ fn strike(
     // The job makes its directory once all its clients are connected, and then pauses.
     wait_until(&|| runtime.block_on(watcher.list("/")).is_ok_and(|names| !names.is_empty()));
     let mounts: Vec<_> = rig.cluster.of_role(Role::Mount).collect();
-    let writers = mounts.iter().map(|mount| begin_writing(mount)).collect::<Result<Vec<_>, _>>()?;
-    // A question to the servers would queue behind the storm, and might be answered after it.
     let pids = rig.cluster.of_role(Role::Meta).filter_map(|node| rig.cluster.pid(node));
-    let logs = pids.map(Scribe::of).collect::<Result<Vec<_>, _>>()?;
-    let enough =
-        Vec::from_iter(logs.iter().map(|log| log.written() + creates * LOG_BYTES_A_CREATE));
+    let (writers, logs) = holding_back(job, &is_over, || {
+        let writers = mounts.iter().map(|it| begin_writing(it)).collect::<Result<Vec<_>, _>>()?;
+        // A question to the servers would queue behind the storm, and might be answered after it.
+        let logs = pids.map(|pid| Scribe::of(pid).map(|log| (log.written(), log)));
+        Ok::<_, Error>((writers, logs.collect::<Result<Vec<_>, _>>()?))
+    })?;
     // Until the directory has split, only three of the logs grow much.
-    wait_until(&|| logs.iter().zip(&enough).all(|(log, enough)| log.written() >= *enough));
+    let enough = creates * LOG_BYTES_A_CREATE;
+    wait_until(&|| logs.iter().all(|(before, log)| log.written() >= before + enough));
 
     rig.disturb("meta: silent death", &victim.name, Excuse::Nothing, || {
         // Stopping it is instant. Only behind the cut is it killed, so that no reset gets out.
@@ -133,6 +143,23 @@ fn strike(
         mounts.into_iter().chain([victim]).try_for_each(|node| rig.cluster.kill(&node.name))?;
         writers.into_iter().try_for_each(|mut writer| writer.wait().map(drop))?;
         Ok(Death { cut, at, unix_s })
+    })
+}
+
+/// Stops the job for as long as `prepare` takes too long.
+fn holding_back<T>(job: Pid, is_over: impl Fn() -> bool, prepare: impl FnOnce() -> T) -> T {
+    if is_over() {
+        return prepare();
+    }
+    let (preparing, ended) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            if ended.recv_timeout(READY_WITHIN) == Err(mpsc::RecvTimeoutError::Timeout) {
+                _ = (kill(job, Signal::SIGSTOP), ended.recv(), kill(job, Signal::SIGCONT));
+            }
+        });
+        let _preparing = preparing;
+        prepare()
     })
 }
 
