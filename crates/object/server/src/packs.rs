@@ -18,7 +18,7 @@ use shoal_proto::lock::FencingToken;
 use shoal_proto::meta::{Answer, Change, Commit, Committed, Query, Refusal};
 use shoal_proto::object::{Cursor, Part};
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_proto::{Caller, Capability, Errno, FileId, HashMap, Rights, mark};
+use shoal_proto::{Attr, Caller, Capability, Errno, FileId, HashMap, Rights, mark};
 use shoal_session::{Outcome, Session};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
@@ -174,7 +174,9 @@ impl<'a> Packs<'a> {
         if Instant::now() > deadline || !self.advance(id, cost) {
             return false;
         }
-        let moved = self.move_out(id, survivors.iter().map(|member| member.file)).await;
+        // A file without a name goes by itself.
+        let files = survivors.iter().map(|member| member.file);
+        let moved = self.move_out(id, files, |attr| attr.links > 0).await;
         moved.inspect_err(|errno| tracing::debug!(?id, %errno, "a pack stays for now")).is_ok()
     }
 
@@ -206,17 +208,17 @@ impl<'a> Packs<'a> {
         self.data.replace(&self.link(file), ids).await
     }
 
-    /// Writes again these files' shares of a pack.
+    /// Writes again these files' shares of a pack, where that `is_worth` it.
     pub async fn move_out(
         &self,
         pack: ObjectId,
         files: impl Iterator<Item = FileId>,
+        is_worth: fn(&Attr) -> bool,
     ) -> Result<(), Errno> {
         let files = try_join_all(files.map(async |file| {
             let link = self.link(file);
             let attr = link.segments(0, 0).await?.attr;
-            // A file without a name goes by itself.
-            Ok::<_, Errno>((attr.links > 0).then(|| (FileData::new(&self.data, &attr, None), link)))
+            Ok::<_, Errno>(is_worth(&attr).then(|| (FileData::new(&self.data, &attr, None), link)))
         }));
         let files = Vec::from_iter(files.await?.into_iter().flatten());
         self.data.evacuate(pack, &files).await?;

@@ -100,7 +100,7 @@ impl Rewriter<'_> {
         let packs = self.packs;
         let make = async |((file, pack), ids): ((_, _), BTreeSet<ObjectId>)| {
             let moved = match pack {
-                Some(pack) => packs.move_out(pack, ids.iter().map(|id| id.file)).await,
+                Some(pack) => packs.move_out(pack, ids.iter().map(|id| id.file), |_| true).await,
                 None => packs.move_within(file, &ids).await,
             };
             _ = moved.inspect_err(|errno| tracing::debug!(?ids, %errno, "exposed for now"));
