@@ -31,4 +31,4 @@ Emptying the log too would have been simpler, and would have lost the acknowledg
 
 Healing would hide our own bugs, so in the simulator any difference is a panic.
 
-**Left open.** What a leader answered or logged from a rotten row stays. A member that was sent a bad table agrees with its sender, and the two outvote the third.
+**Left open.** What a leader answered or logged from a rotten row stays. A member that was sent a bad table agreed with its sender, and the two [outvoted the third](bugs/copied-table-outvotes.md).

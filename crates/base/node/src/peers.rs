@@ -121,7 +121,8 @@ impl Peers {
             (known.or_else(next), self.endpoint.identity())
         {
             let contents = [&[codec::encode(&parcel).into()], &payload[..]].concat();
-            let _ = way.outbox().send_parts(&Parcel::envelope(me, to), &contents);
+            let envelope = Parcel::envelope(me, to, self.endpoint.pledge().formation());
+            let _ = way.outbox().send_parts(&envelope, &contents);
         }
     }
 
@@ -162,9 +163,13 @@ impl Peers {
         parcel: Parcel,
         payload: Bytes,
     ) -> Option<(NodeId, Message)> {
-        let Some((from, to)) = parcel.route() else {
+        let Some((from, to, formation)) = parcel.route() else {
             return Some((sender, parcel.unpack(payload)?));
         };
+        // An empty manager has links to both file systems, if there are two.
+        if formation.zip(self.endpoint.pledge().formation()).is_some_and(|(of, ours)| of != ours) {
+            return None;
+        }
         let peers = self.peers.read();
         if Identity::Server(to) != self.endpoint.identity() {
             let _ = peers.get(&to).filter(|_| from == sender)?.link(class).send(&parcel, payload);

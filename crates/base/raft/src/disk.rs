@@ -96,7 +96,7 @@ pub trait Log: Send {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogHead {
     pub term: u64,
-    /// As raft-rs numbers the members, with 0 for nobody. Or [`Self::INCOMPLETE`].
+    /// As raft-rs numbers the members, with 0 for nobody. Or one of the marks below.
     pub vote: u64,
     pub committed: u64,
     /// The entry just before the first.
@@ -107,6 +107,8 @@ impl LogHead {
     /// The replica started empty, and has yet to catch up. This can stand in for the vote, since
     /// a restart spends that in any case.
     pub(crate) const INCOMPLETE: u64 = u64::MAX;
+    /// Plus a member's id: the table is a copy of that one's, and has yet to be compared in full.
+    pub(crate) const COPIED: u64 = 1 << 63;
 }
 
 /// One change to a log, which a crash leaves whole or undone.

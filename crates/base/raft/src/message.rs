@@ -87,15 +87,16 @@ impl Parcel {
 
     /// Goes before an encoded parcel and its payload, which a third server is to pass on. Only
     /// from [`Level::SAFEGUARDS`](shoal_proto::level::Level::SAFEGUARDS) on.
-    pub fn envelope(from: NodeId, to: NodeId) -> Self {
-        let (group, sender, body) = (GroupId(0), Incarnation(0), Body::Envelope { from, to });
+    pub fn envelope(from: NodeId, to: NodeId, formation: Option<u64>) -> Self {
+        let (group, sender) = (GroupId(0), Incarnation(0));
+        let body = Body::Envelope { from, to, formation };
         Self { message: Message { group, sender, receiver: None, body }, lengths: Vec::new() }
     }
 
-    /// If it is an envelope: whom it is from, and for whom.
-    pub fn route(&self) -> Option<(NodeId, NodeId)> {
-        let Body::Envelope { from, to } = self.message.body else { return None };
-        Some((from, to))
+    /// If it is an envelope: whom it is from, for whom, and the sender's formation.
+    pub fn route(&self) -> Option<(NodeId, NodeId, Option<u64>)> {
+        let Body::Envelope { from, to, formation } = self.message.body else { return None };
+        Some((from, to, formation))
     }
 
     /// `None` if the payload is too short.
@@ -139,6 +140,7 @@ pub(crate) enum Body {
     Envelope {
         from: NodeId,
         to: NodeId,
+        formation: Option<u64>,
     },
 }
 

@@ -41,8 +41,8 @@ pub enum Wait {
     Answers(Vec<NodeId>),
     /// The group has been used, and yet all its members are empty.
     Lost,
-    /// The group may have lost acknowledged entries: a majority has lost its disks, or this replica
-    /// lacks what the [`Witness`](crate::Witness) was told of and finds no leader.
+    /// The group may have lost acknowledged entries: a majority has lost its disks, nobody has a table
+    /// for this replica's log, or it lacks what the [`Witness`](crate::Witness) was told of and finds no leader.
     Forgotten,
     /// It has lost its table and kept its log, and needs a table from one of these. The other
     /// members have none for it.

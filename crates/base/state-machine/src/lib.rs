@@ -15,6 +15,9 @@ pub use memory::MemoryStore;
 use shoal_proto::{Term, Time, Timestamp};
 pub use store::{BULK, Empty, PREFIX_BYTES, Read, Store, Visitor};
 
+/// Members that an operator has written off may have held elections that nobody else heard of. A
+/// vouch leaps over any term that they can have reached, so that no term is used twice.
+pub const VOUCH_LEAP: u64 = 1 << 32;
 /// A leading machine has a turn at least this often.
 pub const LEADER_TURN: Duration = Duration::from_millis(10);
 

@@ -17,7 +17,7 @@ use shoal_proto::meta::{
 };
 use shoal_proto::timeouts::LEASE_WITH_DRIFT;
 use shoal_proto::{FileId, HashMap, NodeId, RequestSeq, SessionId, ShardId, Term, Time, mark};
-use shoal_state_machine::Context;
+use shoal_state_machine::{Context, VOUCH_LEAP};
 
 use crate::atimes::PendingAtimes;
 use crate::census::Census;
@@ -99,6 +99,12 @@ pub struct Leader {
     pub tally: Tally,
 }
 
+/// After a vouch a shard may have forgotten ids that it gave out, and that other shards still have
+/// as inodes or names. So each vouch skips a share of them, until a quarter is left.
+fn skipped_serials(term: Term) -> u64 {
+    (term.0 / VOUCH_LEAP).min(96) * (FileId::SERIALS / 128)
+}
+
 impl Leader {
     pub fn new(
         config: &Config,
@@ -114,7 +120,7 @@ impl Leader {
         Self {
             last_stamp: Stamp { term, serial: 0 },
             last_op: OpId::default(),
-            last_serial: namespace.last_serial(),
+            last_serial: namespace.last_serial().max(skipped_serials(term)),
             changes_from,
             jitter: fastrand::Rng::with_seed(config.seed ^ term.0 << 16 ^ u64::from(config.id.0)),
             ops: HashMap::default(),

@@ -4,6 +4,9 @@
 //! entry finds it, adds the digest of every write that it has ever applied, and tells the others.
 //! So a wrong *write* shows at the next check, and a row that has *rotted* when its slice comes up.
 //! A member that a quorum agrees against gives up its table, and borrows another.
+//!
+//! A copy has the faults of its source, so the two are no quorum until the third has agreed with all
+//! of it. Till then it sends the third its digests with no term: they are compared, and are no vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -27,6 +30,8 @@ pub struct Consistency {
     digests: BTreeMap<NodeId, (Position, Digest)>,
     /// Those whose digest was not ours, the last time that both were of one position.
     differing: BTreeSet<NodeId>,
+    /// The index of the first check in which all voters agreed on this table's last slice.
+    pass_began: Option<u64>,
 }
 
 /// A slice that is being hashed in the background.
@@ -48,6 +53,7 @@ impl Consistency {
             next_slice: Bytes::new(),
             digests: BTreeMap::new(),
             differing: BTreeSet::new(),
+            pass_began: None,
         }
     }
 
@@ -56,6 +62,17 @@ impl Consistency {
         self.scan = None;
         self.digests.clear();
         self.differing.clear();
+        self.pass_began = None;
+    }
+
+    /// Whether all `voters` have agreed with `me` from one end of the table to the next. No check
+    /// goes beyond a slice that is in dispute.
+    fn has_passed(&mut self, me: NodeId, voters: &BTreeSet<NodeId>) -> bool {
+        let vote = |node| self.digests.get(node).map(|(position, digest)| (position.index, digest));
+        let Some(ours @ (index, _)) = vote(&me) else { return false };
+        self.next_slice.is_empty()
+            && voters.iter().all(|voter| vote(voter) == Some(ours))
+            && *self.pass_began.get_or_insert(index) < index
     }
 
     /// Whether a quorum of `voters` has one digest, and `me` another at the same position.
@@ -130,7 +147,10 @@ impl Consensus {
         self.consistency.digests.insert(self.me, (scan.position, digest));
         let peers = self.applied.membership.members().filter(|node| *node != self.me);
         for peer in Vec::from_iter(peers) {
-            self.outbox.send(peer, Body::Digest(scan.position, digest));
+            let is_vote = self.raft.store().copied_from.is_none_or(|source| source == peer);
+            let position =
+                Position { term: if is_vote { scan.position.term } else { 0 }, ..scan.position };
+            self.outbox.send(peer, Body::Digest(position, digest));
             self.compare_with(peer);
         }
     }
@@ -141,10 +161,14 @@ impl Consensus {
     }
 
     fn compare_with(&mut self, peer: NodeId) {
+        if self.consistency.has_passed(self.me, &self.applied.membership.voters) {
+            self.raft.mut_store().copied_from = None;
+        }
         let Consistency { digests, differing, .. } = &mut self.consistency;
         match (digests.get(&self.me), digests.get(&peer)) {
-            (Some(ours), Some(theirs)) if ours == theirs => _ = differing.remove(&peer),
-            (Some((position, _)), Some((at, _))) if position == at => {
+            (Some((position, _)), Some((at, _))) if position.index != at.index => {}
+            (Some((_, ours)), Some((_, theirs))) if ours == theirs => _ = differing.remove(&peer),
+            (Some((position, _)), Some(_)) => {
                 let group = self.group;
                 assert!(!self.limits.is_divergence_fatal, "group {group} diverged by {position:?}");
                 divergences().increment(1);

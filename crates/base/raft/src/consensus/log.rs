@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use shoal_proto::{Time, mark};
+use shoal_proto::{NodeId, Time, mark};
 
 use super::conf_state;
 use crate::disk::{Applied, Discard, Entry, Log, LogHead, LogWrite, Position};
@@ -27,6 +27,8 @@ pub struct CachedLog {
     head: LogHead,
     /// It started empty and has not caught up since, whatever it holds by now.
     pub is_incomplete: bool,
+    /// Whose table this replica's is a copy of, until it has been [checked](super::consistency).
+    pub copied_from: Option<NodeId>,
     discard: Discard,
     last: Position,
     /// Invariant: it ends at `last`, and every entry before it is synced.
@@ -68,6 +70,7 @@ impl CachedLog {
             initial: RaftState::default(),
             head,
             is_incomplete: head.term == 0 || head.vote == LogHead::INCOMPLETE,
+            copied_from: u32::try_from(head.vote ^ LogHead::COPIED).ok().map(NodeId),
             discard: Discard::Nothing,
             last: head.base,
             cache: VecDeque::new(),
@@ -130,8 +133,9 @@ impl CachedLog {
 
     /// Writes whatever has changed. The commit index is only a hint, and alone is not worth a sync.
     pub fn write(&mut self, now: Time, state: &HardState, entries: Vec<Entry>) {
-        let is_marked = self.is_incomplete && state.term != 0;
-        let (term, vote) = (state.term, if is_marked { LogHead::INCOMPLETE } else { state.vote });
+        let copied = self.copied_from.map(|source| LogHead::COPIED + u64::from(source.0));
+        let mark = if self.is_incomplete { Some(LogHead::INCOMPLETE) } else { copied };
+        let (term, vote) = (state.term, mark.filter(|_| state.term != 0).unwrap_or(state.vote));
         let is_ballot = (term, vote) != (self.head.term, self.head.vote);
         if !is_ballot && entries.is_empty() && self.discard == Discard::Nothing {
             return;

@@ -91,6 +91,8 @@ pub struct Consensus {
     /// The latest membership that the managers have told of.
     hearsay: Membership,
     witness: Witness,
+    /// Whether it may elect while the witness is silent.
+    has_fresh_term: bool,
     leadership: Option<Leadership>,
     incoming: Option<Incoming>,
 
@@ -160,6 +162,7 @@ impl Consensus {
             placement: None,
             hearsay: Membership::default(),
             witness: Witness::Absent,
+            has_fresh_term: false,
             leadership: None,
             incoming: None,
             inquiry: Some(Inquiry::new(setup.node)),
@@ -187,10 +190,11 @@ impl Consensus {
 
     /// Starts again from the disk, and keeps only what it has been told.
     pub fn reopen(&mut self, now: Time, setup: &Setup, seed: u64) {
-        let leader = self.intake.dropped_for;
+        let (leader, lender) = (self.intake.dropped_for, self.raft.store().copied_from);
         let (placement, hearsay) = (self.placement.take(), std::mem::take(&mut self.hearsay));
         *self = Self { placement, hearsay, witness: self.witness, ..Self::open(now, setup, seed) };
         self.salvage.iter_mut().for_each(|salvage| salvage.prefer(leader));
+        self.raft.mut_store().copied_from = lender;
     }
 
     pub fn place(&mut self, placement: Placement) {
@@ -328,6 +332,8 @@ impl Consensus {
         self.applied = self.incoming.take().expect("it was offered when complete").snapshot;
         self.table.install(&self.applied);
         self.consistency.forget_table();
+        self.raft.mut_store().copied_from =
+            self.leader().filter(|_| self.applied.position > Position::FOUNDING);
         self.raft.mut_store().restart_at(self.applied.position);
         self.raft.raft_log.stable_snap(self.applied.position.index);
         true
@@ -533,7 +539,7 @@ impl Consensus {
                 .then_some(self.applied.position),
             sync_delay: self.raft.store().delay(now),
             lag: self.lag(now),
-            wait: self.salvage_wait().or(wait),
+            wait: self.salvage_wait(now).or(wait),
         })
     }
 

@@ -128,6 +128,7 @@ impl Consensus {
         tracing::info!(group = %self.group, %lender, "has borrowed a table for its log");
         mark!("a replica borrowed a table for its log");
         table.install(&incoming.snapshot);
+        self.raft.mut_store().copied_from = Some(lender);
         self.is_retired = true;
     }
 
@@ -138,10 +139,12 @@ impl Consensus {
         }
     }
 
-    /// Who might yet lend a table.
-    pub(super) fn salvage_wait(&self) -> Option<Wait> {
-        let refusals = &self.salvage.as_ref()?.refusals;
-        Some(Wait::Table(self.acquaintances().difference(refusals).copied().collect()))
+    /// Who might yet lend a table. If all have refused, the lost one had the last copy of some entries.
+    pub(super) fn salvage_wait(&self, now: Time) -> Option<Wait> {
+        let Salvage { refusals, patient_until, .. } = self.salvage.as_ref()?;
+        let lenders = Vec::from_iter(self.acquaintances().difference(refusals).copied());
+        let is_in_vain = lenders.is_empty() && !refusals.is_empty() && now >= *patient_until;
+        Some(if is_in_vain { Wait::Forgotten } else { Wait::Table(lenders) })
     }
 
     /// Gives the log up, unless somebody has lent a piece lately.

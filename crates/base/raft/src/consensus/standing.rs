@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use shoal_proto::{NodeId, Time};
+use shoal_state_machine::VOUCH_LEAP;
 
 use super::rejoin::Verdict;
 use super::snapshot::Incoming;
@@ -10,10 +11,6 @@ use super::{Consensus, follower, raft_id, timing};
 use crate::Wait;
 use crate::disk::{Applied, Membership, Position};
 use crate::message::{Body, Standing};
-
-/// Members that an operator has written off may have held elections that nobody else heard of. A
-/// vouch leaps over any term that they can have reached, so that no term is used twice.
-pub(super) const VOUCH_LEAP: u64 = 1 << 16;
 
 impl Consensus {
     /// Stops waiting for members that have not answered, or for entries that no member has.
@@ -140,7 +137,10 @@ impl Consensus {
         self.raft.vote = raft_id(self.me);
         self.ballot = (self.raft.term, self.raft.vote);
         self.lower_floor(verdict.floor);
-        if !verdict.may_have_promised {
+        if verdict.may_have_promised {
+            // The group has a leader, or an operator's word.
+            self.has_fresh_term = true;
+        } else {
             self.promised_until = now;
         }
 

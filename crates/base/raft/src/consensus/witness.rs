@@ -4,9 +4,12 @@
 //! log that may be elected holds every committed entry, so it costs nothing to demand one.
 
 use shoal_proto::{Position, Time};
+use shoal_state_machine::VOUCH_LEAP;
 
-use super::standing::VOUCH_LEAP;
 use super::{Consensus, timing};
+
+/// The most terms that a replica skips when it does without its witness.
+const SILENT_LEAP: u64 = 1 << 20;
 
 /// What is known outside a group of how far it has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,9 @@ impl Consensus {
     }
 
     pub(super) fn tick_witness(&mut self, now: Time) {
+        if self.witness == Witness::Silent && !self.has_fresh_term && !self.is_in_doubt() {
+            self.take_fresh_term(now);
+        }
         let Witness::Saw(Position { term, index }) = self.witness else { return };
         let is_written_off = index == 0 && (self.raft.term + 1..u64::MAX / 2).contains(&term);
         // It was elected while the witness was away, or has been deposed.
@@ -43,11 +49,23 @@ impl Consensus {
         }
     }
 
+    /// A group that has gone back would elect in the very terms that it has forgotten, and its new
+    /// entries would pass for the one that the witness has seen.
+    fn take_fresh_term(&mut self, now: Time) {
+        self.has_fresh_term = true;
+        if self.raft.leader_id == raft::INVALID_ID {
+            let term = self.raft.term.saturating_add(self.rng.u64(1..SILENT_LEAP));
+            self.raft.become_follower(term, raft::INVALID_ID);
+            self.note_role(now);
+        }
+    }
+
     /// Whether a log that ends at `last` may be voted for.
     pub(super) fn satisfies_witness(&self, last: Position) -> bool {
         match self.witness {
             Witness::Awaited => false,
-            Witness::Absent | Witness::Silent => true,
+            Witness::Absent => true,
+            Witness::Silent => self.has_fresh_term,
             Witness::Saw(entry) => entry.index == 0 || last >= entry,
         }
     }

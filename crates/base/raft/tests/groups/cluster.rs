@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_proto::{Membership, NodeId, Position, Term, Time, Timestamp, codec};
 use shoal_raft::memory::MemoryDisk;
-use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status};
+use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status, Witness};
 
 use crate::ledger::{self, Input, Ledger, Output};
 
@@ -18,6 +18,8 @@ const STEP: Duration = Duration::from_millis(5);
 const ROLL_CALL: Duration = Duration::from_millis(500);
 /// How long a group may take to do what is expected of it.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// So little of the log is kept for a member that is away, that it soon needs a snapshot.
+pub const TIGHT: usize = 8 << 10;
 /// What a time may lose on its way through a node's clock and back.
 const ROUNDING: Duration = Duration::from_micros(1);
 
@@ -71,6 +73,8 @@ pub struct Cluster {
     in_flight: Vec<(Duration, usize, usize, Vec<u8>)>,
     placement: Placement,
     pub are_managers_away: bool,
+    pub witness: Witness,
+    limits: Limits,
     /// The latest move that the managers know of.
     last_move: Membership,
     /// Every line that any replica has applied.
@@ -91,6 +95,11 @@ pub fn ids(nodes: &[usize]) -> Vec<NodeId> {
 impl Cluster {
     /// Returns once the group has been founded on `members`, and all have caught up.
     pub fn found(seed: u64, nodes: usize, members: &[usize]) -> Self {
+        Self::found_with(seed, nodes, members, TIGHT)
+    }
+
+    pub fn found_with(seed: u64, nodes: usize, members: &[usize], spare_log_bytes: usize) -> Self {
+        let limits = Limits { piece_bytes: 512, spare_log_bytes, ..Limits::default() };
         let mut rng = Rng::with_seed(seed);
         let node = |_| Node { clock_rate: 0.95 + rng.f64() / 10.0, ..Node::default() };
         let mut cluster = Self {
@@ -105,6 +114,8 @@ impl Cluster {
             in_flight: Vec::new(),
             placement: Placement { members: ids(members), stood_down: [].into(), is_new: true },
             are_managers_away: false,
+            witness: Witness::Absent,
+            limits,
             last_move: Membership::default(),
             history: BTreeMap::new(),
             acknowledged: 0,
@@ -160,7 +171,7 @@ impl Cluster {
             node: NodeId(node as u32),
             disk: Arc::new(self.nodes[node].disk.clone()),
             waker: Waker::noop().clone(),
-            limits: Limits { piece_bytes: 512, spare_log_bytes: 8 << 10, ..Limits::default() },
+            limits: self.limits,
         };
         let mut replica =
             Replica::open(self.clock(node), setup, self.rng.u64(..), Ledger::default());
@@ -320,6 +331,7 @@ impl Cluster {
         let arrived =
             self.in_flight.extract_if(.., |(due, _, to, _)| *to == index && *due <= self.now);
         let Some(replica) = &mut node.replica else { return arrived.for_each(drop) };
+        replica.hear_witness(self.witness);
         for (_, from, _, mut bytes) in arrived {
             if self.garbling > 0.0 && self.rng.f64() < self.garbling {
                 let at = self.rng.usize(..bytes.len().min(48));

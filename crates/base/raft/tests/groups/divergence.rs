@@ -118,6 +118,43 @@ fn one_that_differs_stays_named_and_keeps_its_table_until_it_hears_a_quorum() {
 }
 
 #[test]
+fn a_bad_table_and_its_copy_do_not_outvote_the_sound_third_even_after_a_restart() {
+    for lose in
+        [Cluster::lose_table, |it: &mut Cluster, node| it.restart_on(node, Default::default())]
+    {
+        let mut cluster = group(7);
+        cluster.crash(1);
+        cluster.nodes[0].planted = Some(Input::Rot(150));
+        cluster.run(500);
+        go_idle(&mut cluster);
+        // So the leader's is the only table that can be had.
+        cluster.cuts.extend([(1, 2), (2, 1)]);
+        lose(&mut cluster, 1);
+        cluster.run(1000);
+        cluster.cuts.clear();
+        cluster.run_until(|it| named(it) == ids(&[2]));
+        for round in 0..300 {
+            if round == 100 {
+                cluster.crash(1);
+                cluster.start(1);
+            }
+            cluster.run(100);
+            assert!(!is_borrowing(&cluster, 2) && named(&cluster) == ids(&[2]));
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_all_have_agreed_with_helps_to_outvote_the_third() {
+    let mut cluster = group(8);
+    go_idle(&mut cluster);
+    cluster.restart_on(1, Default::default());
+    cluster.run(60_000);
+    cluster.nodes[2].planted = Some(Input::Rot(50));
+    expect_rebuilt(&mut cluster, 2);
+}
+
+#[test]
 fn three_that_all_differ_are_named_and_none_gives_up_its_table() {
     let mut cluster = group(6);
     (0..3).for_each(|node| cluster.nodes[node].planted = Some(Input::Misapply(vec![node as u8])));

@@ -1,9 +1,9 @@
 //! Random faults. `SHOAL_SEEDS=0..10000` tries more schedules.
 
-use shoal_raft::Wait;
 use shoal_raft::memory::MemoryDisk;
+use shoal_raft::{Limits, Wait};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, TIGHT};
 
 pub const NODES: usize = 5;
 
@@ -169,15 +169,26 @@ fn one_who_has_missed_moves_is_never_elected_by_those_who_have_forgotten_them() 
     }
 }
 
-/// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk. Only if
-/// that table alone had some entries, as with seeds 75 and 2670, is there nothing to do but wait,
-/// until the old disk is replaced by the latest.
+/// A log that is kept is a copy that is kept, so a lost table may coincide with an old disk.
 #[test]
 fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
+    let has_waited = lose_tables_beside_old_disks(Limits::default().spare_log_bytes);
+    assert!(!has_waited, "every group must recover by itself");
+}
+
+/// If the third member is further behind than logs are kept, the two disks had the only copies of
+/// some entries. The group then says so, and loses nothing if the latest disk comes back.
+#[test]
+fn a_group_waits_for_a_lost_table_only_if_that_had_the_last_copy_of_some_entries() {
+    assert!(lose_tables_beside_old_disks(TIGHT), "no seed has lost the last copy");
+}
+
+/// Returns whether any group has had to wait.
+fn lose_tables_beside_old_disks(spare_log_bytes: usize) -> bool {
     let mut has_waited = false;
     for seed in seeds().chain([150, 599, 2670]) {
         println!("seed {seed}");
-        let mut cluster = Cluster::found(seed, NODES, &[0, 1, 2]);
+        let mut cluster = Cluster::found_with(seed, NODES, &[0, 1, 2], spare_log_bytes);
         cluster.mischief = cluster.rng.f64() / 20.0;
         for _ in 0..5 {
             let mut nodes = [0, 1, 2];
@@ -198,10 +209,9 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.crash(node);
             heal(&mut cluster);
             if is_last_copy {
-                assert!(seed > 150 || seed == 75, "no other early seed has this excuse");
                 assert!(apart > 1700, "the log is kept for a member that is away no longer");
                 assert_eq!((cluster.run(60_000), &cluster.breach), (0, &None));
-                assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Table(Vec::new())));
+                assert_eq!(cluster.status(tableless).unwrap().wait, Some(Wait::Forgotten));
                 has_waited = true;
                 let latest = latest.after_power_loss(&mut cluster.rng);
                 cluster.restart_on(forgetful, latest);
@@ -209,7 +219,7 @@ fn nothing_is_lost_with_a_table_while_another_disk_is_old() {
             cluster.settle();
         }
     }
-    assert!(has_waited, "no seed has lost the last copy");
+    has_waited
 }
 
 /// Only a server can send them, and it could do worse, so answers may be wrong here. But one that

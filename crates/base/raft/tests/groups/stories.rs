@@ -285,6 +285,28 @@ fn a_log_for_which_nobody_has_a_table_waits_for_an_operator() {
 }
 
 #[test]
+fn a_group_that_has_gone_back_is_stopped_by_its_witness_though_it_has_gone_as_far_again() {
+    let mut cluster = three();
+    let old_disks = [1, 2].map(|node| cluster.copy_disk(node));
+    cluster.crash(0);
+    cluster.run_until(|it| it.leader().is_some());
+    cluster.run(300);
+    let (_, status) = cluster.leader().unwrap();
+    let seen = shoal_proto::Position { term: status.term.0, index: status.applied };
+
+    cluster.witness = shoal_raft::Witness::Silent;
+    [1, 2].into_iter().zip(old_disks).for_each(|(node, disk)| cluster.restart_on(node, disk));
+    cluster.start(0);
+    cluster.write_off();
+    cluster.terms.clear();
+    cluster.run_until(|it| it.leader().is_some_and(|(_, status)| status.applied > seen.index));
+    cluster.witness = shoal_raft::Witness::Saw(seen);
+    cluster.run(100);
+    assert_eq!((cluster.run(15_000), &cluster.breach), (0, &None));
+    assert_eq!(cluster.status(0).unwrap().wait, Some(Wait::Forgotten));
+}
+
+#[test]
 fn a_table_is_borrowed_from_a_busy_lender_even_if_the_request_is_repeated_on_the_way() {
     let mut cluster = three();
     cluster.run(3000);
