@@ -14,4 +14,4 @@ Managers publish their first shards only when every server is heard or gone and 
 
 **Cost.** Two messages of the handshake are 8 bytes longer. Earlier builds ignore those, so this needs no level, but nothing guards a connection to such a build. An object server on an empty disk takes
 no object until it has heard from the managers. A new file system waits for its object servers too, and one that holds an earlier formation stops it until it is emptied.
-Object servers that lack their disks, while the others have theirs, [still take new objects](bare-object-servers-take-objects.md) into their bare directories.
+Object servers that lack their disks, while the others have theirs, were [another bug](bare-object-servers-take-objects.md).

@@ -20,21 +20,23 @@ impl User {
     /// The files are too large to live with their inodes, and spread over the shards.
     #[track_caller]
     pub fn save(&self, cluster: &mut Cluster) {
-        self.run(cluster, async |client| {
-            let root = Caller::root();
-            for number in 0..FILES {
-                let (paths, flags) = (client.paths(&root), OpenFlags::WRITE.create_new(0o644));
-                paths.mkdir(format!("/{number}"), 0o755).await.unwrap();
-                let file = paths.open(format!("/{number}/file"), flags).await.unwrap();
-                file.write(0, &contents(number)).await.unwrap();
-                file.close().await.unwrap();
-            }
-        });
+        self.run(cluster, write_all);
     }
 
     #[track_caller]
     pub fn check(&self, cluster: &mut Cluster) {
         self.run(cluster, read_back);
+    }
+}
+
+pub async fn write_all(client: &Client) {
+    let root = Caller::root();
+    for number in 0..FILES {
+        let (paths, flags) = (client.paths(&root), OpenFlags::WRITE.create_new(0o644));
+        paths.mkdir(format!("/{number}"), 0o755).await.unwrap();
+        let file = paths.open(format!("/{number}/file"), flags).await.unwrap();
+        file.write(0, &contents(number)).await.unwrap();
+        file.close().await.unwrap();
     }
 }
 

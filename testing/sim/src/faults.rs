@@ -50,12 +50,13 @@ pub enum Fault {
     /// One is so full that it has no room for a snapshot. Afterwards it has room for one table of
     /// each group, and never for two.
     CrampedDisk,
-    /// All the managers, all the metadata servers or both run on empty disks for a while. This and
-    /// the next two are drawn by `slips`.
+    /// The managers, the metadata servers, both, or object servers run on empty disks for a while.
+    /// This and the next three are drawn by `slips`.
     BareRole,
     OldRole,
     /// All but one of a role do, and that one is behind.
     TwoEmptyDisks,
+    TwoOldDisks,
     /// This and the rest last for as long as the run's work, and are drawn by `partial`.
     LastingCut,
     LargePacketLoss,
@@ -272,7 +273,7 @@ impl Nemesis {
             Fault::LastingCut | Fault::LargePacketLoss | Fault::PacketLoss | Fault::DiskErrors => {
                 unreachable!("they are in no repertoire")
             }
-            Fault::BareRole | Fault::OldRole | Fault::TwoEmptyDisks => {
+            Fault::BareRole | Fault::OldRole | Fault::TwoEmptyDisks | Fault::TwoOldDisks => {
                 unreachable!("they come before the storm")
             }
             Fault::WallClockJump => cluster.world.step_wall_clock(victim, rng.i64(-86_400..86_400)),

@@ -88,6 +88,8 @@ pub const FIRST_SEED_TO_UNLOCK: u64 = 4_500_000;
 pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
 /// These begin with a slip of more disks than a group can stand, which is then put right.
 pub const SLIP_SEEDS: Range<u64> = 6_000_000..7_000_000;
+/// From this one of those on, the slips are of object servers, or of more old disks.
+pub const FIRST_SEED_TO_SLIP_OBJECTS: u64 = 6_500_000;
 /// In these, metadata servers' disks are nearly full too.
 pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.
@@ -213,7 +215,7 @@ fn simulate(seed: u64) -> Result<Summary, Failure> {
     let faults = if seed >= FIRST_PARTIAL_SEED {
         partial::run(&mut cluster, seed).map(|fault| [(fault, 1)].into())
     } else {
-        let slip = SLIP_SEEDS.contains(&seed).then(|| slips::strike(&mut cluster));
+        let slip = SLIP_SEEDS.contains(&seed).then(|| slips::strike(&mut cluster, seed));
         let mut nemesis = Nemesis::new(&mut cluster, is_patient, seed >= FIRST_SEED_TO_LOSE_TABLES);
         if FULL_DISK_SEEDS.contains(&seed) {
             nemesis.add_full_disks();

@@ -109,6 +109,12 @@ fn restart_on(cluster: &mut Cluster, host: Host, drive: Drive) {
     cluster.start(host);
 }
 
+/// Servers that have all come back on other disks are barred until an operator accepts those.
+fn accept_their_disks(cluster: &mut Cluster, servers: &[Host]) {
+    cluster.world.run_for(1000);
+    cluster.operate(servers[0], Verb::Vouch);
+}
+
 /// Three servers die, and others take all their positions.
 fn write_off(cluster: &mut Cluster, rack: &[Host]) {
     rack.iter().for_each(|&host| cluster.kill(host));
@@ -150,6 +156,7 @@ fn the_one_server_of_a_rack_that_returns_makes_every_object_whole() {
 fn emptied_servers_are_not_healthy_until_the_lost_files_are_deleted() {
     tell(|cluster, servers| {
         servers.iter().for_each(|&host| restart_on(cluster, host, Drive::empty()));
+        accept_their_disks(cluster, servers);
         assert_unhealthy_for(cluster, 20_000);
         // Nor does a rolling restart make them forget.
         for &host in servers {
@@ -172,6 +179,7 @@ fn servers_that_are_all_on_old_disks_are_not_healthy() {
         let old: Vec<_> = servers.iter().map(copy).collect();
         as_new_client(cluster, async |client| save(client, FILES).await);
         servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
+        accept_their_disks(cluster, servers);
         assert_unhealthy_for(cluster, 20_000);
     });
 }
@@ -323,7 +331,8 @@ fn an_object_that_lost_every_copy_before_its_commit_does_not_escape_the_audit() 
         assert!(servers.iter().any(|host| stored(host) > 20_000));
 
         servers.iter().for_each(|&host| restart_on(cluster, host, Drive::empty()));
-        cluster.world.run_for(15_000);
+        accept_their_disks(cluster, servers);
+        cluster.world.run_for(14_000);
         cluster.reunite(&[host], &cluster.hosts_of(Some(Role::Meta)));
         assert!(cluster.world.run_until(15_000, || saved.try_recv() == Ok(Ok(()))));
         assert_unhealthy_for(cluster, 20_000);
@@ -359,7 +368,8 @@ fn a_compaction_whose_object_was_lost_is_not_committed_after_the_audit() {
         assert!(stored(cluster) > before + LEFT as u64, "nothing was moved");
 
         servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
-        await_health(cluster, 20_000);
+        accept_their_disks(cluster, servers);
+        await_health(cluster, 19_000);
         cluster.reunite(&[host], &metas);
         assert!(cluster.world.run_until(20_000, || truncated.try_recv() == Ok(Ok(()))));
         let read = as_new_client(cluster, async |client| {

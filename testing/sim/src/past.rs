@@ -8,9 +8,10 @@ use shoal_session::Managers;
 use shoal_testkit::known_bug;
 use tokio::sync::oneshot;
 
-use crate::absence::{kill_managers, read_back, tell};
+use crate::absence::{kill_managers, read_back, tell, write_all};
 use crate::cluster::Cluster;
 use crate::eviction::open;
+use crate::outages::await_health;
 use crate::server::Drive;
 use crate::slips::{copy, empty, restart, swap};
 use crate::user::User;
@@ -80,6 +81,58 @@ fn managers_that_get_their_disks_back_in_turn_lose_none_of_them() {
     boot_before_mounting(&[Role::Manager], |_| {});
 }
 
+#[test]
+fn managers_disks_from_the_release_before_join_no_file_system_that_was_formed_without_them() {
+    tell(|cluster, writer, _| {
+        writer.save(cluster);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        let own = swap(cluster, &managers, empty(&managers));
+        for (&host, drive) in managers.iter().zip(own) {
+            cluster.world.run_for(5000);
+            swap(cluster, &[host], vec![drive.unmarked()]);
+        }
+        let host = cluster.clients[2];
+        User::start(cluster, host).check(cluster);
+    });
+}
+
+#[test]
+fn an_empty_manager_carries_no_message_from_one_file_system_to_another() {
+    tell(|cluster, writer, _| {
+        writer.save(cluster);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        let mut own = swap(cluster, &managers, empty(&managers));
+        // So that the other file system's log has the later term.
+        for _ in 0..4 {
+            cluster.world.run_for(4000);
+            restart(cluster, &managers);
+        }
+        cluster.world.run_for(4000);
+        swap(cluster, &[managers[2], managers[0]], vec![own.pop().unwrap(), Drive::empty()]);
+        cluster.world.run_for(20_000);
+        swap(cluster, &managers[..2], own);
+        let host = cluster.clients[2];
+        User::start(cluster, host).check(cluster);
+    });
+}
+
+#[test]
+fn shards_on_old_disks_wait_for_managers_that_are_slow_to_elect_after_a_loss_of_power() {
+    tell(|cluster, writer, reader| {
+        let (victims, own) = lose_the_majority(cluster, writer, copy);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        restart(cluster, &cluster.hosts_of(None));
+        // The other two wait for it.
+        cluster.kill(managers[0]);
+        let mut reading = reader.begin(read_back);
+        cluster.world.run_for(7000);
+        cluster.start(managers[0]);
+        cluster.world.run_for(10_000);
+        swap(cluster, &victims, own);
+        assert!(cluster.world.run_until(20_000, || reading.try_recv().is_ok()), "it has stalled");
+    });
+}
+
 /// A settled cluster, with a writer and a reader.
 fn settle() -> (Cluster, [User; 2]) {
     let mut cluster = Cluster::boot(0);
@@ -88,35 +141,79 @@ fn settle() -> (Cluster, [User; 2]) {
     (cluster, users)
 }
 
-#[test]
-fn what_is_saved_while_every_object_server_lacks_its_disk_is_there_once_they_have_them() {
-    known_bug::always("bare-object-servers-take-objects", || {
-        let (mut cluster, [writer, reader]) = settle();
-        let (cluster, bytes) = (&mut cluster, &[1; 100_000]);
-        writer.save(cluster);
-        let objects = cluster.hosts_of(Some(Role::Object));
-        let own = swap(cluster, &objects, empty(&objects));
+/// So many object servers start on `spares`, one after the other, while a writer waits. Then they
+/// get their own drives back.
+fn save_on_spare_drives(count: usize, spares: fn(&mut Cluster, &[Host]) -> Vec<Drive>) {
+    tell(|cluster, writer, reader| {
+        let mut victims = cluster.hosts_of(Some(Role::Object));
+        victims.truncate(count);
+        let spares = spares(cluster, &victims);
+        cluster.world.run_for(3000);
+        victims.iter().for_each(|&host| cluster.kill(host));
+        let (mut saving, mut own) = (writer.begin(write_all), Vec::new());
+        for (&host, spare) in victims.iter().zip(spares) {
+            own.extend(swap(cluster, &[host], vec![spare]));
+            cluster.world.run_for(1500);
+        }
         cluster.world.run_for(10_000);
-        let mut saved = writer.begin(async |client| {
-            let file = open(client, "/later").await;
-            file.write(0, bytes).await.and(file.sync().await)
-        });
-        cluster.world.run_for(10_000);
-        swap(cluster, &objects, own);
-        cluster.world.run_for(30_000);
+        swap(cluster, &victims, own);
+        assert!(cluster.world.run_until(30_000, || saving.try_recv().is_ok()), "it has stalled");
+        await_health(cluster, 30_000);
         reader.check(cluster);
-        // To refuse it would be right.
-        if saved.try_recv().expect("it has stalled").is_err() {
-            return Ok(());
+    });
+}
+
+#[test]
+fn what_is_saved_while_object_servers_lack_their_disks_is_there_once_they_have_them() {
+    (1..=6).for_each(|count| save_on_spare_drives(count, |_, hosts| empty(hosts)));
+}
+
+#[test]
+fn what_is_saved_while_object_servers_have_old_disks_is_there_once_they_have_their_own() {
+    (1..=6).for_each(|count| save_on_spare_drives(count, copy));
+}
+
+#[test]
+fn object_servers_that_are_all_on_new_disks_go_on_once_an_operator_accepts_the_loss() {
+    tell(|cluster, _, user| {
+        let objects = cluster.hosts_of(Some(Role::Object));
+        swap(cluster, &objects, empty(&objects));
+        for roles in [&[Role::Manager][..], &[Role::Manager, Role::Meta, Role::Object]] {
+            let hosts = Vec::from_iter(roles.iter().flat_map(|&it| cluster.hosts_of(Some(it))));
+            restart(cluster, &hosts);
+            cluster.world.run_for(10_000);
+            assert_status_says(cluster, "shoal server vouch object0");
         }
-        let mut read =
-            reader.begin(async |client| open(client, "/later").await.read(0, bytes.len()).await);
-        cluster.world.run_for(150_000);
-        match read.try_recv().expect("it has stalled") {
-            Ok(read) if read == bytes[..] => Ok(()),
-            Ok(_) => panic!("it reads wrong bytes"),
-            Err(errno) => Err(format!("a file that was synced gives {errno:?}")),
+        cluster.operate(objects[0], Verb::Vouch);
+        await_health(cluster, 15_000);
+        user.save(cluster);
+        user.check(cluster);
+    });
+}
+
+#[test]
+fn every_object_server_may_get_a_new_disk_in_its_turn_with_no_operator() {
+    tell(|cluster, writer, reader| {
+        writer.save(cluster);
+        for host in cluster.hosts_of(Some(Role::Object)) {
+            swap(cluster, &[host], vec![Drive::empty()]);
+            await_health(cluster, 15_000);
+            restart(cluster, &cluster.hosts_of(None));
         }
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn managers_and_shards_that_went_back_together_serve_no_past_and_condemn_no_object() {
+    tell(|cluster, writer, reader| {
+        let hosts = [Role::Manager, Role::Meta].map(|role| cluster.hosts_of(Some(role))).concat();
+        let old = copy(cluster, &hosts);
+        writer.save(cluster);
+        cluster.world.run_for(3000);
+        let own = swap(cluster, &hosts, old);
+        restart(cluster, &cluster.hosts_of(Some(Role::Object)));
+        read_across(cluster, reader, &hosts, own);
     });
 }
 
@@ -240,6 +337,34 @@ fn shards_go_on_from_what_is_left_once_an_operator_accepts_the_loss() {
 }
 
 #[test]
+fn a_shard_whose_lost_table_had_the_last_copy_says_so_and_goes_on_once_that_is_accepted() {
+    tell(|cluster, writer, reader| {
+        let metas = cluster.hosts_of(Some(Role::Meta));
+        let old = copy(cluster, &metas[1..2]);
+        cluster.kill(metas[0]);
+        // More than is kept of a log.
+        writer.run(cluster, async |client| {
+            let names = (0..1500).map(async |name| {
+                client.paths(&Caller::root()).mkdir(format!("/d{name}"), 0o755).await.unwrap()
+            });
+            futures_util::future::join_all(names).await;
+        });
+        cluster.world.run_for(5000);
+        cluster.kill(metas[2]);
+        cluster.servers[&metas[2]].drive.lose_tables();
+        swap(cluster, &metas[1..2], old);
+        metas.iter().for_each(|&host| cluster.start(host));
+        for _ in 0..3 {
+            cluster.world.run_for(15_000);
+            metas.iter().for_each(|&host| cluster.operate(host, Verb::Vouch));
+        }
+        await_health(cluster, 30_000);
+        reader.save(cluster);
+        reader.check(cluster);
+    });
+}
+
+#[test]
 fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_their_loss() {
     tell(|cluster, _, _| {
         let managers = cluster.hosts_of(Some(Role::Manager));
@@ -248,6 +373,8 @@ fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_t
         let forgotten = user.run(cluster, async |client| client.session().id());
         cluster.kill(host);
         cluster.world.run_for(1000);
+        // Their disks would show it.
+        cluster.hosts_of(Some(Role::Object)).into_iter().for_each(|host| cluster.kill(host));
         swap(cluster, &managers, old);
         assert!(new_session(cluster).is_some_and(|session| session != forgotten));
     });
@@ -255,16 +382,32 @@ fn managers_on_old_disks_give_no_number_of_a_session_twice_though_nobody_shows_t
 
 #[test]
 fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
-    known_bug::always("old-managers-stop-the-right-ones", || {
-        let (mut cluster, [writer, reader]) = settle();
-        let cluster = &mut cluster;
+    tell(|cluster, writer, reader| {
         let managers = cluster.hosts_of(Some(Role::Manager));
         let old = copy(cluster, &managers);
         // The old disks lack this session, and no server is left to show that.
         assert!(new_session(cluster).is_some());
         writer.save(cluster);
         let own = swap(cluster, &managers, old);
-        // That changes the map.
+        // That would change the map.
+        restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
+        cluster.world.run_for(10_000);
+        swap(cluster, &managers, own);
+        cluster.world.run_for(60_000);
+        assert!(new_session(cluster).is_some());
+        reader.check(cluster);
+    });
+}
+
+#[test]
+fn managers_go_on_with_their_own_disks_though_a_perfect_copy_has_run_meanwhile() {
+    known_bug::always("old-managers-stop-the-right-ones", || {
+        let (mut cluster, [writer, reader]) = settle();
+        let cluster = &mut cluster;
+        writer.save(cluster);
+        let managers = cluster.hosts_of(Some(Role::Manager));
+        let copies = copy(cluster, &managers);
+        let own = swap(cluster, &managers, copies);
         restart(cluster, &cluster.hosts_of(Some(Role::Object))[..1]);
         cluster.world.run_for(10_000);
         swap(cluster, &managers, own);
@@ -278,6 +421,30 @@ fn managers_go_on_with_their_own_disks_though_old_ones_have_run_meanwhile() {
         assert!(new_session(cluster).is_some());
         reader.check(cluster);
         Err("with every disk back, no session is opened until an operator vouches".into())
+    });
+}
+
+#[test]
+fn object_servers_on_old_disks_take_nothing_even_if_the_managers_are_away() {
+    known_bug::always("old-object-disks-without-managers", || {
+        let (mut cluster, [writer, reader]) = settle();
+        let cluster = &mut cluster;
+        let objects = cluster.hosts_of(Some(Role::Object));
+        let old = copy(cluster, &objects);
+        cluster.world.run_for(5000);
+        kill_managers(cluster);
+        let own = swap(cluster, &objects, old);
+        let mut saving = writer.begin(write_all);
+        cluster.world.run_for(20_000);
+        let is_saved = saving.try_recv().is_ok();
+        swap(cluster, &objects, own);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
+        let mut read = reader.begin(async |client| open(client, "/0/file").await.read(0, 1).await);
+        cluster.world.run_for(150_000);
+        match read.try_recv().expect("it has stalled") {
+            Err(errno) if is_saved => Err(format!("a file that was closed gives {errno:?}")),
+            _ => Ok(()),
+        }
     });
 }
 

@@ -99,6 +99,12 @@ impl Drive {
         Self { replicas, map, pledge, fragments, ..Self::empty() }
     }
 
+    /// As release 0.2 leaves a manager's: with its formation in the table alone.
+    #[cfg(test)]
+    pub fn unmarked(self) -> Self {
+        Self { pledge: Arc::default(), ..self }
+    }
+
     pub fn under(&self, strain: Option<Strain>) -> Self {
         Self { strain, ..self.clone() }
     }

@@ -14,12 +14,17 @@ use crate::world::{Host, Millis};
 const AGE: Millis = 6000;
 
 /// Returns when every server runs on its own drive again.
-pub fn strike(cluster: &mut Cluster) -> Fault {
+pub fn strike(cluster: &mut Cluster, seed: u64) -> Fault {
     let mut rng = cluster.world.rng.fork();
     let [managers, metas, objects] =
         [Role::Manager, Role::Meta, Role::Object].map(|role| cluster.hosts_of(Some(role)));
-    let fault = [Fault::BareRole, Fault::OldRole, Fault::TwoEmptyDisks][rng.usize(..3)];
+    let is_wider = seed >= crate::FIRST_SEED_TO_SLIP_OBJECTS;
+    let of_two = if is_wider { Fault::TwoOldDisks } else { Fault::TwoEmptyDisks };
+    let fault = [Fault::BareRole, Fault::OldRole, of_two][rng.usize(..3)];
     let mut victims = match rng.u8(..3) {
+        _ if fault == Fault::TwoOldDisks => metas,
+        0 if is_wider && fault == Fault::OldRole => [&managers[..], &metas].concat(),
+        _ if is_wider => objects[rng.usize(..3)..].to_vec(),
         0 => managers.clone(),
         1 if fault == Fault::BareRole => [&managers[..], &metas].concat(),
         _ => metas,
@@ -27,8 +32,9 @@ pub fn strike(cluster: &mut Cluster) -> Fault {
     rng.shuffle(&mut victims);
     cluster.world.run_for(AGE);
 
-    let laggard = victims.pop_if(|_| fault == Fault::TwoEmptyDisks);
-    let spares = if fault == Fault::OldRole { copy(cluster, &victims) } else { empty(&victims) };
+    let laggard = victims.pop_if(|_| fault == of_two);
+    let are_old = matches!(fault, Fault::OldRole | Fault::TwoOldDisks);
+    let spares = if are_old { copy(cluster, &victims) } else { empty(&victims) };
     laggard.into_iter().for_each(|host| cluster.kill(host));
     // That changes the map, so the managers have something to forget too.
     restart(cluster, &objects[..1]);
@@ -38,7 +44,7 @@ pub fn strike(cluster: &mut Cluster) -> Fault {
     tracing::warn!(now = cluster.world.now(), ?fault, ?victims, "striking");
     // They then have all their fragments judged, as after a scrub.
     restart(cluster, &objects[..rng.usize(..=objects.len())]);
-    if laggard.is_some_and(|host| !managers.contains(&host)) && rng.bool() {
+    if laggard.is_some_and(|host| !managers.contains(&host)) && !are_old && rng.bool() {
         // The empty ones have their maps, and no witness.
         cluster.world.run_for(1000);
         managers.iter().for_each(|&host| cluster.kill(host));

@@ -4,8 +4,9 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED,
-    FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_SLIP_OBJECTS,
+    FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS,
+    SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -86,6 +87,13 @@ fn work_goes_on_while_a_partial_fault_lasts() {
 fn nothing_is_lost_or_stale_when_a_whole_role_or_a_majority_runs_on_the_wrong_disks() {
     let total = pass(SLIP_SEEDS.start..SLIP_SEEDS.start + 24);
     let slips = [Fault::BareRole, Fault::OldRole, Fault::TwoEmptyDisks];
+    assert!(slips.iter().all(|slip| total.faults.contains_key(slip)), "{total:?}");
+}
+
+#[test]
+fn nothing_is_lost_or_stale_when_object_servers_or_two_roles_run_on_the_wrong_disks() {
+    let total = pass(FIRST_SEED_TO_SLIP_OBJECTS..FIRST_SEED_TO_SLIP_OBJECTS + 24);
+    let slips = [Fault::BareRole, Fault::OldRole, Fault::TwoOldDisks];
     assert!(slips.iter().all(|slip| total.faults.contains_key(slip)), "{total:?}");
 }
 

@@ -51,6 +51,9 @@ pub enum Request {
     /// From [`Level::SAFEGUARDS`] on. As `Heartbeat`, with what the shards that the server leads
     /// have applied. Answer: `WitnessedOrders`.
     WitnessedHeartbeat(Box<Heartbeat>, Commits),
+    /// From [`Level::SAFEGUARDS`] on. As `Heartbeat`, with the managers' clock as it is on an object
+    /// server's disk. Answer: `AgedOrders`.
+    AgedHeartbeat(Box<Heartbeat>, u64),
 }
 
 /// An entry that each shard has committed. The managers keep the latest as a witness, for the case
@@ -85,7 +88,8 @@ pub enum Verb {
     Forget,
     /// It will not come back, and the other members of its groups have their latest disks: they
     /// need not wait for it before they vote. Or, if it is up and [`ReplicaState::Lost`]: those
-    /// groups go on from what is left. So do managers that have gone back.
+    /// groups go on from what is left. So do managers that have gone back, and all the object
+    /// servers that are [barred](Refusal::Barred).
     Vouch,
 }
 
@@ -113,6 +117,8 @@ pub enum Answer {
     Expiring,
     Reasons(BTreeMap<NodeId, String>),
     WitnessedOrders(Box<Orders<MapUpdate>>, Commits),
+    /// And the managers' clock. It ticks in their log about once a second, while object servers report.
+    AgedOrders(Box<Orders<MapUpdate>>, u64),
 }
 
 /// Why the managers have not done as asked. Final, unless it says otherwise.
@@ -155,6 +161,9 @@ pub enum Refusal {
     /// Only to a [`Verb::Vouch`] for a manager.
     #[error("the managers have forgotten whole shards, so only their latest disks will do")]
     ShardsForgotten,
+    /// From [`Level::SAFEGUARDS`] on, to an object server. It must take no fragment.
+    #[error("this server lacks its latest disk, and too many others may; see `shoal status`")]
+    Barred,
 }
 
 /// A server's sign of life, and all that it has to tell.

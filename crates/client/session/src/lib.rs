@@ -33,7 +33,7 @@ pub use gossip::{Edition, Gossip};
 pub use managers::{ManagerError, Managers};
 pub use probe::Prober;
 pub use proxy::ManagerProxy;
-pub use reporter::Reporter;
+pub use reporter::{Progress, Reporter, Unanswered};
 use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Recall, Release, Releases, Renewed};
 use shoal_proto::map::ClusterMap;

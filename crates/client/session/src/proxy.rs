@@ -82,6 +82,7 @@ impl ManagerProxy {
             (
                 request @ (Request::Heartbeat(_)
                 | Request::WitnessedHeartbeat(..)
+                | Request::AgedHeartbeat(..)
                 | Request::Enrol { .. }
                 | Request::Space),
                 Identity::Server(_),

@@ -1,6 +1,7 @@
 //! A server's heartbeats to the managers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::gauge;
 use shoal_config::NodeConfig;
@@ -12,9 +13,31 @@ use shoal_proto::manager::{
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
 use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
 use shoal_rpc::{Endpoint, Listener, Pledge};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{ManagerError, Prober, Uplink};
+
+/// How long after its start a server waits for managers that run, and have no leader. After a loss
+/// of power they are electing one, who knows whether this server's disk is its latest.
+const ELECTION_LIMIT: Duration = Duration::from_secs(10);
+
+/// How far the managers know things to have come, if the heartbeat has asked.
+#[derive(Default)]
+pub struct Progress {
+    pub commits: Option<Commits>,
+    pub clock: u64,
+}
+
+/// Why a heartbeat has brought no orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unanswered {
+    /// The managers are away, and work goes on without them.
+    Away,
+    /// They are there, and cannot yet say whether the server's disk is its latest.
+    Undecided,
+    /// See [`Refusal::Barred`].
+    Barred,
+}
 
 /// Each heartbeat tells the managers that the orders before it were acted on. So its owner must
 /// act on one's orders *before* it looks at its state for the next.
@@ -30,6 +53,7 @@ pub struct Reporter {
     /// The last complaint in the log, so that a lasting trouble is logged once.
     complaint: Option<String>,
     is_displaced: bool,
+    started: Instant,
 }
 
 impl Reporter {
@@ -45,6 +69,7 @@ impl Reporter {
             map: None,
             complaint: None,
             is_displaced: false,
+            started: Instant::now(),
         }
     }
 
@@ -81,35 +106,26 @@ impl Reporter {
         sleep(REPORT_PERIOD).await;
     }
 
-    /// Returns `None` if no manager took it.
-    pub async fn report(&mut self, space: Space, report: Report) -> Option<Orders> {
-        Some(self.report_with(space, report, None).await?.0)
-    }
-
-    /// Given commits, it returns the managers' own too.
-    pub async fn report_with(
+    /// Sends a heartbeat in the request that `wrap` makes of it.
+    pub async fn report(
         &mut self,
         space: Space,
         report: Report,
-        commits: Option<Commits>,
-    ) -> Option<(Orders, Option<Commits>)> {
+        wrap: impl FnOnce(Box<Heartbeat>) -> Request,
+    ) -> Result<(Orders, Progress), Unanswered> {
         gauge!("shoal_disk_total_bytes").set(space.total_bytes as f64);
         gauge!("shoal_disk_free_bytes").set(space.free_bytes as f64);
         let (id, profile, seen) = (self.id, self.profile.clone(), self.seen);
         let suspects = self.prober.suspects();
         let (release, pledged) = (Release::ours(), self.pledge.level());
         let heartbeat = Heartbeat { id, profile, release, pledged, seen, space, suspects, report };
-        let request = match commits {
-            Some(commits) => Request::WitnessedHeartbeat(Box::new(heartbeat), commits),
-            None => Request::Heartbeat(Box::new(heartbeat)),
-        };
-        let answer = self.uplink.call_within(REPORT_TIMEOUT, &request).await;
+        let answer = self.uplink.call_within(REPORT_TIMEOUT, &wrap(heartbeat.into())).await;
         let error = match answer.and_then(orders_in) {
-            Ok((orders, commits)) => {
+            Ok((orders, progress)) => {
                 if self.complaint.take().is_some() {
                     tracing::info!("in touch with the managers");
                 }
-                return Some((self.complete(orders).await?, commits));
+                return Ok((self.complete(orders).await.ok_or(Unanswered::Away)?, progress));
             }
             Err(error) => error,
         };
@@ -127,7 +143,14 @@ impl Reporter {
         if before.is_none() || (is_lasting && before != self.complaint) {
             tracing::warn!(%error, "out of touch with the managers");
         }
-        None
+        Err(match error {
+            ManagerError::Refused(Refusal::Barred) => Unanswered::Barred,
+            ManagerError::Refused(Refusal::NotReady) => Unanswered::Undecided,
+            ManagerError::NoLeader if self.started.elapsed() < ELECTION_LIMIT => {
+                Unanswered::Undecided
+            }
+            _ => Unanswered::Away,
+        })
     }
 
     /// Applies the orders' update. If that gives no map to act on, the next are asked for all of it.
@@ -157,10 +180,13 @@ impl Reporter {
     }
 }
 
-fn orders_in(answer: Answer) -> Result<(Orders<MapUpdate>, Option<Commits>), ManagerError> {
+fn orders_in(answer: Answer) -> Result<(Orders<MapUpdate>, Progress), ManagerError> {
     match answer {
-        Answer::Orders(orders) => Ok((*orders, None)),
-        Answer::WitnessedOrders(orders, commits) => Ok((*orders, Some(commits))),
+        Answer::Orders(orders) => Ok((*orders, Progress::default())),
+        Answer::WitnessedOrders(orders, commits) => {
+            Ok((*orders, Progress { commits: Some(commits), clock: 0 }))
+        }
+        Answer::AgedOrders(orders, clock) => Ok((*orders, Progress { commits: None, clock })),
         _ => Err(ManagerError::Unexpected),
     }
 }

@@ -92,8 +92,12 @@ impl Cluster {
     }
 
     /// Returns the shards whose losses are accepted: those that an up server says may have had some.
-    pub fn vouch(&mut self, name: &str, watch: &Watch) -> Result<Vec<ShardId>, Refusal> {
+    pub fn vouch(&mut self, name: &str, watch: &mut Watch) -> Result<Vec<ShardId>, Refusal> {
         let id = self.find(name).ok_or(Refusal::NoSuchServer)?;
+        if watch.disks.barred().contains(&id) {
+            watch.disks.vouch();
+            return Ok(Vec::new());
+        }
         let heartbeat = watch.last_heartbeat(id).filter(|_| self.map.is_up(id));
         let lost = heartbeat.map(Heartbeat::lost_shards).unwrap_or_default();
         if lost.is_empty() {

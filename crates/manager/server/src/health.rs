@@ -7,6 +7,7 @@ use shoal_proto::manager::{ReplicaState, Resource, ServerStatus, ShardStatus, St
 use shoal_proto::map::Role;
 
 use crate::cluster::Cluster;
+use crate::disks::stand_ins;
 use crate::faults::Faults;
 use crate::state::State;
 use crate::survey::{Group, Leader, Survey};
@@ -33,10 +34,11 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
         })
         .collect();
 
+    let barred = watch.disks.barred();
     // A server that holds nothing any more is missed by nobody.
     let is_missed = |server: &&ServerStatus| {
         let is_out = !server.has_answered || server.disk_fault.is_some();
-        is_out && (server.holds > 0 || server.node.stays())
+        is_out && (server.holds > 0 || server.node.stays()) && !barred.contains(&server.id)
     };
     let mut problems: Vec<_> = (servers.iter().filter(is_missed))
         .map(|ServerStatus { id, node, disk_fault, .. }| {
@@ -53,6 +55,14 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
             format!("{} ({}) {trouble}", node.name, node.address)
         })
         .collect();
+    if let Some(&first) = barred.first() {
+        let (names, first) = (cluster.names(&barred), cluster.names(&[first]));
+        problems.push(format!(
+            "objects: too many servers are silent or on other disks than their latest, so those \
+             of {names} take nothing; their groups {}",
+            lost_changes(&first)
+        ));
+    }
     if watch.forgotten(state, cluster).is_some() {
         let manager = map.nodes.values().find(|node| node.role == Role::Manager);
         let remedy = lost_changes(manager.map_or("MANAGER", |node| &node.name));
@@ -108,6 +118,10 @@ pub fn status(cluster: &Cluster, watch: &Watch, fresh: &Survey<'_>, state: &Stat
     }
 
     problems.extend(shoal_placement::problems(map, &fresh.objects));
+    // By the log, or a next leader would count it against the next disk that is changed.
+    for server in stand_ins(&state.disks).filter(|server| !barred.contains(server)) {
+        problems.push(format!("{} is catching up on another disk", cluster.names(&[server])));
+    }
     let is_client = cluster.is_client();
     let clients = upgrade::count_clients(state.sessions.values().filter(|it| is_client(&it.host)));
     let sessions = clients.iter().map(|clients| clients.count).sum();

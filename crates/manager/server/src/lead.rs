@@ -22,6 +22,7 @@ use shoal_rpc::Identity;
 
 use crate::capacity::capacity;
 use crate::cluster::Cluster;
+use crate::disks::stand_ins;
 use crate::machine::{Call, Config, Cx};
 use crate::past::Reach;
 use crate::reasons::Reasons;
@@ -59,6 +60,7 @@ pub struct Lead<Ticket> {
     next_review: Time,
     next_publication: Time,
     next_commits: Time,
+    next_tick: Time,
     /// The last map that was planned from. Planning is costly, and gives the same for the same.
     planned_epoch: u64,
     updates: Option<Updates>,
@@ -96,7 +98,7 @@ impl<Ticket> Lead<Ticket> {
             |&session| (session, state.silences.get(&session).copied().unwrap_or_default());
         Self {
             term,
-            watch: Watch::new(now, me, state.sessions.keys().map(silence)),
+            watch: Watch::new(now, me, state.sessions.keys().map(silence), &state.disks),
             has_called_roll: state.cluster.is_none(),
             has_leapt: state.cluster.is_none(),
             commits: state.commits.clone(),
@@ -104,6 +106,7 @@ impl<Ticket> Lead<Ticket> {
             next_review: now,
             next_publication: now + PUBLICATION_PERIOD,
             next_commits: now,
+            next_tick: now,
             planned_epoch: 0,
             updates: None,
             settling: None,
@@ -207,12 +210,15 @@ impl<Ticket> Lead<Ticket> {
         let Some((seen, voucher)) = forgotten.zip(voucher).filter(|_| has_heard_all) else {
             return;
         };
-        let ours = Reach::of(cluster, &state.ledger);
+        let ours = Reach::of(cluster, state);
         // Those that were not born may have been since.
         let known_shards =
             if seen.epoch > ours.epoch { cluster.born() as u32 } else { ours.shards };
         let refusal = if seen.shards > known_shards {
             Refusal::ShardsForgotten
+        } else if seen.clock > ours.clock {
+            // The vouch is answered with what else it takes, or else as one that is not needed.
+            return self.propose(cx, Entry::Tick(seen.clock, state.disks.clone()), Vec::new());
         } else if (seen.session, seen.fences) == (ours.session, ours.fences) {
             tracing::warn!(?seen, ?ours, "going on from an old map on an operator's word");
             let mut next = cluster.clone();
@@ -244,6 +250,14 @@ impl<Ticket> Lead<Ticket> {
             let leap = fastrand::Rng::with_seed(config.seed ^ self.term.0).u64(..LONGEST_LEAP);
             return Some(Entry::Leap(SessionId(state.ledger.last_opened.0 + leap), 0));
         }
+        // It stands still while no object server is heard, or it would overtake what they know.
+        let disks = self.watch.disks.records();
+        if (now >= self.next_tick && *disks != state.disks)
+            || stand_ins(disks).ne(stand_ins(&state.disks))
+        {
+            self.next_tick = now + PUBLICATION_PERIOD;
+            return Some(Entry::Tick(state.clock + 1, disks.clone()));
+        }
         let is_due = now >= self.next_commits && self.commits != state.commits;
         is_due.then(|| {
             self.next_commits = now + PUBLICATION_PERIOD;
@@ -267,12 +281,19 @@ impl<Ticket> Lead<Ticket> {
         };
         let reply = match (request, asker) {
             (Request::Heartbeat(heartbeat), Identity::Server(_)) => {
-                self.hear(now, state, cluster, *heartbeat).map(Answer::Orders)
+                self.hear(now, state, cluster, *heartbeat, 0).map(Answer::Orders)
             }
+            (Request::AgedHeartbeat(heartbeat, age), Identity::Server(_)) => self
+                .hear(now, state, cluster, *heartbeat, age)
+                .map(|orders| Answer::AgedOrders(orders, state.clock)),
             (Request::WitnessedHeartbeat(heartbeat, commits), Identity::Server(_)) => {
-                self.hear(now, state, cluster, *heartbeat).map(|orders| {
+                // A server that has just started holds its elections on this answer.
+                let is_early = heartbeat.seen.round == Default::default()
+                    && !self.watch.has_heard_objects(now, &cluster.map);
+                self.hear(now, state, cluster, *heartbeat, 0).and_then(|orders| {
                     self.note_commits(cluster, commits);
-                    Answer::WitnessedOrders(orders, self.commits.clone())
+                    let answer = Answer::WitnessedOrders(orders, self.commits.clone());
+                    if is_early { Err(Refusal::NotReady) } else { Ok(answer) }
                 })
             }
             // They would take a session that they have forgotten for one that is over.
@@ -349,14 +370,15 @@ impl<Ticket> Lead<Ticket> {
         state: &State,
         cluster: &Cluster,
         mut beat: Heartbeat,
+        age: u64,
     ) -> Result<Box<Orders<MapUpdate>>, Refusal> {
         let vetted = cluster.vet(&beat);
         if vetted == Err(Refusal::Stranger) && cluster.map.nodes.contains_key(&beat.id) {
             self.watch.objections.insert(beat.id, Objection::OtherFormation);
         }
         vetted?;
-        let (id, shown) = (beat.id, Reach::shown_by(&beat));
-        if shown.epoch.max(shown.fences).max(shown.session.0) >= FAR {
+        let (id, shown) = (beat.id, Reach::shown_by(&beat, age));
+        if shown.epoch.max(shown.fences).max(shown.session.0).max(age) >= FAR {
             return Err(Refusal::Denied);
         }
         // It has had no orders since it started, whatever map it has kept.
@@ -366,6 +388,10 @@ impl<Ticket> Lead<Ticket> {
         {
             // Of two processes under one name, the later keeps it.
             return Err(Refusal::Impostor);
+        }
+        if !self.watch.admits_disk(now, &cluster.map, &beat, age) {
+            let is_known = cluster.map.level.active >= Level::SAFEGUARDS;
+            return Err(if is_known { Refusal::Barred } else { Refusal::NotReady });
         }
         if let Report::Meta(report) = &mut beat.report {
             for session in mem::take(&mut report.sessions) {
@@ -390,7 +416,7 @@ impl<Ticket> Lead<Ticket> {
             is_every_session_heard: self.all_heard_at.is_some_and(|at| now - at < DOWN_AFTER),
         };
         self.watch.hear_server(now, beat);
-        if !Reach::of(cluster, &state.ledger).covers(shown) {
+        if !Reach::of(cluster, state).covers(shown) {
             self.watch.objections.insert(id, Objection::Later(shown));
         }
         match self.watch.forgotten(state, cluster) {

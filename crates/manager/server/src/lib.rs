@@ -5,6 +5,7 @@
 
 mod capacity;
 mod cluster;
+mod disks;
 mod faults;
 mod health;
 mod lead;

@@ -9,7 +9,7 @@ use shoal_proto::SessionId;
 use shoal_proto::manager::{Heartbeat, Report};
 
 use crate::cluster::Cluster;
-use crate::state::Ledger;
+use crate::state::State;
 
 /// How far the managers have come, in all that only ever rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,17 +18,19 @@ pub struct Reach {
     pub fences: u64,
     pub session: SessionId,
     pub shards: u32,
+    pub clock: u64,
 }
 
 impl Reach {
-    pub fn of(cluster: &Cluster, ledger: &Ledger) -> Self {
+    pub fn of(cluster: &Cluster, State { ledger, clock, .. }: &State) -> Self {
         let (epoch, fences) = (cluster.map.epoch, ledger.fences.version);
-        Self { epoch, fences, session: ledger.last_opened, shards: cluster.shards.len() as u32 }
+        let (session, shards) = (ledger.last_opened, cluster.shards.len() as u32);
+        Self { epoch, fences, session, shards, clock: *clock }
     }
 
     /// How far a heartbeat shows that they have been.
-    pub fn shown_by(Heartbeat { seen, report, .. }: &Heartbeat) -> Self {
-        let mut reach = Self { epoch: seen.epoch, fences: seen.fences, ..Self::default() };
+    pub fn shown_by(Heartbeat { seen, report, .. }: &Heartbeat, clock: u64) -> Self {
+        let mut reach = Self { epoch: seen.epoch, fences: seen.fences, clock, ..Self::default() };
         if let Report::Meta(report) = report {
             reach.session = report.sessions.iter().copied().max().unwrap_or_default();
             for replica in &report.replicas {
@@ -45,6 +47,7 @@ impl Reach {
             fences: self.fences.max(other.fences),
             session: self.session.max(other.session),
             shards: self.shards.max(other.shards),
+            clock: self.clock.max(other.clock),
         }
     }
 

@@ -20,6 +20,7 @@ use shoal_session::Reporter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::state::State;
 use crate::{Call, Config, Manager, health};
 
 const GROUP: GroupId = GroupId(0);
@@ -54,6 +55,9 @@ async fn serve_until_displaced(
     platform: Arc<dyn Platform>,
     space: impl Fn() -> Space,
 ) -> Result<(), Error> {
+    // An earlier release has it only there.
+    let kept = State::load(&*platform.disk().table(GROUP)).cluster;
+    endpoint.pledge().assume(kept.map(|cluster| cluster.formation));
     let listener = endpoint.listen(config.listen)?;
     let managers = config.founders.iter().filter(|founder| founder.role == Role::Manager);
     let peers = Arc::new(Peers::new(&endpoint));
@@ -107,8 +111,8 @@ async fn serve_until_displaced(
             place(if prober.is_cut_off() { [config.id].into() } else { prober.suspects() });
             let state =
                 replicas.statuses().pop().map_or(ReplicaState::Behind, shoal_node::standing);
-            if let Some(Orders { map: Some(map), .. }) =
-                reporter.report(space(), Report::Manager(state)).await
+            if let Ok((Orders { map: Some(map), .. }, _)) =
+                reporter.report(space(), Report::Manager(state), Request::Heartbeat).await
             {
                 peers.set(&map, managers.clone().map(|it| (it.id, it.address.as_str())));
             }
@@ -131,9 +135,10 @@ fn ask(
     request: Request,
 ) -> oneshot::Receiver<Reply> {
     let queue = match request {
-        Request::Heartbeat(_) | Request::WitnessedHeartbeat(..) | Request::KeepAlive => {
-            Queue::Control
-        }
+        Request::Heartbeat(_)
+        | Request::WitnessedHeartbeat(..)
+        | Request::AgedHeartbeat(..)
+        | Request::KeepAlive => Queue::Control,
         _ => Queue::Write(Flow::default()),
     };
     let (ticket, reply) = oneshot::channel();

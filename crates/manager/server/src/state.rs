@@ -13,11 +13,13 @@ use shoal_proto::{SessionId, codec};
 use shoal_state_machine::{Read, Store};
 
 use crate::cluster::Cluster;
+use crate::disks::Records;
 use crate::past::Reach;
 use crate::reasons::Reasons;
 use crate::watch::Silence;
 
 const CLUSTER_KEY: &[u8] = b"c";
+const DISKS_KEY: &[u8] = b"d";
 const COMMITS_KEY: &[u8] = b"e";
 const LEDGER_KEY: &[u8] = b"l";
 const SHOWN_KEY: &[u8] = b"p";
@@ -38,6 +40,8 @@ pub enum Entry {
     Commits(Commits),
     /// From [`Level::SAFEGUARDS`] on. Servers have seen the managers so far.
     Shown(Reach),
+    /// From [`Level::SAFEGUARDS`] on. The clock's new reading, and the object servers' disks.
+    Tick(u64, Records),
 }
 
 /// All that the leader has decided since its last entry.
@@ -60,6 +64,10 @@ pub struct State {
     pub reasons: Reasons,
     /// A second behind the leader's.
     pub commits: Commits,
+    /// Likewise.
+    pub disks: Records,
+    /// Object servers write it on their disks, so either side can tell if the other has gone back.
+    pub clock: u64,
     /// So that a next leader stays stopped, though it has not heard the server that knows better.
     pub shown: Reach,
     pub sessions: BTreeMap<SessionId, OpenSession>,
@@ -86,7 +94,10 @@ pub struct Ledger {
 
 impl State {
     pub fn load(store: &dyn Read) -> Self {
+        let (clock, disks) = store.get(DISKS_KEY).map(|row| decode(&row)).unwrap_or_default();
         let mut state = Self {
+            clock,
+            disks,
             cluster: store.get(CLUSTER_KEY).map(|row| decode(&row)),
             ledger: store.get(LEDGER_KEY).map(|row| decode(&row)).unwrap_or_default(),
             silences: store.get(SILENCES_KEY).map(|row| decode(&row)).unwrap_or_default(),
@@ -123,6 +134,10 @@ impl State {
             Entry::Shown(reach) => {
                 store.put(SHOWN_KEY, &codec::encode(&reach));
                 self.shown = reach;
+            }
+            Entry::Tick(clock, disks) => {
+                store.put(DISKS_KEY, &codec::encode(&(clock, &disks)));
+                (self.clock, self.disks) = (clock, disks);
             }
             Entry::Commits(commits) => {
                 store.put(COMMITS_KEY, &codec::encode(&commits));
@@ -186,4 +201,5 @@ fn it_is_encoded_as_listed() {
     shoal_encodings::check::<(Cluster, Ledger, Silence, OpenSession)>("disk: managers");
     shoal_encodings::check::<Reasons>("disk: reasons");
     shoal_encodings::check::<Commits>("disk: commits");
+    shoal_encodings::check::<(u64, Records)>("disk: disks");
 }

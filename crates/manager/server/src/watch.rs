@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_proto::manager::{Heartbeat, Refusal, Space};
+use shoal_proto::group::Incarnation;
+use shoal_proto::manager::{Heartbeat, Refusal, Report, Space};
 use shoal_proto::map::{ClusterMap, Role};
 use shoal_proto::timeouts::{
     DOWN_AFTER, EVICTION_DEADLINE, EVICTION_TIMEOUT, GONE_AFTER, UNRELAYED_TIMEOUT,
@@ -17,6 +18,7 @@ use shoal_proto::timeouts::{
 use shoal_proto::{HashMap, NodeId, SessionId, Time};
 
 use crate::cluster::Cluster;
+use crate::disks::{Disks, Records};
 use crate::past::Reach;
 use crate::state::State;
 
@@ -41,6 +43,7 @@ pub struct Watch {
     sessions: HashMap<SessionId, Heard>,
     /// The servers whose last heartbeat showed that the managers' disks are not the ones they knew.
     pub objections: BTreeMap<NodeId, Objection>,
+    pub disks: Disks,
 }
 
 /// What a server has seen, and the managers have no record of.
@@ -89,6 +92,7 @@ impl Watch {
         now: Time,
         me: NodeId,
         sessions: impl Iterator<Item = (SessionId, Silence)>,
+        disks: &Records,
     ) -> Self {
         let inherit = |(session, silence)| (session, Heard { silence, ..Heard::default() });
         Self {
@@ -101,6 +105,7 @@ impl Watch {
             servers: BTreeMap::new(),
             sessions: sessions.map(inherit).collect(),
             objections: BTreeMap::new(),
+            disks: Disks::new(disks),
         }
     }
 
@@ -113,6 +118,7 @@ impl Watch {
         }
         self.last_look = now;
         self.servers.retain(|id, (at, _)| map.nodes.contains_key(id) || now - *at < DOWN_AFTER);
+        self.disks.note_caught_up(now, map, |id| Some(last_run(&self.servers, now, id)?.1));
         let (metas, objects) =
             (self.half_heard(now, map, Role::Meta), self.half_heard(now, map, Role::Object));
         let since = |half_heard: Option<Time>, so_far: Time| match half_heard {
@@ -148,9 +154,17 @@ impl Watch {
         self.servers.insert(heartbeat.id, (at, heartbeat));
     }
 
+    /// Whether a server may take part on the disk that it has. One that is empty has no pledge.
+    pub fn admits_disk(&mut self, now: Time, map: &ClusterMap, beat: &Heartbeat, age: u64) -> bool {
+        let Report::Object(report) = &beat.report else { return true };
+        let age = age + u64::from(beat.pledged.is_some());
+        let heard_at = |id| Some(last_run(&self.servers, now, id)?.0);
+        self.disks.admit(now, map, (beat.id, report.incarnation), age, heard_at)
+    }
+
     /// How far the managers have been, if they have gone back.
     pub fn forgotten(&self, state: &State, cluster: &Cluster) -> Option<Reach> {
-        let ours = Reach::of(cluster, &state.ledger);
+        let ours = Reach::of(cluster, state);
         let seen = self.objections.values().fold(ours.join(state.shown), |seen, it| match *it {
             Objection::Later(theirs) => seen.join(theirs),
             Objection::OtherFormation => seen,
@@ -163,6 +177,12 @@ impl Watch {
         let is_any_heard = self.servers.values().any(|(_, beat)| beat.profile.role == Role::Meta);
         self.half_heard(now, map, Role::Meta).is_some()
             || (is_any_heard && self.awake(now) >= DOWN_AFTER)
+    }
+
+    /// Whether it would have learnt so from the object servers. They alone know if the metadata
+    /// servers have gone back too.
+    pub fn has_heard_objects(&self, now: Time, map: &ClusterMap) -> bool {
+        self.awake(now) >= DOWN_AFTER || self.half_heard(now, map, Role::Object).is_some()
     }
 
     /// Whether a server's last heartbeat was taken.
@@ -247,5 +267,19 @@ impl Watch {
 
     fn is_heard(&self, now: Time, server: NodeId) -> bool {
         self.servers.get(&server).is_some_and(|(at, _)| now - *at < DOWN_AFTER)
+    }
+}
+
+/// When an object server was heard, if that was lately, and from which run.
+fn last_run(
+    servers: &BTreeMap<NodeId, (Time, Heartbeat)>,
+    now: Time,
+    server: NodeId,
+) -> Option<(Time, Incarnation)> {
+    match servers.get(&server)? {
+        (at, Heartbeat { report: Report::Object(report), .. }) if now - *at < DOWN_AFTER => {
+            Some((*at, report.incarnation))
+        }
+        _ => None,
     }
 }

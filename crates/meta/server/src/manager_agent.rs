@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use shoal_config::NodeConfig;
 use shoal_proto::level::Level;
 use shoal_proto::manager::{
-    Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Space, Waits,
+    Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Request, Space, Waits,
 };
 use shoal_proto::map::{Fences, Role};
 use shoal_proto::{NodeId, SessionId, ShardId};
 use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
 use shoal_rpc::{Endpoint, Listener};
-use shoal_session::{Edition, Gossip, Prober, Reporter, Uplink};
+use shoal_session::{Edition, Gossip, Prober, Reporter, Unanswered, Uplink};
 use shoal_shard::{Input, Shard};
 
 use crate::ServerDisk;
@@ -94,22 +94,31 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             self.brief_replicas();
             monitor.set_stood_down(self.is_stood_down(self.host.me));
             let report = Report::Meta(self.report(monitor.waits()));
-            let answer = self.reporter.report_with(self.space(), report, self.commits()).await;
-            let (orders, commits) = answer.unzip();
+            let commits = self.commits();
+            let wrap = |heartbeat| match commits {
+                Some(commits) => Request::WitnessedHeartbeat(heartbeat, commits),
+                None => Request::Heartbeat(heartbeat),
+            };
+            let answer = self.reporter.report(self.space(), report, wrap).await;
+            let is_away = matches!(answer, Err(Unanswered::Away));
+            let (orders, progress) = answer.ok().unzip();
             self.is_in_touch = orders.is_some();
             if !orders.as_ref().is_some_and(|orders| orders.is_every_session_heard) {
                 self.tell_of_unheard_sessions();
             }
             if let Some(orders) = orders {
                 self.heard.clear();
-                let has_commits = matches!(commits, Some(Some(_)));
-                self.obey(orders, commits.flatten());
+                let commits = progress.and_then(|progress| progress.commits);
+                let has_commits = commits.is_some();
+                self.obey(orders, commits);
                 // Only now, when a leader that lacks one of them steps down before its next input.
                 intake.may_condemn.store(has_commits || !self.is_witnessed(), SeqCst);
                 self.brief_replicas();
             } else {
                 intake.may_condemn.store(false, SeqCst);
-                self.do_without_testimony();
+                if is_away {
+                    self.do_without_testimony();
+                }
                 if let Some(later) = self.gossip.ask_around().await {
                     self.keep(later);
                 }

@@ -9,6 +9,7 @@ use shoal_proto::group::Incarnation;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::{Audit, Cursor, ObjectReport, Part, Refusal};
 use shoal_proto::{NodeId, ShardId};
+use shoal_session::Unanswered;
 
 use crate::exposure::Exposure;
 
@@ -30,6 +31,8 @@ pub struct Duties {
     me: NodeId,
     incarnation: Incarnation,
     map: Option<Arc<ClusterMap>>,
+    /// Whether the managers have let it in on this disk. If they are away it lets itself in.
+    is_let_in: Option<bool>,
     /// The group's epoch when this server last surveyed it.
     surveyed: BTreeMap<PlacementGroupId, u64>,
     /// The first scrub is under way, and the index may list what the disk has lost.
@@ -53,6 +56,7 @@ impl Duties {
             me,
             incarnation,
             map: None,
+            is_let_in: None,
             surveyed: BTreeMap::new(),
             is_vetting: true,
             wanted: BTreeMap::new(),
@@ -82,6 +86,20 @@ impl Duties {
             let standing = map.groups.servers.get(&self.me);
             standing.is_some_and(|standing| standing.incarnation == Some(self.incarnation))
         })
+    }
+
+    /// Takes in why a heartbeat has failed, if it has.
+    pub fn note_answer(&mut self, failure: Option<Unanswered>) {
+        self.is_let_in = match failure {
+            None => Some(true),
+            Some(Unanswered::Barred) => Some(false),
+            Some(Unanswered::Away) => self.is_let_in.or(Some(true)),
+            Some(Unanswered::Undecided) => self.is_let_in,
+        };
+    }
+
+    pub fn admit_put(&self, group: PlacementGroupId, epoch: u64) -> Result<(), Refusal> {
+        if self.is_let_in == Some(true) { self.admit(group, epoch) } else { Err(Refusal::Io) }
     }
 
     pub fn group_epoch(&self, group: PlacementGroupId) -> Option<u64> {

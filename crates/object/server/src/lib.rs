@@ -3,6 +3,7 @@
 //! There is no consensus here, and nothing on the disk but fragments and their index. The managers' map says who
 //! should hold what, and the shards say what is still wanted. `docs/design/data.md` has the rules.
 
+mod age;
 mod audit;
 mod collect;
 mod disk;
@@ -23,6 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use age::Age;
 use disk::Folder;
 pub use disk::{Disk, File};
 #[cfg(feature = "fakes")]
@@ -34,7 +36,8 @@ use shoal_config::NodeConfig;
 use shoal_datadir::{ClaimError, DataDir, Stamp};
 use shoal_erasure::Servers;
 use shoal_proto::group::Incarnation;
-use shoal_proto::manager::{Orders, Report, Space};
+use shoal_proto::level::Level;
+use shoal_proto::manager::{Orders, Report, Request, Space};
 use shoal_rpc::{Endpoint, Lane, ListenError};
 use shoal_session::{Edition, Gossip, Options, Reporter, Session};
 use store::Store;
@@ -110,9 +113,9 @@ pub async fn serve(
     disk: Arc<dyn Disk>,
 ) -> Result<(), Error> {
     let listener = endpoint.listen(config.listen)?;
-    let opened = Store::open(disk, config.capacity_bytes).await;
-    let (store, writer) =
-        opened.map_err(|cause| Error::Disk { path: config.data_dir.clone(), cause })?;
+    let unreadable = |cause| Error::Disk { path: config.data_dir.clone(), cause };
+    let age = Age::open(disk.clone()).await.map_err(unreadable)?;
+    let (store, writer) = Store::open(disk, config.capacity_bytes).await.map_err(unreadable)?;
     tracing::info!(fragments = store.index().fragments(), "serving");
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
@@ -121,6 +124,7 @@ pub async fn serve(
         me: config.id,
         key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),
         store,
+        age,
         duties: duties.clone(),
         pace: pace::Pace::default(),
         peers: Servers::following(&endpoint, move || duties.lock().map().cloned()),
@@ -152,6 +156,7 @@ pub async fn serve(
             handover::run(&server),
             consult_shards(&server, &endpoint, config.into()),
             server.store.watch_disk(),
+            server.age.run(),
             scrub::run(&server, config.scrub_pause_s.map_or(scrub::PAUSE, Duration::from_secs)),
         );
     };
@@ -186,11 +191,19 @@ async fn report(server: Arc<Server>, mut reporter: Reporter, gossip: Gossip) {
     loop {
         // A disk that has just died must not seem to have shrunk.
         space = server.store.space().unwrap_or(space);
-        let later = match reporter.report(space, Report::Object(server.report())).await {
-            Some(Orders { seen, map, .. }) => {
+        let is_active = server.map().is_some_and(|map| map.level.active >= Level::SAFEGUARDS);
+        let wrap = |heartbeat| match server.age.get() {
+            0 if !is_active => Request::Heartbeat(heartbeat),
+            age => Request::AgedHeartbeat(heartbeat, age),
+        };
+        let answer = reporter.report(space, Report::Object(server.report()), wrap).await;
+        server.duties.lock().note_answer(answer.as_ref().err().copied());
+        let later = match answer {
+            Ok((Orders { seen, map, .. }, progress)) => {
+                server.age.raise(progress.clock);
                 map.map(|map| Edition { formation: seen.formation, map })
             }
-            None => gossip.ask_around().await,
+            Err(_) => gossip.ask_around().await,
         };
         if let Some(later) = later {
             server.duties.lock().learn(later.map.clone());

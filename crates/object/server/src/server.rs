@@ -18,6 +18,7 @@ use shoal_proto::{Capability, CapabilityKey, NodeId, Rights};
 use shoal_rpc::Identity;
 use tokio::time::Instant;
 
+use crate::age::Age;
 use crate::duties::Duties;
 use crate::pace::{Chore, Pace};
 use crate::store::{Page, READS_AT_ONCE, Store, keys_of};
@@ -33,6 +34,7 @@ pub struct Server {
     pub me: NodeId,
     pub key: CapabilityKey,
     pub store: Store,
+    pub age: Age,
     /// Lock order: the store's index, then this.
     pub duties: Arc<Mutex<Duties>>,
     pub pace: Pace,
@@ -173,7 +175,7 @@ impl Server {
     /// read it. Otherwise one who catches up could miss the object, and count as whole without it.
     /// Hence the second look at the epoch.
     async fn put(&self, from: Identity, epoch: u64, part: Part, fragment: Fragment) -> Reply {
-        self.duties.lock().admit(part.group(), epoch)?;
+        self.duties.lock().admit_put(part.group(), epoch)?;
         let job = self.take_disk(from, fragment.bytes.len()).await;
         self.keep(part, fragment).await?;
         drop(job);
@@ -181,7 +183,7 @@ impl Server {
         if part.index == 0 && matches!(from, Identity::Session(_)) {
             duties.exposure.note_new(part.object);
         }
-        duties.admit(part.group(), epoch).map(|()| Answer::Done)
+        duties.admit_put(part.group(), epoch).map(|()| Answer::Done)
     }
 
     async fn get(
