@@ -98,7 +98,7 @@ The times cannot be told apart. The tenth more CPU for empty files is probably t
 
 - The first write to a file that exists costs a round trip and a sync, to register.
 - A client that only reads can again pass over a live writer whose *relay* has died in silence: 109 of 504 looks in the simulator, where the roll call had none.
-  The new contract allows that. A client that has the file open for writing missed none, also when the server was cut off for 0.9, 1.8 or 5 s, which the roll call
+  The new contract allowed that, and it is [cured since](bugs/reader-passes-a-live-writer.md). A client that has the file open for writing missed none, also when the server was cut off for 0.9, 1.8 or 5 s, which the roll call
   had failed (35 and 14 of 504 for the first two).
 - Dead clients are waited for one after another, 1.5 s each, until their eviction. The old rule, that whoever had not spoken for 5 s was not asked, needed
   every writer to keep speaking to every shard.

@@ -68,9 +68,6 @@ pub enum Excuse {
     Client(u32),
     /// This client was paused, though not for long enough to be evicted.
     SilentClient(u32),
-    /// A metadata server stopped without a sound. Writers whose relay it was are silent until they
-    /// have found another.
-    SilentRelay,
     /// Changes may fail with `ENOSPC`.
     NoSpace,
     /// The fault is beyond what the redundancy bears: all may wait as long as it lasts.
@@ -175,7 +172,6 @@ impl History {
         let silence = |fault: &Disturbance| {
             let client = match fault.excuse {
                 Excuse::Client(client) | Excuse::SilentClient(client) => Some(client),
-                Excuse::SilentRelay => None,
                 Excuse::Nothing | Excuse::NoSpace | Excuse::Outage => return None,
             };
             Some(Silence { client, during: fault.start..fault.end + WAKING })

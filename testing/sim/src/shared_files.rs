@@ -176,7 +176,10 @@ impl SharedFiles {
         };
         let hops = self.hosts.iter().flat_map(|writer| metas.iter().map(|meta| [*writer, *meta]));
         let hops = hops.filter(|ends| ends.contains(&blow.victim));
-        hops.filter_map(held_up).chain([plain.clone()]).collect()
+        // The shards miss a relay that stops altogether, and wait for its writers.
+        let is_missed = metas.contains(&blow.victim)
+            && matches!(blow.fault, Fault::Kill | Fault::PowerLoss | Fault::Pause);
+        hops.filter_map(held_up).chain((!is_missed).then(|| plain.clone())).collect()
     }
 
     fn threads(&self) -> usize {

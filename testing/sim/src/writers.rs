@@ -46,8 +46,6 @@ enum Looker {
 /// What a `stat` said, and how long after the fault.
 #[derive(Debug)]
 struct Sighting {
-    /// The seed, and which metadata server was struck.
-    trial: (u64, usize),
     size: u64,
     after: Duration,
 }

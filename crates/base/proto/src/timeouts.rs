@@ -91,6 +91,8 @@ const _: () = assert!(fit(&[RESEND_PERIOD, LEASE_WITH_DRIFT], VOTE_TIMEOUT));
 pub const LONGEST_ELECTION_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 3, 2);
 /// A change of leader is announced to the relays at once. Repeats show that it is still there.
 pub const ANNOUNCEMENT_PERIOD: Duration = ELECTION_TIMEOUT;
+/// A server that has not announced itself for this long may have died, and taken recalls with it.
+pub const ANNOUNCEMENT_OVERDUE: Duration = scale(ANNOUNCEMENT_PERIOD, 23, 20);
 /// An announcement that is not repeated for this long gives way to any other, even of an earlier term.
 pub const ANNOUNCEMENT_LIFETIME: Duration = scale(ELECTION_TIMEOUT, 4, 1);
 /// How long a metadata server waits for the managers on its clients' behalf. After it they are sent
@@ -99,6 +101,8 @@ pub const PROXY_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 3, 1);
 /// How long an operator's command waits for the managers.
 pub const INSPECTION_TIMEOUT: Duration = scale(ELECTION_TIMEOUT, 6, 1);
 
+// A relay that has died is missed before its writers are passed over.
+const _: () = assert!(fit(&[ANNOUNCEMENT_OVERDUE, RESEND_PERIOD], WRITER_DEADLINE));
 // An ordinary election strands no client, and fails no caller of the managers.
 const _: () = assert!(fit(&[ANNOUNCEMENT_PERIOD, LONGEST_ELECTION_TIMEOUT], ANNOUNCEMENT_LIFETIME));
 const _: () = assert!(fit(&[LONGEST_ELECTION_TIMEOUT], PROXY_TIMEOUT));

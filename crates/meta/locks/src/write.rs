@@ -244,6 +244,12 @@ impl WriteLocks {
         self.recalls.hear(session);
     }
 
+    /// The latest recall may not have reached the session. Unless it is silent already, that does not
+    /// make it so.
+    pub fn excuse(&mut self, session: SessionId) {
+        self.recalls.excuse(session);
+    }
+
     pub fn is_silent(&self, session: SessionId) -> bool {
         self.recalls.is_silent(session)
     }

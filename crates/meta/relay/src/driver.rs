@@ -147,6 +147,7 @@ impl Driver {
             Sender::Renewer(relay) => {
                 codec::decode(&payload).map(|renewals| Inbound::Renew(relay, renewals))
             }
+            Sender::Doubter(session) => Ok(Inbound::OutOfReach(session)),
             Sender::Shard(from) => Ok(Inbound::Peer(from, payload)),
         };
         self.shards.deliver(shard, input.map_err(|_| Errno::Invalid)?)

@@ -61,6 +61,8 @@ pub enum Inbound {
     Release(SessionId, Releases),
     /// From the sessions of this relay.
     Renew(NodeId, Vec<Renewal>),
+    /// A recall may not have reached this session, for no fault of its own.
+    OutOfReach(SessionId),
     /// From this other shard.
     Peer(ShardId, Bytes),
 }

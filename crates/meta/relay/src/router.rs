@@ -10,7 +10,10 @@ use shoal_proto::lock::{Renewal, Renewed};
 use shoal_proto::map::{ClusterMap, Fences, Role, Updates};
 use shoal_proto::meta::{FromShard, Refusal, Reply, Rider, Share};
 use shoal_proto::relay::{Envelope, FromRelay, ToRelay};
-use shoal_proto::timeouts::{ANNOUNCEMENT_PERIOD, CREDIT_SILENCE, STUCK_CLIENT_LIMIT, fit};
+use shoal_proto::timeouts::{
+    ANNOUNCEMENT_OVERDUE, ANNOUNCEMENT_PERIOD, CREDIT_SILENCE, HEARTBEAT_DEADLINE,
+    STUCK_CLIENT_LIMIT, fit,
+};
 use shoal_proto::{HashSet, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec};
 use shoal_rpc::Lane;
 
@@ -76,6 +79,8 @@ pub enum Sender {
     Releaser(SessionId),
     /// A relay, for its sessions.
     Renewer(NodeId),
+    /// This relay, of a session that a recall may not reach.
+    Doubter(SessionId),
     Shard(ShardId),
 }
 
@@ -145,6 +150,8 @@ pub struct Router<W> {
     fences: Arc<Fences>,
     manager_contact: ManagerContact,
     announced: Time,
+    /// When each other server last announced itself.
+    announcements: BTreeMap<NodeId, Time>,
 }
 
 impl<W: Wires> Router<W> {
@@ -168,6 +175,7 @@ impl<W: Wires> Router<W> {
             fences: Arc::default(),
             manager_contact: ManagerContact::default(),
             announced: Time::default(),
+            announcements: BTreeMap::new(),
         }
     }
 
@@ -324,6 +332,9 @@ impl<W: Wires> Router<W> {
             }
             Hop::Peer { from, to } => self.wires.deliver(to, Sender::Shard(from), payload),
             Hop::Leading(shards) => {
+                if server != self.me {
+                    self.announcements.insert(server, now);
+                }
                 shards.into_iter().for_each(|(shard, term)| self.claim(now, shard, server, term));
             }
             Hop::ManagersLost => self.manager_contact.hear_complaint(now, server),
@@ -357,6 +368,9 @@ impl<W: Wires> Router<W> {
             }
             Emitted::Recall(session, payload) | Emitted::Broadcast(session, payload) => {
                 self.tell_all(now, Hop::Recall { session, shard }, payload);
+                if self.may_have_lost_a_relay(now) {
+                    self.wires.deliver(shard, Sender::Doubter(session), Bytes::new());
+                }
             }
             Emitted::Renewed(relay, renewed) => {
                 let wire = Wire::Dialled(relay, Lane::Control);
@@ -375,6 +389,12 @@ impl<W: Wires> Router<W> {
                 }
             }
         }
+    }
+
+    /// Whether a server has fallen silent, and its sessions may not have found another yet.
+    fn may_have_lost_a_relay(&self, now: Time) -> bool {
+        let doubtful = ANNOUNCEMENT_OVERDUE..HEARTBEAT_DEADLINE;
+        self.announcements.values().any(|last| doubtful.contains(&(now - *last)))
     }
 
     fn send_back(&mut self, now: Time, (session, seq): Key, reply: &Hop, payload: &Bytes) {

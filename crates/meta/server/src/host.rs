@@ -75,6 +75,7 @@ impl Shards for Intake {
                 (Queue::Control, Input::Client(session, ToShard::Release(locks)))
             }
             Inbound::Renew(relay, renewals) => (Queue::Control, Input::Renew(relay, renewals)),
+            Inbound::OutOfReach(session) => (Queue::Control, Input::OutOfReach(session)),
             Inbound::Peer(from, bytes) => {
                 let message = codec::decode(&bytes).map_err(|_| Errno::Invalid)?;
                 (Queue::Control, Input::Peer(from, message))

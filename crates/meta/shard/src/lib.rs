@@ -87,6 +87,8 @@ pub enum Input {
     Charged(Box<Input>, Charge),
     /// From the sessions of this relay.
     Renew(NodeId, Vec<Renewal>),
+    /// A recall may not have reached this session, for no fault of its own.
+    OutOfReach(SessionId),
     /// From another shard.
     Peer(ShardId, PeerMessage),
     Fences(Arc<Fences>),
@@ -211,6 +213,7 @@ impl Machine for Shard {
                 turn.on_request(session, request, riders, charge);
             }
             (Input::Renew(relay, renewals), Some(mut turn)) => turn.on_renewals(relay, renewals),
+            (Input::OutOfReach(session), Some(turn)) => turn.leader.write_locks.excuse(session),
             (Input::UnheardSessions, Some(mut turn)) => {
                 turn.leader.collector.hold(turn.cx.now);
                 turn.evict_overdue_writers();

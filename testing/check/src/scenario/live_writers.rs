@@ -58,12 +58,8 @@ pub(super) fn stop_in_turn(rig: &Rig, servers: &[&Node], count: usize) -> Result
 
 impl Blow {
     pub(super) fn deal(self, rig: &Rig, victim: &Node) -> Result<(), Error> {
-        let excuse = match (victim.role, self) {
-            (Role::Meta, Self::SilentDeath | Self::Pause) => Excuse::SilentRelay,
-            _ => Excuse::Nothing,
-        };
         let what = format!("{}: {}", victim.role.name(), self.label());
-        rig.disturb(&what, &victim.name, excuse, || self.strike(rig, victim))
+        rig.disturb(&what, &victim.name, Excuse::Nothing, || self.strike(rig, victim))
     }
 
     fn label(self) -> &'static str {

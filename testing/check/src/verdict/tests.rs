@@ -233,12 +233,12 @@ fn only_a_client_that_reads_may_pass_over_a_writer_and_only_after_a_silence_of_t
     let (stat, proofread) =
         (Action::Name(Op::Stat { path: path() }), Action::Proofread { path: path() });
     for (action, client, excuse, waits, was_seen, is_excused) in [
-        (&stat, 1, Excuse::SilentRelay, 2 * SECOND, false, true),
-        (&stat, 1, Excuse::SilentRelay, SECOND, false, false),
-        (&stat, 1, Excuse::SilentRelay, 2 * SECOND, true, false),
+        (&stat, 1, Excuse::SilentClient(0), 2 * SECOND, false, true),
+        (&stat, 1, Excuse::SilentClient(0), SECOND, false, false),
+        (&stat, 1, Excuse::SilentClient(0), 2 * SECOND, true, false),
         (&stat, 1, Excuse::Nothing, 2 * SECOND, false, false),
-        (&stat, 0, Excuse::SilentRelay, 2 * SECOND, false, false),
-        (&proofread, 1, Excuse::SilentRelay, 2 * SECOND, false, false),
+        (&stat, 0, Excuse::SilentClient(0), 2 * SECOND, false, false),
+        (&proofread, 1, Excuse::SilentClient(0), 2 * SECOND, false, false),
     ] {
         let (mut story, folder) = (Story::default(), "/check-live-writers/x".into());
         let writer =

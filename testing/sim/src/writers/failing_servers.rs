@@ -6,7 +6,6 @@ use super::*;
 /// writer's relay, a file's leader, and one that is both. It says when a pause is to end.
 fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> Vec<Sighting> {
     let trial = |seed, victim: usize| {
-        let trial = (seed, victim);
         let mut cluster = Cluster::boot(seed);
         let victim = *cluster.hosts_of(Some(Role::Meta)).get(victim)?;
         let [writer, reader] = users(&mut cluster);
@@ -24,7 +23,7 @@ fn sightings(looker: Looker, strike: impl Fn(&mut Cluster, Host) -> Millis) -> V
             let began = Instant::now();
             let look = async |(file, delay)| {
                 sleep(Duration::from_millis(delay)).await;
-                Sighting { trial, size: size_of(client, file).await, after: began.elapsed() }
+                Sighting { size: size_of(client, file).await, after: began.elapsed() }
             };
             join_all(wanted.into_iter().map(look)).await
         });
@@ -50,19 +49,6 @@ fn assert_all_seen(sightings: &[Sighting], within: Millis) {
     assert!(slowest < Duration::from_millis(within), "{slowest:?}");
 }
 
-/// The writer has one relay, so of each seed's servers only one can silence it.
-fn assert_missed_only_behind_its_relay(sightings: &[Sighting], within: Millis) {
-    // The shard counts the deadline on its own clock, which may run fast.
-    let (mut relays, shortest) = (BTreeMap::new(), WRITER_DEADLINE.mul_f64(0.95));
-    for it @ &Sighting { trial: (seed, victim), size, after } in sightings {
-        let is_relay =
-            |relays: &mut BTreeMap<_, _>| *relays.entry(seed).or_insert(victim) == victim;
-        let is_seen = size == BYTES.len() as u64;
-        assert!(is_seen || size == 0 && after >= shortest && is_relay(&mut relays), "{it:?}");
-        assert!(after < Duration::from_millis(within), "{it:?}");
-    }
-}
-
 fn stop_for(span: Millis) -> impl Fn(&mut Cluster, Host) -> Millis {
     move |cluster, server| {
         cluster.world.set_paused(server, true);
@@ -75,10 +61,10 @@ fn another_writer_misses_nothing_when_a_metadata_server_dies_silently() {
     assert_all_seen(&sightings(Looker::Writer, stop_for(FOR_GOOD)), 4000);
 }
 
-/// A writer whose relay it was is silent until it has found another, which takes over a deadline.
+/// A writer whose relay it was takes over a deadline to find another.
 #[test]
-fn a_reader_passes_over_a_writer_only_after_the_deadline_when_a_metadata_server_dies_silently() {
-    assert_missed_only_behind_its_relay(&sightings(Looker::Reader, stop_for(FOR_GOOD)), 4000);
+fn a_reader_misses_nothing_when_a_metadata_server_dies_silently() {
+    assert_all_seen(&sightings(Looker::Reader, stop_for(FOR_GOOD)), 4000);
 }
 
 #[test]
@@ -134,10 +120,10 @@ fn another_writer_misses_nothing_when_a_relay_dies_as_another_server_hands_a_sha
 }
 
 #[test]
-fn a_reader_misses_a_writer_only_if_its_relay_dies_as_another_server_hands_a_shard_over() {
+fn a_reader_misses_nothing_when_a_relay_dies_as_another_server_hands_a_shard_over() {
     for delay in (0..1500).step_by(100) {
         let seen = sightings(Looker::Reader, die_in_handover(delay));
-        assert_missed_only_behind_its_relay(&seen, delay + FOR_GOOD);
+        assert_all_seen(&seen, delay + FOR_GOOD);
     }
 }
 

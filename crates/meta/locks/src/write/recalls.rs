@@ -82,6 +82,15 @@ impl Recalls {
         self.unlogged.extend(self.strikes.remove(&session).map(|_| (session, 0)));
     }
 
+    /// The next period will not be its last.
+    pub fn excuse(&mut self, session: SessionId) {
+        if let Some(Debtor { quiet: Some(quiet), .. }) = self.debtors.get_mut(&session)
+            && *quiet < SILENT_AFTER
+        {
+            *quiet = (SILENT_AFTER - 2).min(*quiet);
+        }
+    }
+
     pub fn forget(&mut self, has_ended: impl Fn(SessionId) -> bool) {
         self.debtors.retain(|session, _| !has_ended(*session));
         let ended = self.strikes.extract_if(.., |session, _| has_ended(*session));
