@@ -1,5 +1,6 @@
 //! When a client is evicted, what that takes from it, and what it keeps until then.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::rc::Rc;
 
@@ -8,6 +9,7 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::RenameMode;
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
+use shoal_testkit::known_bug;
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -334,45 +336,66 @@ pub async fn directory_on(client: &Client, shard: ShardId) -> String {
     unreachable!()
 }
 
-/// The victim's rename is begun under its lease, while the shard that must take it is down. That shard
-/// comes back when no manager is left to tell it of the eviction, and the victim still reaches it.
 #[test]
 fn a_change_that_a_holder_had_begun_does_not_land_after_its_successor_has_looked() {
     for leaves_shard in [false, true] {
-        tell(|cluster, victim, other| {
-            let _held = victim.run(cluster, take_flock).unwrap();
-            let (shard, down) = majority_of_another_shard(cluster, other);
-            let (from, to) = victim.run(cluster, async move |client| {
-                let dir = directory_on(client, shard).await;
-                let from = format!("{dir}/from");
-                open(client, &from).await.sync().await.unwrap();
-                (from, if leaves_shard { "/to".into() } else { format!("{dir}/to") })
-            });
-            down.iter().for_each(|host| cluster.kill(*host));
-            let (watched, name) = (to.clone(), to.clone());
-            let _renamed = victim.begin(async move |client| {
-                client.paths(&Caller::root()).rename(from, to, RenameMode::Replace).await
-            });
-            cluster.world.run_for(3000);
-            let servers = cluster.hosts_of(None);
-            cluster.part(&[victim.host], &servers);
-            let mut successor = other.begin(take_flock);
-            cluster.world.run_for(45_000);
-            let _held = successor.try_recv().unwrap().unwrap();
-
-            servers.iter().for_each(|host| cluster.kill(*host));
-            cluster.hosts_of(Some(Role::Meta)).into_iter().for_each(|host| cluster.start(host));
-            let exists = async |client: &Client, path| {
-                client.paths(&Caller::root()).stat(path).await.is_ok()
-            };
-            let mut first = other.begin(async move |client| exists(client, watched).await);
-            cluster.world.run_for(10_000);
-            cluster.reunite(&[victim.host], &down);
-            cluster.world.run_for(40_000);
-            servers.iter().for_each(|host| cluster.start(*host));
-            cluster.world.run_for(15_000);
-            let last = other.run(cluster, async move |client| exists(client, name).await);
-            assert_eq!(first.try_recv(), Ok(last), "leaves its shard: {leaves_shard}");
-        });
+        let [first, last] = looks_around_a_late_rename(leaves_shard, true);
+        assert_eq!(first, last, "leaves its shard: {leaves_shard}");
     }
+}
+
+#[test]
+fn a_change_that_a_holder_had_begun_does_not_land_after_a_third_client_has_looked() {
+    let [first, last] = looks_around_a_late_rename(false, false);
+    known_bug::always("late-change-beside-a-third-node", || {
+        (first == last).then_some(()).ok_or("the rename landed after the look".into())
+    });
+}
+
+/// The victim's rename is begun under its lease, while the shard that must take it is down. That shard
+/// comes back when no manager is left to tell it of the eviction, and the victim still reaches it.
+/// Returns whether the new name is there at the first look after the lock has passed on, and in the end.
+fn looks_around_a_late_rename(leaves_shard: bool, by_successor: bool) -> [bool; 2] {
+    let seen = Cell::new([false; 2]);
+    tell(|cluster, victim, other| {
+        let third = (!by_successor).then(|| {
+            let host = cluster.world.add_host("third".into());
+            User::start(cluster, host)
+        });
+        let looker = third.as_ref().unwrap_or(other);
+        third.iter().for_each(|third| _ = session(cluster, third));
+        let _held = victim.run(cluster, take_flock).unwrap();
+        let (shard, down) = majority_of_another_shard(cluster, other);
+        let (from, to) = victim.run(cluster, async move |client| {
+            let dir = directory_on(client, shard).await;
+            let from = format!("{dir}/from");
+            open(client, &from).await.sync().await.unwrap();
+            (from, if leaves_shard { "/to".into() } else { format!("{dir}/to") })
+        });
+        down.iter().for_each(|host| cluster.kill(*host));
+        let (watched, name) = (to.clone(), to.clone());
+        let _renamed = victim.begin(async move |client| {
+            client.paths(&Caller::root()).rename(from, to, RenameMode::Replace).await
+        });
+        cluster.world.run_for(3000);
+        let servers = cluster.hosts_of(None);
+        cluster.part(&[victim.host], &servers);
+        let mut successor = other.begin(take_flock);
+        cluster.world.run_for(45_000);
+        let _held = successor.try_recv().unwrap().unwrap();
+
+        servers.iter().for_each(|host| cluster.kill(*host));
+        cluster.hosts_of(Some(Role::Meta)).into_iter().for_each(|host| cluster.start(host));
+        let exists =
+            async |client: &Client, path| client.paths(&Caller::root()).stat(path).await.is_ok();
+        let mut first = looker.begin(async move |client| exists(client, watched).await);
+        cluster.world.run_for(10_000);
+        cluster.reunite(&[victim.host], &down);
+        cluster.world.run_for(40_000);
+        servers.iter().for_each(|host| cluster.start(*host));
+        cluster.world.run_for(15_000);
+        let last = other.run(cluster, async move |client| exists(client, name).await);
+        seen.set([first.try_recv().unwrap(), last]);
+    });
+    seen.get()
 }
