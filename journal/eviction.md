@@ -25,7 +25,7 @@ Unflushed writes fence only their descriptors: nobody else has been let in becau
 **Who holds a `flock`?** In `exec 3>lock; flock 3` the process that took it is gone at once, and in `flock lock make` it does no
 work. The kernel does not tell which processes share an open file. So a holder is whoever has the file open, by `/proc`, and
 descends from its opener or its locker. That also lifts the fence at `close`, and not at the release, which comes later. It errs
-towards fencing a child that has opened the file anew, and misses a daemon that has left both ancestors, whose descriptor fails all the same.
+towards fencing a child that has opened the file anew, and missed a daemon that had left both ancestors, which is [now fenced too](bugs/orphan-outlives-its-lock.md).
 Nothing is read from `/proc` unless a lost lock is still open on the mount.
 
 **The first request is the dangerous one.** A mount that wakes does not know that it is evicted. A create that waited in the
@@ -95,7 +95,7 @@ with a leader has logged it already. It costs a byte in each request.
 
 The story then still failed for a rename *between* shards: the coordinator had not heard of the eviction, and the shard that had did not know whose change it prepared. It is told now.
 
-**Left.** The barrier protects the next holder's node. Another node, which takes no lock and is only told by that one, has the lease alone.
+**Left.** The barrier protects the next holder's node. Another node, which takes no lock and is only told by that one, has the lease alone ([an open bug](bugs/late-change-beside-a-third-node.md)).
 
 ## Silence that outlasts a leader
 

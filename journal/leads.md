@@ -10,10 +10,7 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## From the reviews of ff69997
 
 - `shoal status` does not name a client's bad link. `drain --wait` may wait for ever.
-- [An evicted holder's late change](eviction.md) is barred only for the next holder's node.
 - A listing's snapshots are bounded in number, not in bytes. Memory still rose at the end of [the soak](soak.md).
-- `fsync` through a writable descriptor, and another mount's writes. io_uring's close of a registered descriptor.
-- [A reader passes over a live writer whose relay has died](write-locks.md). [An `open` beside another client's close](second-reading.md) may keep the older version.
 
 ## No bugs
 
@@ -23,3 +20,5 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - With one metadata server gone and two others restarted, calls wait until it returns or is vouched for. They must: the three disks look the same if one of the two is old, and the third has the only copy of an entry that it had acknowledged
   within the witness's last 250 ms (`a_member_with_an_old_disk_waits_for_the_one_that_knows_better`). P12 says so, and `shoal status` names the vouch.
 - The stall of 15.3 s under [losses of power](power-loss.md) broke no promise: P7 allows 60 s. Each partition of that run lasted 14 s, one left shards with no path to each other, and an election takes 1 to 1.5 s. That it was this fault is not proven, as the record is gone.
+- **io_uring's close of a registered descriptor flushes nothing.** It is no `close`: `io_fixed_fd_remove` only drops a reference, as `munmap` does, and no file system is asked. The release commits at once.
+  In 200 tries another mount that then opened the file read every byte, and so it did when the daemon was killed a second later. [The semantics](../docs/use/semantics.md#bytes) tell of it.

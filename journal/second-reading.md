@@ -94,7 +94,7 @@ We found nothing wrong in shared queries, in shared changes, in the watch of a p
 - **A `read` across pages of two ages is a weakening.** From Linux 6.6 a read used to show a write whole or not at all. Unlike on ext4, the half can also be seen after the write has returned.
   None of the seven promises forbids it, and [the page cache's section](../docs/use/semantics.md#the-page-cache) tells of it.
 - **An `open` that overlaps another client's close** may give the older version, though another thread's `stat` has meanwhile found the newer, while the file was not yet open.
-  The next `stat` that reaches the daemon mends that, and one that a preloaded thread answers by itself does not. It is argued, and was not seen.
+  The next `stat` that reaches the daemon mends that, and one that a preloaded thread answers by itself does not. It was [shown and cured](bugs/open-keeps-an-older-version.md) later.
 
 ## Left
 

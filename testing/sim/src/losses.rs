@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use shoal_client::{Client, File, OpenFlags};
+use futures_util::future::OptionFuture;
+use shoal_client::{Client, File, Manner, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Query, RenameMode, SetAttr};
@@ -210,6 +211,7 @@ fn begin_stuck_rename(
     cluster: &mut Cluster,
     renamer: &User,
     other: &User,
+    holds_lock: bool,
 ) -> (oneshot::Receiver<Result<(), Errno>>, Vec<Host>) {
     let (shard, down) = majority_of_another_shard(cluster, other);
     other.run(cluster, async move |client| {
@@ -218,8 +220,11 @@ fn begin_stuck_rename(
         client.paths(&Caller::root()).rename(far, "/new", RenameMode::Replace).await.unwrap();
     });
     down.iter().for_each(|host| cluster.world.set_paused(*host, true));
-    let renamed = renamer.begin(async |client| {
-        client.paths(&Caller::root()).rename("/new", "/result", RenameMode::Replace).await
+    let renamed = renamer.begin(async move |client| {
+        let (root, session) = (Caller::root(), client.session());
+        let paths = client.paths(&root);
+        let check = async || if holds_lock && session.is_ended() { Err(Errno::Io) } else { Ok(()) };
+        client.change_if(check, paths.rename("/new", "/result", RenameMode::Replace)).await
     });
     (renamed, down)
 }
@@ -230,6 +235,15 @@ async fn is_renamed(client: &Client) -> bool {
 
 #[test]
 fn a_rename_that_an_eviction_has_failed_does_not_land_later() {
+    fail_a_rename_by_eviction(false);
+}
+
+#[test]
+fn a_rename_that_a_lost_lock_has_failed_does_not_land_later() {
+    fail_a_rename_by_eviction(true);
+}
+
+fn fail_a_rename_by_eviction(holds_lock: bool) {
     tell(|cluster, victim, other| {
         let (_, down) = majority_of_another_shard(cluster, other);
         let (unflushed, path) = victim.run(cluster, async move |client| {
@@ -258,7 +272,7 @@ fn a_rename_that_an_eviction_has_failed_does_not_land_later() {
             });
             (client.session(), unflushed)
         });
-        let (mut renamed, down) = begin_stuck_rename(cluster, victim, other);
+        let (mut renamed, down) = begin_stuck_rename(cluster, victim, other, holds_lock);
         cluster.world.run_for(8000);
 
         // Only the shard of that file evicts it.
@@ -282,7 +296,7 @@ fn a_rename_that_an_eviction_has_failed_does_not_land_later() {
 #[test]
 fn a_rename_that_has_timed_out_does_not_land_later() {
     tell(|cluster, renamer, other| {
-        let (mut renamed, down) = begin_stuck_rename(cluster, renamer, other);
+        let (mut renamed, down) = begin_stuck_rename(cluster, renamer, other, false);
         let mut result = None;
         cluster.world.run_until(150_000, || result.insert(renamed.try_recv()).is_ok());
         assert_eq!(result, Some(Ok(Err(Errno::TimedOut))));
@@ -313,17 +327,143 @@ fn a_client_that_one_shard_has_evicted_frees_its_locks_as_it_wakes() {
     });
 }
 
+/// One long write, of a byte at a time.
+async fn write_slowly(file: &File, offset: Option<u64>, bytes: &[u8], pause: u64) {
+    let whole = file.begin_long_write(offset, bytes.len() as u64).await.unwrap();
+    for (at, byte) in (0..).zip(bytes.chunks(1)) {
+        sleep(Duration::from_millis(pause * at.min(1))).await;
+        file.write_as(Manner::PieceOf(&whole), offset.map(|it| it + at), byte).await.unwrap();
+    }
+}
+
+#[test]
+fn no_close_sync_unlock_or_timer_commits_a_part_of_a_long_write() {
+    tell(|cluster, writer, looker| {
+        for way in 0..5 {
+            let path = format!("/{way}");
+            let file = writer.run(cluster, async move |client| open(client, &path).await);
+            let id = file.id();
+            let mut done = writer.begin(async move |client| {
+                file.try_lock(FCNTL).await.unwrap();
+                let asked = async {
+                    sleep(Duration::from_millis(100)).await;
+                    match way {
+                        0 => file.flush().await.unwrap(),
+                        1 => file.sync().await.unwrap(),
+                        2 => file.try_lock(UNLOCK).await.unwrap(),
+                        3 => assert_eq!(client.sync_all(Duration::from_secs(99)).await, []),
+                        _ => {}
+                    }
+                };
+                tokio::join!(biased; write_slowly(&file, None, b"0123456789", 5000), asked);
+                file.sync().await
+            });
+            while done.try_recv().is_err() {
+                let size = looker.run(cluster, async move |it| committed_size(it, id).await);
+                assert!([0, 10].contains(&size), "{size} bytes by way {way}");
+                cluster.world.run_for(1000);
+            }
+        }
+    });
+}
+
+#[test]
+fn no_write_or_read_on_any_client_meets_a_part_of_a_long_write() {
+    tell(|cluster, here, there| {
+        let [ours, theirs] =
+            [here, there].map(|it| it.run(cluster, async |client| open(client, "/file").await));
+        for (is_remote, bytes) in [(false, "--"), (false, "----"), (true, "--"), (true, "----")] {
+            let (user, rival) = if is_remote { (there, &theirs) } else { (here, &ours) };
+            let (file, earlier, rival) = (ours.clone(), rival.clone(), rival.clone());
+            // So that the later bytes of the long write are under the rival's lock.
+            user.run(cluster, async move |_| earlier.write(2, b"..").await.unwrap());
+            let overwrite = move || async move {
+                sleep(Duration::from_millis(200)).await;
+                match bytes.len() {
+                    2 => rival.write(0, bytes.as_bytes()).await.unwrap(),
+                    _ => write_slowly(&rival, Some(0), bytes.as_bytes(), 10).await,
+                }
+            };
+            let (local, remote) =
+                if is_remote { (None, Some(overwrite)) } else { (Some(overwrite), None) };
+            let _overwritten = remote.map(|it| there.begin(async move |_| it().await));
+            let (read, last) = here.run(cluster, async move |_| {
+                let read = sleep(Duration::from_millis(100)).then(|()| file.read_whole(0, 4));
+                let overwrite = OptionFuture::from(local.map(|it| it()));
+                let write = write_slowly(&file, Some(0), b"xxxx", 400);
+                let ((), read, _) = tokio::join!(biased; write, read, overwrite);
+                sleep(Duration::from_secs(3)).await;
+                (read.unwrap(), file.read(0, 4).await.unwrap())
+            });
+            assert_eq!(last, format!("{bytes:x<4}"));
+            assert!(read == last || read == "xxxx", "{read:?}");
+        }
+    });
+}
+
+#[test]
+fn a_write_for_a_sole_writer_is_refused_once_another_has_appended() {
+    tell(|cluster, here, there| {
+        let file = here.run(cluster, async |client| open(client, "/file").await);
+        assert_eq!(file.own_end(), Some(0));
+        there.run(cluster, async |it| open(it, "/file").await.append(b"a").await.unwrap());
+        let written = here.run(cluster, async move |_| {
+            file.write_as(Manner::IfAlone, Some(0), b"b")
+                .await
+                .err()
+                .zip(file.read(0, 9).await.ok())
+        });
+        assert_eq!(written, Some((Errno::WouldBlock, "a".into())));
+    });
+}
+
+#[test]
+fn a_sync_through_a_writers_handle_saves_what_another_client_has_written() {
+    tell(|cluster, syncer, writer| {
+        let [ours, theirs] =
+            [syncer, writer].map(|it| it.run(cluster, async |client| open(client, "/file").await));
+        let _open = writer.run(cluster, async move |_| theirs.write(0, b"x").await.and(Ok(theirs)));
+        let saved = syncer.run(cluster, async move |client| {
+            ours.sync().await.unwrap();
+            committed_size(client, ours.id()).await
+        });
+        assert_eq!(saved, 1);
+    });
+}
+
+#[test]
+fn an_open_that_a_stat_overtakes_reads_what_that_has_found() {
+    tell(|cluster, reader, writer| {
+        let id = writer.run(cluster, async |client| open(client, "/file").await.id());
+        // It has had its answer, and then stands still.
+        let [opening] = reader.run(cluster, async move |client| {
+            let client = client.clone();
+            let opening = async move { client.open(&Caller::root(), id, OpenFlags::READ).await };
+            let mut opening = opening.boxed_local();
+            for _ in 0..2 {
+                assert!(opening.as_mut().now_or_never().is_none());
+            }
+            sleep(Duration::from_secs(1)).await;
+            [opening]
+        });
+        writer.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            file.write(0, b"x").await.and(file.flush().await).unwrap();
+        });
+        reader.run(cluster, async move |client| {
+            assert_eq!(client.stat(&Caller::root(), id).await.unwrap().size, 1);
+            assert_eq!(opening.await.unwrap().read(0, 9).await.unwrap(), &b"x"[..]);
+        });
+    });
+}
+
 #[test]
 fn another_clients_look_waits_for_the_rest_of_a_long_write_but_not_for_good() {
     for (pause, size) in [(500, 2), (12_000, 1)] {
         tell(|cluster, writer, looker| {
             let file = writer.run(cluster, async |client| open(client, "/file").await);
             let _written = writer.begin(async move |_| {
-                let whole = file.begin_long_write(0..2).await.unwrap();
-                file.write(0, b"x").await.unwrap();
-                sleep(Duration::from_millis(pause)).await;
-                file.write(1, b"x").await.unwrap();
-                drop(whole);
+                write_slowly(&file, Some(0), b"xx", pause).await;
             });
             cluster.world.run_for(100);
             let seen =

@@ -45,7 +45,7 @@ use tokio::time::timeout;
 pub use budget::{Budget, Charge};
 use cache::Cache;
 pub use cache::Publisher;
-pub use file::{Create, File, Kept, LongWrite, OpenFlags};
+pub use file::{Create, File, Kept, LongWrite, Manner, OpenFlags};
 use file::{Losses, Reports};
 use flight::SingleFlight;
 pub use inspect::{DirStripe, Disk};

@@ -77,11 +77,43 @@ impl Client {
         change: &Change,
     ) -> Result<Answer, Refusal> {
         let session_state = self.session_state().await?;
+        *session_state.unsettled.lock().entry(shard).or_default() += 1;
         let result = session_state.change(shard, caller, change).await;
         if matches!(result, Err(Refusal::Evicted)) {
             Box::pin(self.await_end(shard, session_state.session.id())).await;
         }
+        session_state.unsettled.lock().entry(shard).and_modify(|count| *count -= 1);
         result
+    }
+
+    /// Makes `change` if `check` allows it, and asks again if the session ends meanwhile. A client that wakes
+    /// learns of its eviction from its first requests, which would go on in the next session.
+    pub async fn change_if<T, F: Future<Output = Result<(), Errno>>>(
+        &self,
+        check: impl Fn() -> F,
+        change: impl Future<Output = Result<T, Errno>>,
+    ) -> Result<T, Errno> {
+        let session_state = self.current();
+        let was_ended = session_state.session.is_ended();
+        check().await?;
+        let errno = {
+            let mut change = pin!(change);
+            if was_ended {
+                return change.await;
+            }
+            tokio::select! {
+                biased;
+                () = session_state.session.ended() => {}
+                result = &mut change => return result,
+            }
+            let Err(errno) = check().await else { return change.await };
+            errno
+        };
+        let unsettled = session_state.unsettled.lock().clone();
+        for (shard, _) in unsettled.into_iter().filter(|(_, count)| *count > 0) {
+            Box::pin(self.await_end(shard, session_state.session.id())).await;
+        }
+        Err(errno)
     }
 
     /// A change must not land after it has failed, and a shard that has not heard of an eviction would go on

@@ -1,5 +1,6 @@
 //! All that lasts as long as one session, and the driver between that session and its cache.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub struct SessionState {
     pub watchers: Watchers,
     /// Who answers a census.
     pub(crate) client: OnceLock<Weak<Shared>>,
+    /// How many changes each shard has been sent whose callers have not seen them through.
+    pub unsettled: Mutex<BTreeMap<ShardId, usize>>,
     /// Taken after the locks of `files`.
     cache: Mutex<Cache>,
 }
@@ -52,6 +55,7 @@ impl SessionState {
             announced: broadcast::Sender::new(CALLS),
             watchers: Watchers::default(),
             client: OnceLock::new(),
+            unsettled: Mutex::default(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });

@@ -11,14 +11,17 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::iter::successors;
-use std::pin::pin;
+use std::path::Path;
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
 use shoal_proto::{Errno, FileId, SessionId};
 
 use crate::files::OpenFile;
+use crate::lock_records::open_files;
 use crate::volume::Volume;
+
+const MOST_STRANGERS: usize = 4096;
 
 #[derive(Default)]
 pub struct Fence(Mutex<Survey>);
@@ -30,6 +33,8 @@ struct Survey {
     as_of: (SessionId, bool),
     /// By the thread that opened each, and by the process that locked it.
     lost: BTreeSet<(u32, FileHandle)>,
+    /// Processes that have inherited none of them.
+    strangers: BTreeSet<u32>,
 }
 
 impl Volume {
@@ -39,19 +44,7 @@ impl Volume {
         thread: u32,
         change: impl Future<Output = Result<T, Errno>>,
     ) -> Result<T, Errno> {
-        let (session, mut change) = (self.client().session(), pin!(change));
-        if !session.is_ended() {
-            self.check_fence(thread).await?;
-            // A mount that wakes learns of its eviction from the first requests that it serves. They
-            // would go on in the next session.
-            tokio::select! {
-                biased;
-                () = session.ended() => {}
-                result = &mut change => return result,
-            }
-        }
-        self.check_fence(thread).await?;
-        change.await
+        self.client().change_if(|| self.check_fence(thread), change).await
     }
 
     pub async fn is_fenced(&self, thread: u32) -> bool {
@@ -103,10 +96,39 @@ impl Volume {
         let lost: BTreeSet<FileId> = {
             let survey = self.fence.0.lock();
             let of = |id| survey.lost.range((id, FileHandle(0))..=(id, FileHandle(u64::MAX)));
-            lineage.into_iter().flat_map(of).filter_map(|it| self.lost_lock(it.1)).collect()
+            lineage.iter().copied().flat_map(of).filter_map(|it| self.lost_lock(it.1)).collect()
         };
         let is_holder = !lost.is_empty() && off_thread(move || has_open(thread, &lost)).await?;
-        if is_holder { Err(Errno::Io) } else { Ok(()) }
+        if is_holder || self.is_heir(lineage).await? { Err(Errno::Io) } else { Ok(()) }
+    }
+
+    /// A daemon, or a job that has outlived its script, no longer descends from those who gave it its lock.
+    /// It has the file open, though neither it nor an ancestor has opened any handle that is sound.
+    async fn is_heir(&self, lineage: Vec<u32>) -> Result<bool, Errno> {
+        let Some(&process) = lineage.get(1) else { return Ok(false) };
+        if self.fence.0.lock().strangers.contains(&process) {
+            return Ok(false);
+        }
+        let (lost, sound): (Vec<_>, Vec<_>) =
+            self.files.all().into_iter().map(|it| it.1).partition(|it| it.file.holds_lost_lock());
+        let mut files = BTreeSet::from_iter(lost.iter().map(|open| open.file.id()));
+        let openers = sound.iter().map(|open| (open.file.id(), open.opener));
+        let openers = Vec::from_iter(openers.filter(|(file, _)| files.contains(file)));
+        let (device, as_of) = (self.page_cache().device, self.fence.0.lock().as_of);
+        let is_heir = off_thread(move || {
+            let is_kin = |opener| lineage.iter().any(|it| is_thread_of(*it, opener));
+            openers.iter().filter(|it| is_kin(it.1)).for_each(|(file, _)| _ = files.remove(file));
+            open_files(Path::new(&format!("/proc/{}", lineage[0]))).any(|(major, minor, inode)| {
+                (major, minor) == device && files.contains(&FileId(inode))
+            })
+        });
+        let is_heir = is_heir.await?;
+        let survey = &mut *self.fence.0.lock();
+        if survey.strangers.len() >= MOST_STRANGERS {
+            survey.strangers.clear();
+        }
+        survey.strangers.extend((!is_heir && survey.as_of == as_of).then_some(process));
+        Ok(is_heir)
     }
 
     fn has_lost_locks(&self) -> bool {
@@ -115,6 +137,7 @@ impl Volume {
         let as_of = (session.id(), session.is_ended());
         if std::mem::replace(&mut survey.as_of, as_of) != as_of {
             let lost = self.files.all().into_iter().filter(|(_, open)| open.file.holds_lost_lock());
+            survey.strangers.clear();
             survey.lost = lost.flat_map(|(it, open)| open.holders().map(|id| (id, it))).collect();
         }
         while survey.lost.first().is_some_and(|(_, handle)| self.lost_lock(*handle).is_none()) {
@@ -143,6 +166,10 @@ fn lineage(thread: u32) -> Vec<u32> {
     [thread].into_iter().chain(processes).filter(|id| *id != 0).collect()
 }
 
+fn is_thread_of(process: u32, thread: u32) -> bool {
+    Path::new(&format!("/proc/{process}/task/{thread}")).exists()
+}
+
 /// Whether a thread has a descriptor for one of `files`, or we may not know.
 fn has_open(thread: u32, files: &BTreeSet<FileId>) -> bool {
     let Ok(descriptors) = fs::read_dir(format!("/proc/{thread}/fdinfo")) else { return true };
@@ -152,7 +179,7 @@ fn has_open(thread: u32, files: &BTreeSet<FileId>) -> bool {
 }
 
 /// One field of a file in `/proc`, whose other fields need not be text.
-pub fn proc_number(path: impl AsRef<std::path::Path>, name: &str) -> Option<u64> {
+pub fn proc_number(path: impl AsRef<Path>, name: &str) -> Option<u64> {
     let fields = fs::read(path).ok()?;
     let fields = String::from_utf8_lossy(&fields);
     fields.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
-use shoal_client::{Charge, Create, File, OpenFlags, Sought};
+use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought};
 use shoal_proto::{Caller, Errno, FileId, Rights};
 
 use crate::cached::{Cached, Freshness};
@@ -267,20 +267,28 @@ pub fn is_anothers(file: &File, caller: &Caller) -> bool {
 
 impl OpenFile {
     /// `flags` are the descriptor's at this moment, which `fcntl` may have changed since the open.
-    pub async fn write(&self, offset: u64, bytes: &[u8], flags: i32) -> Result<u32, Errno> {
+    pub async fn write(
+        &self,
+        manner: Manner<'_>,
+        offset: u64,
+        bytes: &[u8],
+        flags: i32,
+    ) -> Result<(), Errno> {
         let write = async {
-            let start = match flags & libc::O_APPEND {
-                0 => self.file.write(offset, bytes).await.and(Ok(offset))?,
-                _ => self.file.append(bytes).await?,
-            };
+            let place = (flags & libc::O_APPEND == 0).then_some(offset);
+            let start = self.file.write_as(manner, place, bytes).await?;
             Ok(start..start + bytes.len() as u64)
         };
-        self.pass_pages_by(offset + bytes.len() as u64, write).await?;
+        self.pass_pages_by(offset + bytes.len() as u64, write).await
+    }
+
+    /// Ends a call that has written with these flags.
+    pub async fn end_write(&self, flags: i32) -> Result<(), Errno> {
         if flags & libc::O_DSYNC != 0 {
-            self.file.sync().await?;
+            self.file.save().await?;
             Box::pin(self.file.announce()).await;
         }
-        Ok(bytes.len() as u32)
+        Ok(())
     }
 
     /// Makes a change of which the kernel's pages know nothing, and has it drop those that it covers.

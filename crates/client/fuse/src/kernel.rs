@@ -374,7 +374,7 @@ impl Filesystem for Kernel {
             let open = volume.files.get(handle)?;
             match reader {
                 Some(_) => {
-                    let bytes = open.file.read(offset, size as usize).await?;
+                    let bytes = open.file.read_whole(offset, size as usize).await?;
                     volume.deliver(asker, (open.file.id(), offset), bytes).await
                 }
                 // The page cache reads in nobody's name.
@@ -419,7 +419,7 @@ impl Filesystem for Kernel {
                 true => open.write_back(offset, &bytes).await,
                 false => {
                     let write = open.write_for((user, thread), offset, &bytes, flags.0);
-                    volume.unless_fenced(thread, write).await
+                    volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
                 }
             }
         });

@@ -62,6 +62,7 @@ use fuser::{Session, SessionACL};
 use kernel::Kernel;
 pub use model::{Descriptor, ModelMount};
 use page_cache::PageCache;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use shoal_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -197,10 +198,18 @@ impl Mount {
             moved = stop => {
                 // First, as the next daemon may start as soon as the place is free.
                 volume.lock_records.end();
-                (true, shoal_mounts::detach(&moved.unwrap_or(mountpoint)))
+                (true, detach_own(&moved.unwrap_or(mountpoint), volume.page_cache().device))
             }
         };
         volume.lock_records.end();
         volume.save_all(is_connected).await.and(served)
+    }
+}
+
+/// After an `umount -l` the place may be empty, or the next daemon's.
+fn detach_own(mountpoint: &Path, device: (u32, u32)) -> io::Result<()> {
+    match statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
+        Ok(top) if (top.stx_dev_major, top.stx_dev_minor) != device => Ok(()),
+        _ => shoal_mounts::detach(mountpoint),
     }
 }

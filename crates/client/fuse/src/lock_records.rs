@@ -144,7 +144,7 @@ fn numbers<const N: usize>(path: &Path) -> Option<[u64; N]> {
 }
 
 /// Asks no daemon.
-fn open_files(process: &Path) -> impl Iterator<Item = Place> + use<> {
+pub fn open_files(process: &Path) -> impl Iterator<Item = Place> + use<> {
     let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
     let found = descriptors
         .filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok());

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fuser::{FileAttr, FileHandle, FileType, INodeNo};
 use futures_util::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use shoal_client::Client;
+use shoal_client::{Client, Manner};
 use shoal_proto::meta::{NewNode, RenameMode, SetAttr};
 use shoal_proto::{Caller, Errno, HashMap, HashSet, Kind, Name};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
@@ -238,9 +238,9 @@ impl ModelMount {
     pub async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let (open, step) = (self.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
         for (offset, piece) in (offset..).step_by(step).zip(bytes.chunks(step)) {
-            open.write(offset, piece, file.flags).await?;
+            open.write(Manner::Plain, offset, piece, file.flags).await?;
         }
-        Ok(())
+        open.end_write(file.flags).await
     }
 
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {

@@ -1,16 +1,20 @@
-//! What the kernel leaves out of a write's request: that more of its call is to come, and `RWF_APPEND`.
+//! What the kernel leaves out of a write's request: that more of its call is to come, and the call's own
+//! `RWF_APPEND` or `RWF_NOAPPEND`.
 //!
-//! The thread's registers tell both. We look only at a request that is as large as one can be, or that goes
-//! to the end of a file which other clients may be writing. Where we cannot look, each request is a write.
+//! The thread's registers tell both. We spare ourselves the look only where neither can matter: for a small
+//! request, in a file that no other client has changed. Where we cannot look, each request is a write.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_client::LongWrite;
+use procfs::process::{LimitValue, Process, StatFlags, Syscall};
+use shoal_client::{LongWrite, Manner};
 use shoal_proto::{Errno, HashMap};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
@@ -18,28 +22,43 @@ use crate::originals::PAGE_BYTES;
 use crate::threads::{blocked_call, pieces};
 use crate::users::User;
 
-/// The most pages, or pieces of them, in one request.
+/// A request of more bytes is as large as one can be.
+const FULL_BEYOND: usize = IO_BYTES as usize - PAGE_BYTES;
+/// The most pieces of a vector in one request.
 const MOST_PIECES: usize = IO_BYTES as usize / PAGE_BYTES;
 /// Linux cuts a longer call short.
 const MOST_CALL_BYTES: u64 = 0x7fff_f000;
 /// A process's memory cannot be read while a page fault of its waits, perhaps for this very write.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often we make sure that a thread is still in its call.
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
+/// The longest batch of `io_submit` that we read, and its two kinds of write.
+const MOST_SUBMITTED: u64 = 128;
+const AIO_WRITE: u16 = 1;
+const AIO_WRITE_VECTOR: u16 = 8;
 
-/// Those through one descriptor.
+type Registers = (i64, [u64; 6]);
+
+/// Those through one descriptor of which requests are yet to come, by thread.
 #[derive(Default)]
-pub struct WriteCalls {
-    /// The calls of which requests are yet to come, by thread.
-    unfinished: Mutex<HashMap<u32, Call>>,
-    /// One has had `RWF_APPEND`. We then look at each, as we are never sure of the kernel's size.
-    has_appended: AtomicBool,
-}
+pub struct WriteCalls(Arc<Mutex<HashMap<u32, Call>>>);
 
 struct Call {
     /// The offsets that the kernel has yet to send.
-    rest: std::ops::Range<u64>,
-    /// `O_APPEND`, if the call has asked for that.
+    rest: Range<u64>,
+    /// The descriptor's, as the call has changed them.
     flags: i32,
-    _whole: Option<LongWrite>,
+    /// It writes one buffer, so every request but its last is full.
+    is_plain: bool,
+    whole: Option<(LongWrite, AbortOnDropHandle<()>)>,
+}
+
+/// What a look at a thread has shown.
+struct Seen {
+    registers: Registers,
+    len: u64,
+    /// As for `pwritev2`.
+    flags: i32,
 }
 
 impl OpenFile {
@@ -50,66 +69,131 @@ impl OpenFile {
         offset: u64,
         bytes: &[u8],
         flags: i32,
-    ) -> Result<u32, Errno> {
-        let earlier =
-            self.calls.unfinished.lock().remove(&thread).filter(|it| it.rest.start == offset);
+    ) -> Result<(), Errno> {
+        let earlier = self.calls.0.lock().remove(&thread).filter(|it| it.rest.start == offset);
+        // An append may be any number of pieces, and must not tear.
+        let is_small = bytes.len() <= FULL_BEYOND
+            && (flags & libc::O_APPEND == 0 || bytes.len() < MOST_PIECES);
+        if earlier.is_none() && is_small && self.is_well_placed(offset, flags) {
+            match self.write(Manner::IfAlone, offset, bytes, flags).await {
+                Err(Errno::WouldBlock) => {}
+                written => return self.end_write(written.and(Ok(flags))?).await,
+            }
+        }
+        let request = offset..offset + bytes.len() as u64;
         let mut call = match earlier {
             Some(call) => call,
-            None if self.may_hide_something(offset, bytes.len(), flags) => {
-                Box::pin(self.begin_call(user, thread, offset, bytes.len() as u64)).await?
-            }
-            None => return self.write(offset, bytes, flags).await,
+            None => Box::pin(self.begin_call(user, thread, request.clone(), flags)).await?,
         };
-        let written = self.write(offset, bytes, flags | call.flags).await?;
-        call.rest.start += u64::from(written);
-        if !call.rest.is_empty() {
-            self.calls.unfinished.lock().insert(thread, call);
+        let manner = call.whole.as_ref().map_or(Manner::Plain, |it| Manner::PieceOf(&it.0));
+        self.write(manner, offset, bytes, call.flags).await?;
+        call.rest.start = request.end;
+        if call.rest.is_empty() || call.is_plain && bytes.len() <= FULL_BEYOND {
+            drop(call);
+            return self.end_write(flags).await;
         }
-        Ok(written)
+        self.calls.0.lock().insert(thread, call);
+        Ok(())
     }
 
-    fn may_hide_something(&self, offset: u64, len: usize, flags: i32) -> bool {
-        let may_be_misplaced = || match flags & libc::O_APPEND {
-            0 if self.calls.has_appended.load(Relaxed) => true,
-            0 => self.kernel_size() == Some(offset) && self.file.own_end() != Some(offset),
-            _ => len >= MOST_PIECES && self.file.own_end().is_none(),
-        };
-        len > IO_BYTES as usize - PAGE_BYTES || may_be_misplaced()
+    /// Whether a request goes to the same bytes whatever its call's flags are. The kernel gives an append
+    /// the offset at which it takes the file to end.
+    fn is_well_placed(&self, offset: u64, flags: i32) -> bool {
+        let may_append = || flags & libc::O_APPEND != 0 || self.kernel_size() == Some(offset);
+        self.file.own_end().is_some_and(|end| end == offset || !may_append())
     }
 
     async fn begin_call(
         &self,
         user: Arc<User>,
         thread: u32,
-        offset: u64,
-        len: u64,
+        request: Range<u64>,
+        mut flags: i32,
     ) -> Result<Call, Errno> {
-        let seen = timeout(LOOK_TIMEOUT, user.run_blocking(move || write_call(thread))).await;
-        let (total, flags) = seen.ok().flatten().unwrap_or((len, 0));
-        self.calls.has_appended.fetch_or(flags != 0, Relaxed);
-        let rest = offset..offset.saturating_add(total.min(MOST_CALL_BYTES));
-        let _whole = match total > len {
-            true => Some(self.file.begin_long_write(rest.clone()).await?),
-            false => None,
+        let (offset, first) = (request.start, request.clone());
+        let look = user.run_blocking(move || write_call(thread, first));
+        let Ok(Some(seen)) = timeout(LOOK_TIMEOUT, look).await else {
+            return Ok(Call { rest: request, flags, is_plain: true, whole: None });
         };
-        Ok(Call { rest, flags, _whole })
+        if seen.flags & libc::RWF_APPEND != 0 {
+            flags |= libc::O_APPEND;
+        } else if seen.flags & libc::RWF_NOAPPEND != 0 {
+            flags &= !libc::O_APPEND;
+        }
+        let is_plain = matches!(seen.registers.0, libc::SYS_write | libc::SYS_pwrite64);
+        let mut call = Call { rest: offset..offset + seen.len, flags, is_plain, whole: None };
+        if call.rest.end > request.end {
+            let place = (flags & libc::O_APPEND == 0).then_some(offset);
+            let whole = self.file.begin_long_write(place, seen.len).await?;
+            let watch = watch(Arc::downgrade(&self.calls.0), user, thread, seen.registers);
+            call.whole = Some((whole, AbortOnDropHandle::new(tokio::spawn(watch))));
+        }
+        Ok(call)
     }
 }
 
-/// The length of the write that `thread` is in, and `O_APPEND` if the call asks for that.
-fn write_call(thread: u32) -> Option<(u64, i32)> {
-    let (number, [_, address, count, _, _, flags]) = blocked_call(thread)?;
-    let total = || {
-        let lengths = pieces(thread, address, count)?.into_iter().map(|it| it.end - it.start);
-        Some(lengths.fold(0, u64::saturating_add))
+/// Ends a call that a fatal signal or a bad address has cut short, so that nobody waits for its rest.
+async fn watch(
+    calls: Weak<Mutex<HashMap<u32, Call>>>,
+    user: Arc<User>,
+    thread: u32,
+    call: Registers,
+) {
+    let is_in_call = move || {
+        let process = Process::new(thread as i32).ok()?;
+        let is_exiting = process.stat().ok()?.flags & StatFlags::PF_EXITING.bits() != 0;
+        let is_elsewhere = matches!(process.syscall().ok()?,
+            Syscall::Blocked { syscall_number, argument_registers, .. }
+                if (syscall_number, argument_registers) != call);
+        (!is_exiting && !is_elsewhere).then_some(())
     };
-    let appends = flags as i32 & libc::RWF_APPEND != 0;
-    match number {
-        libc::SYS_write | libc::SYS_pwrite64 => Some((count, 0)),
-        libc::SYS_writev | libc::SYS_pwritev => Some((total()?, 0)),
-        libc::SYS_pwritev2 => {
-            Some((total().unwrap_or(0), if appends { libc::O_APPEND } else { 0 }))
+    loop {
+        sleep(WATCH_PERIOD).await;
+        if user.run_blocking(is_in_call).await.is_none() {
+            calls.upgrade().inspect(|calls| drop(calls.lock().remove(&thread)));
         }
-        _ => None,
     }
+}
+
+/// The write that `thread` is in, whose `first` request has come.
+fn write_call(thread: u32, first: Range<u64>) -> Option<Seen> {
+    let registers @ (number, [_, address, count, _, _, flags]) = blocked_call(thread)?;
+    let process = Process::new(thread as i32).ok()?;
+    let words = |address, count: u64| {
+        let mut bytes = vec![0; count as usize * 8];
+        process.mem().ok()?.read_exact_at(&mut bytes, address).ok()?;
+        Some(Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes)))
+    };
+    let total = |address, count| {
+        let lengths = pieces(thread, address, count).into_iter().flatten();
+        lengths.map(|it| it.end - it.start).fold(0, u64::saturating_add)
+    };
+    let (len, flags) = match number {
+        libc::SYS_write | libc::SYS_pwrite64 => (count, 0),
+        libc::SYS_writev | libc::SYS_pwritev => (total(address, count), 0),
+        libc::SYS_pwritev2 => (total(address, count), flags as i32),
+        libc::SYS_io_submit if address <= MOST_SUBMITTED => {
+            // Nothing tells which of the batch it is, so only what they all have in common counts.
+            let mut writes = Vec::new();
+            for block in words(count, address)? {
+                let [_, flags, kind, buffer, count] = words(block, 5)?[..] else { return None };
+                match kind as u16 {
+                    AIO_WRITE => writes.push((count, (flags >> 32) as i32)),
+                    AIO_WRITE_VECTOR => writes.push((total(buffer, count), (flags >> 32) as i32)),
+                    _ => {}
+                }
+            }
+            writes
+                .into_iter()
+                .reduce(|one, other| (if one.0 == other.0 { one.0 } else { 0 }, one.1 & other.1))?
+        }
+        _ => return None,
+    };
+    let mut len = len.min(MOST_CALL_BYTES);
+    if len > first.end - first.start
+        && let Ok(LimitValue::Value(limit)) = process.limits().map(|it| it.max_file_size.soft_limit)
+    {
+        len = len.min(limit.saturating_sub(first.start));
+    }
+    Some(Seen { registers, len, flags })
 }

@@ -184,14 +184,18 @@ impl File {
 
     async fn reopen(&self, old: Arc<Binding>) -> Result<Arc<Binding>, Errno> {
         let (session_state, caller) = (self.client.session_state().await?, &old.permit.caller);
+        let watch = session_state.files.sightings.watch();
         let node = self.client.open_again(&old.permit).await.map_err(|_| Errno::Io)?;
+        let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
+        let binding = Binding::new(session_state.clone(), caller.clone(), &attr, opened, false);
+        if watch.has_seen_later_than(&attr) {
+            self.ask_writers().await?;
+        }
         // The session may have ended since the caller looked, or a write have come in late.
         self.check()?;
         let mut state = self.standing.0.lock();
         if Arc::ptr_eq(&state.binding, &old) {
-            let opened = node.opened.ok_or(Errno::Io)?;
-            state.binding =
-                Arc::new(Binding::new(session_state, caller.clone(), &node.attr, opened, false));
+            state.binding = Arc::new(binding);
         }
         Ok(state.binding.clone())
     }

@@ -1,7 +1,7 @@
 //! What all of a session's handles on one file share: its bytes, and its write lock.
 //!
-//! Locks are taken in this order: the `gate`, the turn of `data`, the table of open files, `long_writes`, `writing`,
-//! and the state of `data`. Nothing that waits for another client is done with any of them held.
+//! Locks are taken in this order: the `gate`, the turn of `data`, the table of open files, `writing`,
+//! the state of `data`, and `long_writes`. Nothing that waits for another client is done with any of them held.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -31,7 +31,7 @@ use crate::request::unpack;
 use crate::session_state::SessionState;
 
 /// All the shares that a gate has.
-const ALONE: u32 = u32::MAX >> 3;
+pub const ALONE: u32 = u32::MAX >> 3;
 
 pub struct OpenInode {
     pub file: FileId,
@@ -161,14 +161,13 @@ impl OpenInode {
         self.writing.lock().permit.clone()
     }
 
-    pub(super) fn own_end(&self) -> Option<u64> {
-        let is_own = self.writing.lock().held.covers(&WHOLE_FILE)
-            && *self.data.versions().start() <= self.first_version;
-        is_own.then(|| self.data.size())
+    pub(super) fn is_sole_writer(&self) -> bool {
+        self.writing.lock().held.covers(&WHOLE_FILE)
     }
 
-    pub(super) fn is_requesting(&self) -> bool {
-        !self.writing.lock().requests.is_empty()
+    pub(super) fn own_end(&self) -> Option<u64> {
+        let is_own = self.is_sole_writer() && *self.data.versions().start() <= self.first_version;
+        is_own.then(|| self.data.size())
     }
 
     pub(super) fn token(&self) -> FencingToken {
@@ -219,7 +218,7 @@ impl OpenInode {
         }
         let _gate = self.enter(ALONE).await;
         // This commit only gives up the objects.
-        if self.failure().is_some() && self.commit().await.is_err() {
+        if self.failure().is_some() && self.commit_now().await.is_err() {
             // One whose outcome is unknown must not land over what is written from now on.
             self.leave(session_state);
             self.drop_writes();
@@ -257,7 +256,7 @@ impl OpenInode {
         if has_room {
             return self.data.write(by, offset, bytes).await;
         }
-        self.commit().await?;
+        self.commit_now().await?;
         self.writing.lock().commits += 1;
         let _committing = Committing(&self.writing);
         Box::pin(self.data.write_through(by, offset, bytes)).await
@@ -269,9 +268,10 @@ impl OpenInode {
         by: &Permit,
         span: Span,
         is_alone: bool,
+        awaits_long_writes: bool,
     ) -> Result<SemaphorePermit<'_>, Errno> {
         let shares = if is_alone || matches!(span, Span::Tail) { ALONE } else { 1 };
-        let gate = self.hold(by, span, shares).await?;
+        let gate = self.hold(by, &span, shares, awaits_long_writes).await?;
         // Only now, since the wait may have been as long as an eviction.
         self.note_write(by, &gate);
         Ok(gate)
@@ -307,30 +307,39 @@ impl OpenInode {
         }
         shoal_proto::mark!("a read that writes had overtaken took the write lock");
         let again = async {
-            let _gate = self.hold(by, Span::Bytes(shown, Ahead::default()), 1).await?;
+            let _gate = self.hold(by, &Span::Bytes(shown, Ahead::default()), 1, false).await?;
             look().await
         };
         Box::pin(again).await
     }
 
-    async fn hold(
+    pub(super) fn bytes_of(&self, span: &Span) -> Range<u64> {
+        match span {
+            Span::Bytes(bytes, _) => bytes.clone(),
+            Span::Tail => self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end,
+        }
+    }
+
+    pub(super) async fn hold(
         &self,
         by: &Permit,
-        span: Span,
+        span: &Span,
         shares: u32,
+        awaits_long_writes: bool,
     ) -> Result<SemaphorePermit<'_>, Errno> {
         let mut gate = self.enter(shares).await;
         loop {
-            let (bytes, ahead) = match span.clone() {
-                Span::Bytes(bytes, ahead) => (bytes, ahead),
-                Span::Tail => {
-                    (self.data.size().min(WHOLE_FILE.end - 1)..WHOLE_FILE.end, Ahead::default())
-                }
-            };
+            let bytes = self.bytes_of(span);
+            if awaits_long_writes && self.long_writes.overlaps(&bytes) {
+                drop(gate);
+                gate = Box::pin(self.enter_between_long_writes(shares)).await;
+                continue;
+            }
             if self.writing.lock().held.covers(&bytes) {
                 return Ok(gate);
             }
             drop(gate);
+            let ahead = if let Span::Bytes(_, ahead) = span { *ahead } else { Ahead::default() };
             gate = Box::pin(self.request_lock(by, bytes, ahead, shares)).await?;
         }
     }
@@ -353,7 +362,6 @@ impl OpenInode {
         };
         let _requesting = Requesting(self);
         self.is_private.store(false, SeqCst);
-        self.long_writes.changed.notify_waiters();
         tokio::task::yield_now().await;
         let Some((run, generation)) = self.writing.lock().begin_request(&bytes) else {
             self.await_answers(|it| it.requests.start == ended).await;
@@ -374,8 +382,23 @@ impl OpenInode {
         Ok(gate)
     }
 
-    async fn enter(&self, shares: u32) -> SemaphorePermit<'_> {
+    pub(super) async fn enter(&self, shares: u32) -> SemaphorePermit<'_> {
         self.gate.acquire_many(shares).await.expect("a gate is never closed")
+    }
+
+    /// No long write is under way while the result lives.
+    async fn enter_between_long_writes(&self, shares: u32) -> SemaphorePermit<'_> {
+        let gate = self.enter(shares).await;
+        if !self.has_long_writes() {
+            return gate;
+        }
+        drop(gate);
+        let _between = Box::pin(self.between_long_writes(&WHOLE_FILE)).await;
+        self.enter(shares).await
+    }
+
+    fn has_long_writes(&self) -> bool {
+        self.long_writes.overlaps(&WHOLE_FILE)
     }
 
     fn note_write(&self, by: &Permit, gate: &SemaphorePermit<'_>) {
@@ -397,7 +420,18 @@ impl OpenInode {
     /// Makes the session's writes durable and visible. Every open handle learns of a failure, so a
     /// caller that has nobody to tell may drop it.
     pub async fn commit(&self) -> Result<(), Errno> {
-        self.commit_with(false).await.map(drop)
+        match self.commit_with(false, || self.has_long_writes()).await {
+            Err(Errno::WouldBlock) => {
+                let _between = Box::pin(self.between_long_writes(&WHOLE_FILE)).await;
+                Box::pin(self.commit_now()).await
+            }
+            committed => committed.map(drop),
+        }
+    }
+
+    /// For one who has the gate, and so must not wait for a long write.
+    async fn commit_now(&self) -> Result<(), Errno> {
+        self.commit_with(false, || false).await.map(drop)
     }
 
     /// Commits once the writes under way are done, and says whether none was lost meanwhile. A task does
@@ -420,8 +454,8 @@ impl OpenInode {
         if !is_last {
             return self.commit().await;
         }
-        let _gate = self.enter(ALONE).await;
-        if !self.commit_with(true).await? {
+        let _gate = self.enter_between_long_writes(ALONE).await;
+        if !self.commit_with(true, || false).await? {
             self.leave(session_state);
         }
         Ok(())
@@ -439,7 +473,11 @@ impl OpenInode {
     }
 
     /// Returns whether other commits had left it anything to send.
-    async fn commit_with(&self, is_closing: bool) -> Result<bool, Errno> {
+    async fn commit_with(
+        &self,
+        is_closing: bool,
+        is_midway: impl FnOnce() -> bool,
+    ) -> Result<bool, Errno> {
         let permit = {
             let mut writing = self.writing.lock();
             let permit = writing.permit.as_ref().filter(|_| self.is_unsettled_by(&writing));
@@ -449,7 +487,7 @@ impl OpenInode {
         };
         let _committing = Committing(&self.writing);
         // Boxed, or every close would carry its 2 KiB.
-        Box::pin(self.data.commit(&permit)).await.map(|attr| attr.is_some())
+        Box::pin(self.data.commit_unless(&permit, is_midway)).await.map(|attr| attr.is_some())
     }
 
     /// Whether a writer must [`commit`](Self::commit) before it leaves. It must also wait for
@@ -530,15 +568,10 @@ impl OpenInode {
         session_state: &SessionState,
         WriteLock { file, bytes, stamp }: WriteLock,
     ) -> Vec<Releases> {
-        let (mut _gate, mut _between) = (self.enter(ALONE).await, None);
-        if self.has_long_writes() && self.data.clean_around(&bytes).is_none() {
-            drop(_gate);
-            _between = Some(self.between_long_writes().await);
-            _gate = self.enter(ALONE).await;
-        }
+        let _gate = self.enter_between_long_writes(ALONE).await;
         let free = match self.data.clean_around(&bytes) {
             Some(clean) => Some(clean),
-            None => self.commit().await.ok().map(|()| WHOLE_FILE),
+            None => self.commit_now().await.ok().map(|()| WHOLE_FILE),
         };
         let mut writing = self.writing.lock();
         writing.is_recalled = false;
@@ -564,7 +597,8 @@ impl OpenInode {
 
     /// Gives up the pieces of a shared file once they are committed, so that they do not pile up.
     pub(super) fn release_committed(&self) -> Option<WriteLock> {
-        let _gate = self.gate.try_acquire_many(ALONE).ok().filter(|_| !self.data.is_dirty())?;
+        let is_at_rest = |_: &_| !self.data.is_dirty() && !self.has_long_writes();
+        let _gate = self.gate.try_acquire_many(ALONE).ok().filter(is_at_rest)?;
         let stamp = self.writing.lock().held.release_parts()?;
         Some(WriteLock { file: self.file, bytes: WHOLE_FILE, stamp })
     }

@@ -54,7 +54,6 @@ fn tidy(session_state: &Arc<SessionState>, inode: Arc<OpenInode>) {
     {
         // In a task of its own, so that a shard without a leader holds up no other.
         session_state.runtime.spawn(async move {
-            let _between = inode.between_long_writes().await;
             let _told_to_writers = inode.commit().await;
         });
     }

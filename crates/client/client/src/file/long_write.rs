@@ -1,101 +1,159 @@
 //! Writes that come in several pieces, as the kernel cuts up a large call.
 //!
-//! A commit that nobody on this client has asked for waits for their ends, and so does a long write to
-//! the same bytes. No wait is for good, as the rest of a call may never come.
+//! Such a write has the lock on all its bytes before its first piece, and keeps it. So no piece waits for
+//! another client, and everybody can wait for its end: commits, recalls, and this client's other writes and
+//! reads of those bytes. No wait is for good, as the rest of a call may never come.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_proto::Errno;
+use shoal_proto::data::MAX_FILE_BYTES;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use super::File;
-use super::inode::OpenInode;
+use super::inode::{ALONE, OpenInode, Span};
 
-/// After a wait of this length, those that stand in the way count as ended.
+/// After a wait of this length with no piece, those that stand in the way count as ended.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// So they do after this many such waits, however their pieces trickle in.
+const MOST_WAITS: usize = 5;
 
 /// Those under way in one file.
 #[derive(Default)]
 pub struct LongWrites {
     state: Mutex<State>,
-    /// Told when one ends, when a commit stops waiting, and when a piece has to ask for its lock.
-    pub changed: Notify,
+    /// Told when one ends, and when a [`Between`] does.
+    changed: Notify,
 }
 
 #[derive(Default)]
 struct State {
-    /// Invariant: disjoint.
-    ranges: Vec<Range<u64>>,
-    /// While commits wait, no other begins. Or they could wait for ever.
-    waiting_commits: usize,
+    /// By their numbers. Invariant: disjoint, and added to only with the gate alone.
+    ranges: BTreeMap<u64, Range<u64>>,
+    begun: u64,
+    pieces: u64,
+    betweens: usize,
 }
 
 /// Lasts until it is dropped.
-pub struct LongWrite(Arc<OpenInode>, Range<u64>);
+pub struct LongWrite(Arc<OpenInode>, u64);
 
 impl Drop for LongWrite {
     fn drop(&mut self) {
-        let LongWrites { state, changed } = &self.0.long_writes;
-        let ranges = &mut state.lock().ranges;
-        ranges.retain(|range| *range != self.1);
-        changed.notify_waiters();
+        self.0.long_writes.state.lock().ranges.remove(&self.1);
+        self.0.long_writes.changed.notify_waiters();
     }
 }
 
-/// Counts as one of [`State::waiting_commits`].
+/// While it lives no long write begins. Or a stream of them could keep its owner waiting for ever.
 pub struct Between<'a>(&'a LongWrites);
 
 impl Drop for Between<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().waiting_commits -= 1;
+        self.0.state.lock().betweens -= 1;
         self.0.changed.notify_waiters();
     }
 }
 
+impl State {
+    fn overlaps(&self, bytes: &Range<u64>) -> bool {
+        self.ranges.values().any(|other| other.start < bytes.end && bytes.start < other.end)
+    }
+}
+
+impl LongWrites {
+    pub fn overlaps(&self, bytes: &Range<u64>) -> bool {
+        self.state.lock().overlaps(bytes)
+    }
+
+    pub fn note_piece(&self) {
+        self.state.lock().pieces += 1;
+    }
+
+    async fn until(&self, holds: impl Fn(&State) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if holds(&self.state.lock()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+}
+
 impl File {
-    /// Says that the writes of `bytes` which follow are pieces of one.
-    pub async fn begin_long_write(&self, bytes: Range<u64>) -> Result<LongWrite, Errno> {
-        let inode = self.binding().await?.inode.clone();
-        let overlaps = |other: &Range<u64>| other.start < bytes.end && bytes.start < other.end;
-        let may_begin = |it: &State| it.waiting_commits == 0 && !it.ranges.iter().any(overlaps);
-        inode.await_long_writes(may_begin, |state| state.ranges.push(bytes.clone())).await;
-        Ok(LongWrite(inode, bytes))
+    /// Says that a write of `len` bytes follows in pieces: at `offset`, or else at the end of the file.
+    pub async fn begin_long_write(
+        &self,
+        offset: Option<u64>,
+        len: u64,
+    ) -> Result<LongWrite, Errno> {
+        let span = offset.map_or(Span::Tail, |offset| {
+            let start = offset.min(MAX_FILE_BYTES - 1);
+            let bytes = start..start.saturating_add(len).min(MAX_FILE_BYTES);
+            Span::Bytes(bytes.clone(), self.pattern.lock().note(bytes))
+        });
+        loop {
+            let binding = self.binding().await?;
+            let (inode, all) = (&binding.inode, &binding.inode.long_writes);
+            all.until(|it| it.betweens == 0).await;
+            let _gate = match inode.hold(&binding.permit, &span, ALONE, true).await {
+                Err(_) if binding.has_ended() => continue,
+                gate => gate?,
+            };
+            let (bytes, state) = (inode.bytes_of(&span), &mut *all.state.lock());
+            if state.betweens == 0 {
+                state.begun += 1;
+                state.ranges.insert(state.begun, bytes);
+                return Ok(LongWrite(inode.clone(), state.begun));
+            }
+        }
+    }
+
+    /// As [`Self::read`], and shows a long write whole or not at all. It is not for the pages of a mapping,
+    /// out of which the next piece may come.
+    pub async fn read_whole(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let (inode, bytes) = (self.latest_inode(), offset..offset.saturating_add(len as u64));
+        let lull = || {
+            let state = inode.long_writes.state.lock();
+            (!state.overlaps(&bytes)).then_some(state.begun)
+        };
+        if let before @ Some(_) = lull() {
+            let read = self.read(offset, len).await;
+            if lull() == before {
+                return read;
+            }
+        }
+        let _between = Box::pin(inode.between_long_writes(&bytes)).await;
+        Box::pin(self.read(offset, len)).await
     }
 }
 
 impl OpenInode {
-    pub(super) fn has_long_writes(&self) -> bool {
-        !self.long_writes.state.lock().ranges.is_empty()
-    }
-
-    /// Waits until none is under way, and lets none begin while the result lives. It does not wait while
-    /// a piece asks for its lock: the holder may be waiting for this very commit.
-    pub(super) async fn between_long_writes(&self) -> Between<'_> {
-        self.long_writes.state.lock().waiting_commits += 1;
-        let between = Between(&self.long_writes);
-        self.await_long_writes(|it| it.ranges.is_empty() || self.is_requesting(), |_| {}).await;
-        between
-    }
-
-    /// `then` comes in one step with the look that ends the wait.
-    async fn await_long_writes(&self, is_over: impl Fn(&State) -> bool, then: impl Fn(&mut State)) {
-        let end = Instant::now() + PATIENCE;
-        loop {
-            let changed = self.long_writes.changed.notified();
-            {
-                let state = &mut *self.long_writes.state.lock();
-                if Instant::now() >= end {
-                    state.ranges.clear();
-                }
-                if Instant::now() >= end || is_over(state) {
-                    return then(state);
-                }
+    /// Waits until none is under way in `bytes`. The caller must have no share of the gate.
+    pub(super) async fn between_long_writes(&self, bytes: &Range<u64>) -> Between<'_> {
+        let all = &self.long_writes;
+        all.state.lock().betweens += 1;
+        let between = Between(all);
+        for _ in 0..MOST_WAITS {
+            let pieces = all.state.lock().pieces;
+            if timeout(PATIENCE, all.until(|it| !it.overlaps(bytes))).await.is_ok() {
+                return between;
             }
-            let _ = timeout_at(end, changed).await;
+            // A piece may be waiting for the object servers.
+            drop(self.enter(ALONE).await);
+            if all.state.lock().pieces == pieces {
+                break;
+            }
         }
+        all.state.lock().ranges.clear();
+        all.changed.notify_waiters();
+        between
     }
 }

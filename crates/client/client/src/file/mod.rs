@@ -14,6 +14,7 @@ mod open;
 mod pattern;
 mod permit;
 mod reports;
+mod sightings;
 mod table;
 mod write_lock;
 
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::level::Level;
+use shoal_proto::lock::Ahead;
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
 
@@ -64,6 +66,15 @@ pub struct File {
 /// Is given what a range of the file holds, and the version since which only this client has changed
 /// the file. Returns what to write at the start of that range.
 pub type Merge<'a> = &'a (dyn Fn(&[u8], u64) -> Result<Vec<u8>, Errno> + Sync);
+
+/// How a write stands to others.
+#[derive(Clone, Copy)]
+pub enum Manner<'a> {
+    Plain,
+    PieceOf(&'a LongWrite),
+    /// It gives `EAGAIN`, and does nothing, unless [`File::own_end`] still has an answer.
+    IfAlone,
+}
 
 enum Edit<'a> {
     Write { offset: u64, bytes: &'a [u8] },
@@ -241,9 +252,19 @@ impl File {
     }
 
     pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-        let edit =
-            if self.flags.append { Edit::Append(bytes) } else { Edit::Write { offset, bytes } };
-        self.edit(edit).await.map(drop)
+        let offset = (!self.flags.append).then_some(offset);
+        self.write_as(Manner::Plain, offset, bytes).await.map(drop)
+    }
+
+    /// Writes at `offset`, or else appends. Returns where.
+    pub async fn write_as(
+        &self,
+        manner: Manner<'_>,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> Result<u64, Errno> {
+        let edit = offset.map_or(Edit::Append(bytes), |offset| Edit::Write { offset, bytes });
+        self.edit_as(manner, edit).await
     }
 
     /// Writes after every write that has returned on any client, and says where that is.
@@ -261,28 +282,37 @@ impl File {
         self.edit(Edit::Allocate { size }).await.map(drop)
     }
 
-    /// As `fsync`: makes all of this client's writes to the file durable and visible, together.
+    /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far.
     pub async fn sync(&self) -> Result<(), Errno> {
+        self.save().await?;
+        match self.present().is_some_and(|(_, inode)| inode.is_sole_writer()) {
+            true => Ok(()),
+            false => self.ask_writers().await,
+        }
+    }
+
+    /// Makes all of this client's writes to the file durable and visible, together.
+    pub async fn save(&self) -> Result<(), Errno> {
         let committed = match self.present() {
             Some((_, inode)) => inode.commit().await,
             None => Ok(()),
         };
-        self.check_synced().and(committed)?;
-        self.catch_up().await
+        self.check_synced().and(committed)
     }
 
     /// Has later reads see what others have written so far. Those of a writer do so anyway.
     async fn catch_up(&self) -> Result<(), Errno> {
-        if self.is_writable() {
-            return Ok(());
-        }
+        if self.is_writable() { Ok(()) } else { self.ask_writers().await }
+    }
+
+    async fn ask_writers(&self) -> Result<(), Errno> {
         match Box::pin(self.stat()).await {
             Ok(_) | Err(Errno::Stale) => Ok(()),
             Err(errno) => Err(errno),
         }
     }
 
-    /// What closing one descriptor does: as [`Self::sync`], unless the file is open only to read.
+    /// What closing one descriptor does: as [`Self::save`], unless the file is open only to read.
     pub async fn flush(&self) -> Result<(), Errno> {
         if !self.is_writable() {
             return Ok(());
@@ -305,12 +335,19 @@ impl File {
         self.flags.rights.contains(Rights::WRITE)
     }
 
+    fn edit(&self, edit: Edit<'_>) -> impl Future<Output = Result<u64, Errno>> {
+        self.edit_as(Manner::Plain, edit)
+    }
+
     /// Returns where the edit begins.
-    async fn edit(&self, edit: Edit<'_>) -> Result<u64, Errno> {
+    async fn edit_as(&self, manner: Manner<'_>, edit: Edit<'_>) -> Result<u64, Errno> {
         if !self.is_writable() {
             return Err(Errno::BadHandle);
         }
-        let Some(span) = self.span(&edit)? else { return Ok(self.size()) };
+        let is_piece = matches!(manner, Manner::PieceOf(_));
+        let Some(span) = self.span(&edit, is_piece)? else { return Ok(self.size()) };
+        // A long write's next piece may be waiting for the page that is written back.
+        let awaits_long_writes = !is_piece && !matches!(edit, Edit::Merge { .. });
         loop {
             let binding = self.binding().await?;
             let (data, link) = (&binding.inode.data, &*self.author(&binding.permit));
@@ -322,7 +359,8 @@ impl File {
                 Edit::Punch { .. } | Edit::Allocate { .. } => true,
             };
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
-            let _gate = match binding.inode.lock(link, span.clone(), is_alone).await {
+            let locked = binding.inode.lock(link, span.clone(), is_alone, awaits_long_writes);
+            let _gate = match locked.await {
                 Err(_) if binding.has_ended() => continue,
                 gate => gate?,
             };
@@ -330,6 +368,9 @@ impl File {
             self.check()?;
             if self.client.0.refuses_writes.load(SeqCst) {
                 return Err(Errno::Io);
+            }
+            if matches!(manner, Manner::IfAlone) && binding.inode.own_end().is_none() {
+                return Err(Errno::WouldBlock);
             }
             let start = match edit {
                 Edit::Write { offset, bytes } => {
@@ -348,6 +389,9 @@ impl File {
                 Edit::Punch { offset, len } => data.punch(link, offset, len).await.and(Ok(offset)),
                 Edit::Allocate { size } => data.allocate(link, size).await.and(Ok(0)),
             }?;
+            if is_piece {
+                binding.inode.long_writes.note_piece();
+            }
             // Another thread may have found nothing unflushed just before, and opened the file anew.
             if binding.has_ended() {
                 self.note_eviction();
@@ -358,7 +402,7 @@ impl File {
     }
 
     /// What an edit needs the write lock on, unless it changes nothing.
-    fn span(&self, edit: &Edit<'_>) -> Result<Option<Span>, Errno> {
+    fn span(&self, edit: &Edit<'_>, is_piece: bool) -> Result<Option<Span>, Errno> {
         let (start, len) = match *edit {
             Edit::Append(bytes) => return Ok((!bytes.is_empty()).then_some(Span::Tail)),
             Edit::Write { offset, bytes } => (offset, bytes.len() as u64),
@@ -368,6 +412,8 @@ impl File {
         };
         let end =
             start.checked_add(len).filter(|end| *end <= MAX_FILE_BYTES).ok_or(Errno::TooLarge)?;
-        Ok((len > 0).then(|| Span::Bytes(start..end, self.pattern.lock().note(start..end))))
+        let ahead =
+            || if is_piece { Ahead::default() } else { self.pattern.lock().note(start..end) };
+        Ok((len > 0).then(|| Span::Bytes(start..end, ahead())))
     }
 }

@@ -77,7 +77,7 @@ impl Client {
         flags: OpenFlags,
     ) -> Result<File, Errno> {
         let start = self.start_open().await?;
-        let node = self.node(caller, file, flags.intent()).await?;
+        let node = self.node(caller, file, flags.intent());
         self.open_existing(start, caller, node, flags).await?.not_following()
     }
 
@@ -125,7 +125,7 @@ impl Client {
                 }
             }
             let existing = Box::pin(async {
-                let node = self.node_at(caller, dir, name, flags.intent()).await?;
+                let node = self.node_at(caller, dir, name, flags.intent());
                 self.open_existing(start, caller, node, flags).await
             });
             match existing.await {
@@ -141,9 +141,12 @@ impl Client {
         &self,
         start: Start,
         caller: &Caller,
-        node: Node,
+        node: impl Future<Output = Result<Node, Errno>>,
         flags: OpenFlags,
     ) -> Result<Opening, Errno> {
+        let session_state = start.session_state.clone();
+        let watch = session_state.files.sightings.watch();
+        let node = node.await?;
         let mut file = match node.attr.kind {
             Kind::File => self.bind(start, caller, node, flags, false).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
@@ -151,6 +154,9 @@ impl Client {
             // The kernel opens these itself.
             _ => return Err(Errno::Unsupported),
         };
+        if watch.has_seen_later_than(&file.attr) {
+            file.catch_up().await?;
+        }
         if flags.truncate {
             let empty = SetAttr { size: Some(0), ..SetAttr::default() };
             file.attr = Box::pin(file.set_attr(empty)).await?;

@@ -16,10 +16,12 @@ use super::keeper;
 use super::latest::Latest;
 use super::loss::Losses;
 use super::permit::Permit;
+use super::sightings::Sightings;
 use super::write_lock::HeldBytes;
 use crate::session_state::SessionState;
 
 pub struct OpenFiles {
+    pub(super) sightings: Sightings,
     losses: Arc<Losses>,
     table: Mutex<Table>,
     last_generation: AtomicU64,
@@ -66,7 +68,8 @@ pub struct Binding {
 
 impl OpenFiles {
     pub fn new(losses: Arc<Losses>) -> Self {
-        Self { losses, table: Mutex::default(), last_generation: AtomicU64::default() }
+        let (sightings, table, last_generation) = Default::default();
+        Self { sightings, losses, table, last_generation }
     }
 
     pub fn all(&self) -> Vec<Arc<OpenInode>> {
@@ -89,6 +92,7 @@ impl OpenFiles {
 
     /// Adds our own writes to size, times and mode, and if the file is open tells it what its shard said.
     pub fn reconcile(&self, attr: &mut Attr) {
+        self.sightings.note(attr);
         // In this order, as a commit is noted before its writes stop being unflushed.
         let inode = self.get(attr.file);
         let written = inode.as_ref().and_then(|inode| inode.unflushed_write());

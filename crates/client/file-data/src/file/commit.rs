@@ -14,7 +14,19 @@ impl FileData {
     /// Makes all earlier writes durable and visible, together. Returns the new attributes, if there
     /// were any writes. Dropping the future may count as losing them.
     pub async fn commit(&self, link: &impl Link) -> Result<Option<Attr>, Errno> {
+        self.commit_unless(link, || false).await
+    }
+
+    /// As [`Self::commit`], but gives `EAGAIN` and does nothing if the writes so far end in the midst of one.
+    pub async fn commit_unless(
+        &self,
+        link: &impl Link,
+        is_midway: impl FnOnce() -> bool,
+    ) -> Result<Option<Attr>, Errno> {
         let _turn = self.turn.write().await;
+        if is_midway() {
+            return Err(Errno::WouldBlock);
+        }
         let batch = {
             let mut state = self.state.lock();
             let Some(batch) = state.batch()? else { return Ok(None) };

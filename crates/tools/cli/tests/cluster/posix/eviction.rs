@@ -158,6 +158,19 @@ fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_
 }
 
 #[test]
+fn a_job_that_has_outlived_its_script_changes_nothing_once_their_flock_is_lost() {
+    let cluster = cluster!(mounts: 2);
+    let job = "read go; touch early; exec 3>&-; touch late; ls early late";
+    let script = format!("exec 3>lock 4<&0; flock 3; ({job}) <&4 & echo; exit");
+    let Program(mut script) = Program::shell(&cluster.mount(0), &script);
+    let mut input = script.stdin.take().unwrap();
+    script.wait().unwrap();
+    evict(&cluster, || {});
+    writeln!(input).unwrap();
+    assert_eq!(Program(script).finish(), "late\n");
+}
+
+#[test]
 fn sqlite_loses_no_committed_row_to_a_transaction_that_outlives_its_lock() {
     let cluster = cluster!(mounts: 2);
     let sql = |path: &Path, text: &str| run(Command::new("sqlite3").arg(path).arg(text));

@@ -14,13 +14,17 @@ use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 
 use super::locks::open;
 use super::users::as_user;
-use super::{Launcher, on_both, with_own_descriptors};
+use super::{Daemon, Launcher, on_both, with_own_descriptors};
 
 const BYTES: usize = 8 << 20;
 
 /// Puts a daemon whose end can be watched in the place of the first mount's.
 fn watched_daemon(cluster: &TestCluster, options: &str) -> Child {
     cluster.kill("mount0");
+    next_daemon(cluster, options)
+}
+
+fn next_daemon(cluster: &TestCluster, options: &str) -> Child {
     run(Command::new("umount").arg("-l").arg(cluster.mount(0)));
     let bare = cluster.mount(0).metadata().unwrap().dev();
     let shoal = cluster.shoal(&format!("mount --log warn,fuser=error -o {options}"));
@@ -123,6 +127,21 @@ fn a_mount_that_cannot_save_a_file_as_it_stops_fails_and_names_it() {
     let mut said = String::new();
     daemon.stderr.unwrap().read_to_string(&mut said).unwrap();
     assert!(said.contains(&format!("inodes [{}]", there.metadata().unwrap().ino())), "{said}");
+}
+
+#[test]
+fn a_daemon_that_is_told_to_stop_leaves_the_mount_that_has_taken_its_place() {
+    let cluster = cluster!(mounts: 1);
+    let (mut old, path) = (watched_daemon(&cluster, "rw"), cluster.mount(0).join("file"));
+    while_open(
+        || open(path.clone()),
+        || {
+            let _new = Daemon(next_daemon(&cluster, "rw"));
+            tell(&old, Signal::SIGTERM);
+            assert!(old.wait().unwrap().success());
+            assert!(path.exists());
+        },
+    );
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
+use memmap2::MmapOptions;
 use shoal_proto::{Caller, FileId};
 use shoal_testkit::{cluster, known_bug};
 
@@ -15,6 +16,7 @@ use super::locks::open;
 use super::{on_both, with_own_descriptors};
 
 const MIB: usize = 1 << 20;
+const LARGE: usize = 64 * MIB;
 
 /// Runs `work` for each of two letters at once, with descriptors that no other test's child can flush.
 fn race(work: impl Fn(usize, u8, &Barrier) + Sync) {
@@ -63,18 +65,19 @@ fn two_large_writes_of_one_mount_to_the_same_bytes_do_not_mix() {
     assert!(fs::read(path).unwrap().chunks(BYTES).all(|record| record == vec![record[0]; BYTES]));
 }
 
+/// As `pwritev2` at offset 0.
+fn write_with(flags: i32, file: &File, bytes: &[u8]) -> isize {
+    // SAFETY: an `IoSlice` is an `iovec`.
+    unsafe { libc::pwritev2(file.as_raw_fd(), [IoSlice::new(bytes)].as_ptr().cast(), 1, 0, flags) }
+}
+
 #[test]
 fn appends_by_flag_from_two_mounts_overwrite_nothing() {
     let cluster = cluster!(mounts: 2);
     let paths = on_both(&cluster, "log");
     let files = paths.clone().map(open);
     for (file, line) in files.iter().zip([b"a\n", b"b\n"]).cycle().take(40) {
-        let line = [IoSlice::new(line)];
-        // SAFETY: an `IoSlice` is an `iovec`.
-        let written = unsafe {
-            libc::pwritev2(file.as_raw_fd(), line.as_ptr().cast(), 1, 0, libc::RWF_APPEND)
-        };
-        assert_eq!(written, 2);
+        assert_eq!(write_with(libc::RWF_APPEND, file, line), 2);
     }
     assert_eq!(fs::read_to_string(&paths[0]).unwrap(), "a\nb\n".repeat(20));
 }
@@ -111,25 +114,106 @@ fn an_asynchronous_append_by_flag_overwrites_nothing() {
         assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut write].as_ptr()), 1);
         assert_eq!(libc::syscall(libc::SYS_io_destroy, context), 0);
     }
+    assert_eq!(fs::read_to_string(here).unwrap(), "ab");
+}
+
+/// A ring of one entry, unless the kernel allows none.
+struct Ring(File, [u32; 30]);
+
+impl Ring {
+    fn new() -> Option<Self> {
+        let mut parameters = [0; 30];
+        // SAFETY: the parameters have the size of the kernel's, and the descriptor is new.
+        unsafe {
+            let ring = libc::syscall(libc::SYS_io_uring_setup, 1, &raw mut parameters) as i32;
+            (ring >= 0).then(|| Self(File::from_raw_fd(ring), parameters))
+        }
+    }
+
+    /// As [`write_with`].
+    fn write(self, flags: i32, file: &File, bytes: &[u8]) {
+        let Self(ring, parameters) = self;
+        // SAFETY: the queue and its entry are laid out as io_uring_setup(2) says. We wait for the write.
+        unsafe {
+            let map = |offset| MmapOptions::new().offset(offset).len(4096).map_mut(&ring).unwrap();
+            let (mut queue, mut entry) = (map(0), map(0x1000_0000));
+            // `IORING_OP_WRITE`.
+            entry[0] = 23;
+            entry[4..8].copy_from_slice(&file.as_raw_fd().to_ne_bytes());
+            entry[16..24].copy_from_slice(&(bytes.as_ptr() as u64).to_ne_bytes());
+            entry[24..28].copy_from_slice(&(bytes.len() as u32).to_ne_bytes());
+            entry[28..32].copy_from_slice(&flags.to_ne_bytes());
+            queue[parameters[11] as usize] = 1;
+            let (enter, ring) = (libc::SYS_io_uring_enter, ring.as_raw_fd());
+            assert_eq!(libc::syscall(enter, ring, 1, 1, 1, 0i64, 0i64), 1);
+        }
+    }
+}
+
+#[test]
+fn an_append_by_flag_through_io_uring_overwrites_nothing() {
+    let Some(ring) = Ring::new() else { return };
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "log");
+    let file = open(here.clone());
+    fs::write(there, "a").unwrap();
+    ring.write(libc::RWF_APPEND, &file, b"b");
     let log = fs::read_to_string(here).unwrap();
+    assert_ne!(log, "a");
     known_bug::always("append-by-flag", || (log == "ab").then_some(()).ok_or(format!("{log:?}")));
 }
 
 #[test]
+fn a_large_write_through_io_uring_is_committed_whole() {
+    let Some(ring) = Ring::new() else { return };
+    let first = first_committed(libc::O_SYNC, |file, bytes| ring.write(0, file, bytes), |_| {});
+    known_bug::sometimes("large-write-in-part", || {
+        (first == LARGE).then_some(()).ok_or(format!("{first} bytes were committed"))
+    });
+}
+
+#[test]
+fn a_write_that_declines_to_append_goes_to_its_offset() {
+    let cluster = cluster!(mounts: 1);
+    let path = cluster.mount(0).join("log");
+    let mut file = File::options().append(true).create(true).open(&path).unwrap();
+    file.write_all(b"abc").unwrap();
+    // Linux has the flag from 6.9.
+    if write_with(libc::RWF_NOAPPEND, &file, b"x") == 1 {
+        assert_eq!(fs::read_to_string(path).unwrap(), "xbc");
+    }
+}
+
+#[test]
 fn another_threads_close_commits_no_part_of_a_large_write() {
-    const BYTES: usize = 64 * MIB;
+    assert_eq!(first_committed(0, write, |file| drop(file.try_clone())), LARGE);
+}
+
+#[test]
+fn a_large_synchronous_write_is_committed_whole() {
+    assert_eq!(first_committed(libc::O_SYNC, write, |_| {}), LARGE);
+}
+
+fn write(file: &File, bytes: &[u8]) {
+    file.write_all_at(bytes, 0).unwrap();
+}
+
+/// The first size that the shard has of a file, during one large write through a descriptor with `flags`.
+fn first_committed(
+    flags: i32,
+    write: impl FnOnce(&File, &[u8]) + Send,
+    meanwhile: impl Fn(&File),
+) -> usize {
     let (cluster, runtime) = (cluster!(mounts: 1), tokio::runtime::Runtime::new().unwrap());
-    let (client, file) = (runtime.block_on(cluster.client()), open(cluster.mount(0).join("file")));
+    let (client, path) = (runtime.block_on(cluster.client()), cluster.mount(0).join("file"));
+    let file = File::options().write(true).create_new(true).custom_flags(flags).open(path).unwrap();
     let (root, id) = (Caller::root(), FileId(file.metadata().unwrap().ino()));
-    let first = thread::scope(|threads| {
-        threads.spawn(|| file.write_all_at(&vec![7; BYTES], 0).unwrap());
+    thread::scope(|threads| {
+        threads.spawn(|| write(&file, &vec![7; LARGE]));
         let committed = std::iter::repeat_with(|| {
-            drop(file.try_clone());
+            meanwhile(&file);
             runtime.block_on(client.committed(&root, id)).unwrap().size
         });
-        { committed }.find(|size| *size > 0).unwrap()
-    });
-    known_bug::sometimes("large-write-in-part", || {
-        (first == BYTES as u64).then_some(()).ok_or(format!("{first} bytes were committed"))
-    });
+        { committed }.find(|size| *size > 0).unwrap() as usize
+    })
 }
