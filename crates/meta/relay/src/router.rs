@@ -430,7 +430,8 @@ impl<W: Wires> Router<W> {
             Place::AwaitingCompany | Place::With(_) => false,
         };
         self.front.select(is_adrift).into_iter().for_each(|key| self.forward(now, key));
-        if now - self.announced >= ANNOUNCEMENT_PERIOD {
+        // At the nearest tick, since one that comes a tick late would be overdue.
+        if now - self.announced + TICK / 2 >= ANNOUNCEMENT_PERIOD {
             self.announce(now);
         }
         if self.manager_contact.is_lost(now) {
