@@ -10,7 +10,7 @@ The kernel itself drops them all at each `mmap` and each change of size. Once al
 **Fix.** The mount's own versions drop no page, nor does an unlock. And before it answers a read, the daemon finds its buffer in the caller's registers. What lies in a shared mapping of any of the node's Shoal mounts it
 stores there itself, and reads it back. From then on a drop writes those bytes back first. If that store fails, the read gives `EIO`. No round has lost bytes since, beside any of seven neighbours.
 
-What is left are reads whose buffer no daemon can find: `io_submit` and io_uring, a caller that it may not trace, and `O_DIRECT` from another file system.
+What is left are reads whose buffer no daemon can find: io_uring, an `io_submit` of over 128 requests or of two for the same bytes, a caller that it may not trace, and `O_DIRECT` from another file system.
 The last sends Shoal no request at all. The drop is the kernel's own (`fuse_file_mmap`, `fuse_change_attributes`), and `invalidate_inode_pages2` takes a pinned page like any other. Its write-back, which is all that the daemon sees, does not tell of the pin.
 
 **Test.** `every_kind_of_read_into_a_mapping_is_kept_while_its_own_mount_drops_the_pages`, `no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping` and `a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling`.

@@ -8,14 +8,18 @@ Rank 2. Breaks P5, P28, P30. Partly fixed.
 
 **Fix.** The daemon opens the inode by its number (`open_by_handle_at`). So an `open`, `stat`, `fsync` or lock leaves the size and the pages right.
 
-From level 3 on, a mount that has pages of a file that is open to read and write tells its shard so twice a second. Another mount's `fsync` or `close` returns only once that mount has put its size and pages right.
+From level 3 on, a mount that has pages of a file that is open to read and write tells its shard so twice a second. Every write lock tells of such mounts. A write under it is committed, and returns only once they have put their size and pages right.
+So do an `fsync`, a `close` and a truncation.
 
-What is left is a write that is not yet synced, a descriptor through which no page has been fetched yet, and a daemon that stands still for over a second. The kernel then answers from what it has (`filemap_splice_read`, `generic_copy_file_checks`), and no request reaches the daemon.
-For the last there is no cure: either the writer waits for ever, or the old bytes are given. The first could be cured if a write lock told of such mounts, and each write under it were synced. The second would have each write wait for every node that has the file open. Neither was built.
+What is left is a descriptor through which no page has been fetched yet, a daemon that stands still for over a second, and half a second after a truncation on a mount that has such pages too. The kernel then answers from what it has (`filemap_splice_read`, `generic_copy_file_checks`), and no request reaches the daemon.
+A daemon that stands still allows no cure: either the writer waits for ever, or the old bytes are given. To wait in every `ftruncate` was tried, and failed: a kernel takes no size during its own, so two waited for each other in 28 of 35 calls.
+An unused descriptor looks like any that is open to read and write. To cover it, each write to a shared file would have to be committed, and wait for all nodes that have it open. That was not built.
 
 **Test.** `sendfile_reaches_the_bytes_that_its_open_had_a_writer_commit`, `sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open`, `a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_once`,
-and `sendfile_through_a_writers_descriptor_gives_what_a_read_would`, whose last case is expected to fail.
+`no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_of_them`,
+and `sendfile_through_a_writers_descriptor_gives_what_a_read_would`, whose first case is expected to fail.
 
 **Cost.** Opening by number takes `CAP_DAC_READ_SEARCH`, and a look at the mount's root. A daemon without it borrows an opener's descriptor, as before.
-An `fsync` or `close` after a change takes one more round trip, unless its mount has made the file and nobody else has asked about it. It waits for other nodes' drops, and a second for a silent one.
+While another node has such pages, each write takes a commit and that node's drop: some 40 ms on a very busy machine. The first fetch has the file's writers commit.
+Each truncation takes one more round trip. An `fsync` or `close` after a change takes one more round trip, unless its mount has made the file and nobody else has asked about it. It waits for other nodes' drops, and a second for a silent one.
 Those nodes lose their pages at each foreign commit. Two new queries and a new recall, at level 3.

@@ -117,6 +117,10 @@ pub struct Ahead {
 }
 
 impl Ahead {
+    /// In a grant: none, as another session's kernel has pages of the file. Each write is then to be
+    /// committed and announced.
+    pub const BESIDE_PAGES: Self = Self { stride: u64::MAX, count: 0 };
+
     /// Those that follow `first`, as far as a file can have them.
     pub fn records(self, first: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         let next = move |last: &Range<u64>| {

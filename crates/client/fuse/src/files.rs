@@ -284,7 +284,7 @@ impl OpenFile {
 
     /// Ends a call that has written with these flags.
     pub async fn end_write(&self, flags: i32) -> Result<(), Errno> {
-        if flags & libc::O_DSYNC != 0 {
+        if flags & libc::O_DSYNC != 0 || self.file.is_beside_pages() {
             self.file.save().await?;
             Box::pin(self.file.announce()).await;
         }
@@ -409,6 +409,7 @@ impl OpenFile {
                 self.pass_pages_by(0, punch).await
             }
             _ => Err(Errno::Unsupported),
-        }
+        }?;
+        self.end_write(0).await
     }
 }

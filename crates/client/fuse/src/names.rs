@@ -169,6 +169,13 @@ impl Volume {
             Some(handle) if size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
             _ => self.client().set_attr(caller, file, set).await,
         };
+        // Our kernel takes no size and writes no page back until this is answered. So if it has pages too, we
+        // wait for no other's, which may be waiting for ours. That one catches up by itself.
+        if let (Some(_), Ok(attr)) = (size, &attr)
+            && self.mappings.get(inode).is_none_or(|it| !it.notice.initialized())
+        {
+            let _is_left_to_them = Box::pin(self.client().announce(file, attr.version)).await;
+        }
         if size.is_some() || attr != Err(Errno::Stale) {
             let changed = self.inode(&attr?);
             // The kernel never discards this reply.

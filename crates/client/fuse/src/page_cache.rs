@@ -1,6 +1,6 @@
 //! Keeps the kernel's pages and size of a file right. An `open`, `stat`, `fsync` or lock returns only once
 //! no page is older than the last change of another client's that it found. Our own changes drop only the
-//! pages that they cover: a drop loses what is on its way into a pinned page, as by an `io_submit` into a mapping.
+//! pages that they cover: a drop loses what is on its way into a pinned page, as by io_uring into a mapping.
 //!
 //! A reply cannot be trusted with pages or size. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, or a drop of pages. And if it takes a new size, it zeroes

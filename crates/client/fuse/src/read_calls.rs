@@ -18,13 +18,15 @@ use shoal_proto::{Errno, FileId};
 
 use crate::fence::proc_number;
 use crate::originals::PAGE_BYTES;
-use crate::threads::{blocked_call, pieces};
+use crate::threads::{Submitted, blocked_call, pieces, submitted};
 use crate::volume::Volume;
 
 /// Every daemon may open it, and nobody can lock it against them.
 const BOARD: &str = "/dev";
 /// How often a page may be dropped in the instant of our store.
 const MOST_TRIES: usize = 100;
+const AIO_READ: u16 = 0;
+const AIO_READ_VECTOR: u16 = 7;
 /// `PROCMAP_QUERY`, which came with Linux 6.11.
 const QUERY: u32 = 0xc068_6611;
 /// Writable, shared, at the address or after it, and of a file.
@@ -105,6 +107,44 @@ impl Volume {
     }
 }
 
+struct ReadCall {
+    descriptor: u64,
+    buffers: Vec<Range<u64>>,
+    /// `None` stands for the descriptor's.
+    position: Option<u64>,
+}
+
+impl ReadCall {
+    fn new(thread: u32, number: i64, arguments: [u64; 6]) -> Option<Self> {
+        let [descriptor, address, count, position, ..] = arguments;
+        let buffers = match number {
+            libc::SYS_read | libc::SYS_pread64 => {
+                Vec::from_iter(address.checked_add(count).map(|end| address..end))
+            }
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                pieces(thread, address, count)?
+            }
+            _ => return None,
+        };
+        let has_own = !matches!(number, libc::SYS_read | libc::SYS_readv) && position != u64::MAX;
+        Some(Self { descriptor, buffers, position: has_own.then_some(position) })
+    }
+
+    fn covers(&self, offset: u64) -> bool {
+        let len = self.buffers.iter().map(|it| it.end - it.start).fold(0, u64::saturating_add);
+        self.position.and_then(|it| offset.checked_sub(it)).is_some_and(|it| it < len)
+    }
+}
+
+fn submitted_read(thread: u32, block: Submitted) -> Option<ReadCall> {
+    let number = match block.kind {
+        AIO_READ => libc::SYS_pread64,
+        AIO_READ_VECTOR => libc::SYS_preadv,
+        _ => return None,
+    };
+    ReadCall::new(thread, number, block.arguments)
+}
+
 /// The parts of `bytes` that go into a shared mapping of a Shoal file, with their addresses.
 fn mapped_parts(
     board: &Board,
@@ -112,28 +152,30 @@ fn mapped_parts(
     (file, offset): (FileId, u64),
     bytes: &Bytes,
 ) -> Option<Vec<(u64, Bytes)>> {
-    let (number, [descriptor, address, count, position, ..]) = blocked_call(thread)?;
-    let buffers = match number {
-        libc::SYS_read | libc::SYS_pread64 => {
-            Vec::from_iter(address.checked_add(count).map(|end| address..end))
+    let of_descriptor =
+        |it: u64, name| proc_number(format!("/proc/{thread}/fdinfo/{}", it as u32), name);
+    let is_of_file = |descriptor| of_descriptor(descriptor, "ino:") == Some(file.0);
+    let (number, arguments) = blocked_call(thread)?;
+    let call = match number {
+        libc::SYS_io_submit => {
+            // Nothing else tells which of the batch it is.
+            let reads = submitted(thread, arguments)?
+                .into_iter()
+                .filter_map(|it| submitted_read(thread, it));
+            let mut reads = reads.filter(|it| it.covers(offset) && is_of_file(it.descriptor));
+            reads.next().filter(|_| reads.next().is_none())?
         }
-        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => pieces(thread, address, count)?,
-        _ => return None,
+        _ => ReadCall::new(thread, number, arguments)?,
     };
+    let ReadCall { descriptor, buffers, position } = call;
     let is_ours = |it: &Area| it.device.0 == 0 && board.has_notice(Some(it.device.1));
     let span = buffers.iter().map(|it| it.start).min()?..buffers.iter().map(|it| it.end).max()?;
     let areas = query_areas(thread, &span).or_else(|| list_areas(thread, &span))?;
     let areas = Vec::from_iter(areas.into_iter().filter(is_ours));
     areas.first()?;
     // A descriptor's position moves only as the call ends.
-    let of_descriptor =
-        |name| proc_number(format!("/proc/{thread}/fdinfo/{}", descriptor as u32), name);
-    let mut position = match number {
-        libc::SYS_read | libc::SYS_readv => of_descriptor("pos:")?,
-        _ if position == u64::MAX => of_descriptor("pos:")?,
-        _ => position,
-    };
-    of_descriptor("ino:").filter(|it| *it == file.0)?;
+    let position = position.or_else(|| of_descriptor(descriptor, "pos:"));
+    let mut position = position.filter(|_| is_of_file(descriptor))?;
     let (answered, mut parts) = (offset..offset + bytes.len() as u64, Vec::new());
     for buffer in buffers {
         for Area { addresses, .. } in &areas {

@@ -26,6 +26,7 @@ const SLOW_PERIOD: Duration = Duration::from_millis(1);
 /// How often, and how far apart, we look for a thread to have gone to sleep in its call.
 const SLEEP_POLLS: usize = 50_000;
 const SLEEP_POLL_PERIOD: Duration = Duration::from_micros(100);
+const MOST_SUBMITTED: u64 = 128;
 
 /// What a thread has made its request for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -233,10 +234,34 @@ pub fn blocked_call(thread: u32) -> Option<(i64, [u64; 6])> {
 
 /// The buffers of a call such as `readv`, whose arguments these are. This may block.
 pub fn pieces(thread: u32, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
-    let mut vector = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * 16];
-    Process::new(thread as i32).ok()?.mem().ok()?.read_exact_at(&mut vector, address).ok()?;
-    let words = Vec::from_iter(vector.as_chunks().0.iter().map(|it| u64::from_ne_bytes(*it)));
+    let memory = Process::new(thread as i32).ok()?.mem().ok()?;
+    let words = words(&memory, address, 2 * count.min(libc::UIO_MAXIOV as u64))?;
     Some(words.chunks(2).map(|piece| piece[0]..piece[0].saturating_add(piece[1])).collect())
+}
+
+/// One request of an `io_submit`.
+pub struct Submitted {
+    pub kind: u16,
+    /// As for `preadv2` or `pwritev2`.
+    pub arguments: [u64; 6],
+}
+
+/// The batch of an `io_submit` with these arguments, unless it is very long. This may block.
+pub fn submitted(thread: u32, [_, count, address, ..]: [u64; 6]) -> Option<Vec<Submitted>> {
+    let memory =
+        Process::new(thread as i32).ok()?.mem().ok().filter(|_| count <= MOST_SUBMITTED)?;
+    let read = |block| {
+        let [_, flags, kind, buffer, len, offset] = words(&memory, block, 6)?.try_into().ok()?;
+        let arguments = [kind >> 32, buffer, len, offset, 0, flags >> 32];
+        Some(Submitted { kind: kind as u16, arguments })
+    };
+    words(&memory, address, count)?.into_iter().map(read).collect()
+}
+
+fn words(memory: &File, address: u64, count: u64) -> Option<Vec<u64>> {
+    let mut bytes = vec![0; count as usize * 8];
+    memory.read_exact_at(&mut bytes, address).ok()?;
+    Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
 }
 
 /// Where the call that `process` is blocked in has its path, and what it is for.

@@ -5,7 +5,6 @@
 //! request, in a file that no other client has changed. Where we cannot look, each request is a write.
 
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
 use crate::originals::PAGE_BYTES;
-use crate::threads::{blocked_call, pieces};
+use crate::threads::{Submitted, blocked_call, pieces, submitted};
 use crate::users::User;
 
 /// A request of more bytes is as large as one can be.
@@ -32,8 +31,7 @@ const MOST_CALL_BYTES: u64 = 0x7fff_f000;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often we make sure that a thread is still in its call.
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
-/// The longest batch of `io_submit` that we read, and its two kinds of write.
-const MOST_SUBMITTED: u64 = 128;
+/// The two kinds of write in an `io_submit`.
 const AIO_WRITE: u16 = 1;
 const AIO_WRITE_VECTOR: u16 = 8;
 
@@ -157,13 +155,8 @@ async fn watch(
 
 /// The write that `thread` is in, whose `first` request has come.
 fn write_call(thread: u32, first: Range<u64>) -> Option<Seen> {
-    let registers @ (number, [_, address, count, _, _, flags]) = blocked_call(thread)?;
+    let registers @ (number, arguments @ [_, address, count, _, _, flags]) = blocked_call(thread)?;
     let process = Process::new(thread as i32).ok()?;
-    let words = |address, count: u64| {
-        let mut bytes = vec![0; count as usize * 8];
-        process.mem().ok()?.read_exact_at(&mut bytes, address).ok()?;
-        Some(Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes)))
-    };
     let total = |address, count| {
         let lengths = pieces(thread, address, count).into_iter().flatten();
         lengths.map(|it| it.end - it.start).fold(0, u64::saturating_add)
@@ -172,14 +165,14 @@ fn write_call(thread: u32, first: Range<u64>) -> Option<Seen> {
         libc::SYS_write | libc::SYS_pwrite64 => (count, 0),
         libc::SYS_writev | libc::SYS_pwritev => (total(address, count), 0),
         libc::SYS_pwritev2 => (total(address, count), flags as i32),
-        libc::SYS_io_submit if address <= MOST_SUBMITTED => {
+        libc::SYS_io_submit => {
             // Nothing tells which of the batch it is, so only what they all have in common counts.
             let mut writes = Vec::new();
-            for block in words(count, address)? {
-                let [_, flags, kind, buffer, count] = words(block, 5)?[..] else { return None };
-                match kind as u16 {
-                    AIO_WRITE => writes.push((count, (flags >> 32) as i32)),
-                    AIO_WRITE_VECTOR => writes.push((total(buffer, count), (flags >> 32) as i32)),
+            for Submitted { kind, arguments } in submitted(thread, arguments)? {
+                let [_, buffer, count, _, _, flags] = arguments;
+                match kind {
+                    AIO_WRITE => writes.push((count, flags as i32)),
+                    AIO_WRITE_VECTOR => writes.push((total(buffer, count), flags as i32)),
                     _ => {}
                 }
             }

@@ -1,18 +1,21 @@
 //! Sessions whose kernel has pages of a file that is open to write, and answers from them without asking.
 //!
 //! A writer's sync announces its version, and waits until they have caught up. But a client that stands still
-//! cannot stop its kernel, so it is passed over after one lease. Nothing here is logged: each mapper speaks twice a lease.
+//! cannot stop its kernel, so it is passed over after one lease. Every write lock tells if there are such
+//! sessions, since a new one has all others recalled. Nothing here is logged: each mapper speaks twice a lease.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use shoal_proto::lock::Recall;
+use shoal_locks::Purpose;
+use shoal_proto::lock::{Recall, WHOLE_FILE};
 use shoal_proto::meta::{Answer, FromShard};
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE};
-use shoal_proto::{FileId, SessionId, Time};
+use shoal_proto::{Errno, FileId, SessionId, Time};
 
 use crate::Output;
 use crate::leader::Turn;
-use crate::query::Answering;
+use crate::query::{Answering, Reader};
 use crate::waits::{Event, OpId};
 
 const MOST_MAPPERS: usize = 1 << 20;
@@ -29,9 +32,15 @@ struct Mapper {
     /// The latest version that has been announced.
     due: u64,
     heard_at: Time,
+    /// The write locks from before it came are gone.
+    is_known: bool,
 }
 
 impl Mappers {
+    pub fn has_other(&self, file: FileId, session: SessionId) -> bool {
+        self.all.range(of_file(file)).any(|(key, _)| key.1 != session)
+    }
+
     pub fn pass_time(&mut self, now: Time) {
         if self.sweep_at <= now {
             self.all.retain(|_, it| now < it.heard_at + EVICTION_TIMEOUT);
@@ -41,16 +50,32 @@ impl Mappers {
 }
 
 impl Turn<'_, '_> {
-    pub fn note_mapper(&mut self, session: SessionId, file: FileId, seen: Option<u64>) -> Answer {
-        let (all, key) = (&mut self.leader.mappers.all, (file, session));
-        match seen {
-            Some(seen) if all.len() < MOST_MAPPERS => {
-                let mapper = all.entry(key).or_default();
-                (mapper.seen, mapper.heard_at) = (seen, self.cx.now);
-                self.cx.outputs.extend((seen < mapper.due).then(|| call(session, file)));
-            }
-            _ => drop(all.remove(&key)),
+    pub fn note_mapper(
+        &mut self,
+        id: OpId,
+        reader: &mut Reader,
+        file: FileId,
+        seen: u64,
+    ) -> Answering {
+        let key @ (_, session) = (file, reader.asker.session);
+        let inode = self.view().inode(file).ok_or(Errno::Stale)?;
+        let all = &mut self.leader.mappers.all;
+        if all.len() >= MOST_MAPPERS && !all.contains_key(&key) {
+            return Err(Errno::NoLocks.into());
         }
+        let mapper = all.entry(key).or_default();
+        (mapper.seen, mapper.heard_at) = (seen, self.cx.now);
+        self.cx.outputs.extend((seen < mapper.due).then(|| call(session, file)));
+        self.leader.waits.signal(Event::CaughtUp(file, session));
+        if !mapper.is_known {
+            self.await_writes(id, reader, &inode, WHOLE_FILE, Purpose::Inquire(&[]))?;
+            self.leader.mappers.all.entry(key).and_modify(|it| it.is_known = true);
+        }
+        Ok(Answer::Done)
+    }
+
+    pub fn forget_mapper(&mut self, file: FileId, session: SessionId) -> Answer {
+        self.leader.mappers.all.remove(&(file, session));
         self.leader.waits.signal(Event::CaughtUp(file, session));
         Answer::Done
     }
@@ -63,9 +88,8 @@ impl Turn<'_, '_> {
         file: FileId,
         version: u64,
     ) -> Answering {
-        let of_file = (file, SessionId(0))..=(file, SessionId(u64::MAX));
         let mut behind = Vec::new();
-        for (&(_, session), mapper) in self.leader.mappers.all.range_mut(of_file) {
+        for (&(_, session), mapper) in self.leader.mappers.all.range_mut(of_file(file)) {
             if session != writer && mapper.seen < version {
                 // One that has been called already is called again as it answers.
                 self.cx.outputs.extend((mapper.due <= mapper.seen).then(|| call(session, file)));
@@ -77,9 +101,18 @@ impl Turn<'_, '_> {
             self.block_until(id, arrived + LEASE);
             return Err(self.block_on(id, Event::CaughtUp(file, first)).into());
         }
-        behind.into_iter().for_each(|session| _ = self.note_mapper(session, file, None));
-        Ok(Answer::Done)
+        behind.into_iter().for_each(|session| _ = self.forget_mapper(file, session));
+        Ok(self
+            .leader
+            .mappers
+            .has_other(file, writer)
+            .then_some(Answer::Done)
+            .ok_or(Errno::NotFound)?)
     }
+}
+
+fn of_file(file: FileId) -> RangeInclusive<(FileId, SessionId)> {
+    (file, SessionId(0))..=(file, SessionId(u64::MAX))
 }
 
 fn call(session: SessionId, file: FileId) -> Output {

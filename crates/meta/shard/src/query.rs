@@ -210,9 +210,12 @@ impl Turn<'_, '_> {
             }
             Query::AwaitEnd(session) if self.namespace.fences().has_ended(session) => Answer::Done,
             Query::AwaitEnd(_) => return Err(Unanswered::Refused(Refusal::Overloaded)),
-            Query::CaughtUp { file, seen } => self.note_mapper(reader.asker.session, file, seen),
-            Query::Announce { ref capability, version } => {
-                let Inode { attr, .. } = self.opened(id, reader, capability, Rights::WRITE)?;
+            Query::CaughtUp { file, seen: Some(seen) } => {
+                self.note_mapper(id, reader, file, seen)?
+            }
+            Query::CaughtUp { file, seen: None } => self.forget_mapper(file, reader.asker.session),
+            Query::Announce { file, version } => {
+                let attr = self.view().attr(file).ok_or(Errno::Stale)?;
                 let writer = (reader.asker.session, reader.arrived);
                 self.announce(id, writer, attr.file, version.min(attr.version))?
             }

@@ -128,7 +128,10 @@ impl Turn<'_, '_> {
         let Some(token) = token.filter(|_| !is_registering) else {
             return Err(self.block_on(id, Event::Applied).into());
         };
+        let beside = self.leader.mappers.has_other(file, session).then_some(Ahead::BESIDE_PAGES);
+        let ahead = beside.unwrap_or(ahead);
         let (lock, ahead) = self.leader.write_locks.grant(self.cx.now, file, session, bytes, ahead);
+        let ahead = beside.unwrap_or(ahead);
         Ok(Answer::Locked { attr: inode.attr.clone(), token, lock, ahead })
     }
 

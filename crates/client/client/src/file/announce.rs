@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use shoal_proto::level::Level;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
-use shoal_proto::{Caller, FileId};
+use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::timeout;
 
 use crate::{Client, File};
@@ -28,24 +28,38 @@ impl Client {
             let _is_time = timeout(RENEWAL_PERIOD, next).await;
         }
     }
+
+    /// Returns once those who have pages of the file have [caught up](Self::caught_up) with this version, or
+    /// have had a lease's time for it. Tells whether any are left.
+    pub async fn announce(&self, file: FileId, version: u64) -> Result<bool, Errno> {
+        if self.map().level.active < Level::SAFEGUARDS {
+            return Ok(false);
+        }
+        match self.query(file.shard(), &Caller::root(), Query::Announce { file, version }).await {
+            Err(Errno::NotFound) => Ok(false),
+            answer => answer.and(Ok(true)),
+        }
+    }
 }
 
 impl File {
-    /// Returns once those who have pages of the file have [caught up](Client::caught_up) with our commits, or have had
-    /// a lease's time for it.
+    /// Whether another client's kernel would miss a write that was not committed and announced.
+    pub fn is_beside_pages(&self) -> bool {
+        !self.latest_inode().beside_pages.lock().is_empty()
+    }
+
+    /// As [`Client::announce`], for our commits so far.
     pub async fn announce(&self) {
         let Some((_, inode)) = self.present().filter(|_| self.is_writable()) else { return };
-        let version = *inode.data.versions().end();
-        if version <= inode.announced.load(SeqCst)
-            || inode.is_private.load(SeqCst)
-            || self.client.map().level.active < Level::SAFEGUARDS
+        let (version, grants) = (*inode.data.versions().end(), inode.beside_pages.lock().end);
+        if version > inode.announced.load(SeqCst)
+            && !inode.is_private.load(SeqCst)
+            && let Ok(has_mappers) = self.client.announce(self.id(), version).await
         {
-            return;
-        }
-        let Ok(binding) = self.binding().await else { return };
-        let query = Query::Announce { capability: binding.permit.capability, version };
-        if binding.permit.query(query).await.is_ok() {
             inode.announced.fetch_max(version, SeqCst);
+            if !has_mappers {
+                inode.beside_pages.lock().start = grants;
+            }
         }
     }
 }

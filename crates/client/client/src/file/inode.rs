@@ -41,6 +41,8 @@ pub struct OpenInode {
     pub long_writes: LongWrites,
     /// Mappers need not be told of versions up to this.
     pub announced: AtomicU64,
+    /// The grants that have told of another client's pages: from how many are outdated, to how many have come.
+    pub beside_pages: Mutex<Range<u64>>,
     /// We have created it, and have had its write lock ever since. So nobody else has read it.
     pub is_private: AtomicBool,
     /// The version at the first open.
@@ -146,6 +148,7 @@ impl OpenInode {
             losses,
             long_writes: LongWrites::default(),
             announced: attr.version.into(),
+            beside_pages: Mutex::default(),
             is_private,
             first_version: attr.version,
             session: session_state.session.clone(),
@@ -373,6 +376,7 @@ impl OpenInode {
         let gate = self.enter(shares).await;
         if answer != Err(Errno::WouldBlock) {
             let (attr, token, lock, ahead) = unpack!(answer?, Locked { attr, token, lock, ahead } => (attr, token, lock, ahead))?;
+            self.beside_pages.lock().end += u64::from(ahead == Ahead::BESIDE_PAGES);
             self.data.follow(&attr).await;
             let held = &mut self.writing.lock().held;
             for bytes in ahead.records(&lock.bytes).chain([lock.bytes.clone()]) {

@@ -138,7 +138,7 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
     };
     let version = done.attr.version;
     let caught_up = |seen| Query::CaughtUp { file: file.file, seen };
-    let announce = Query::Announce { capability: file, version };
+    let announce = Query::Announce { file: file.file, version };
     for (answer, wait) in [(Some(Some(version)), None), (Some(None), None), (None, Some(LEASE))] {
         for session in [CREATOR, OTHER] {
             world.ask_as(session, caught_up(Some(0)));
@@ -153,6 +153,22 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
         assert!(world.poll(&sync).is_some() && world.poll(&next).is_some());
         assert!(!world.page_recalls.contains(&CREATOR));
     }
+}
+
+#[test]
+fn no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_of_them() {
+    let (mut world, file, other) = shared_file();
+    let pages = world.ask_as(READER, Query::CaughtUp { file: file.file, seen: Some(0) });
+    assert!(world.poll(&pages).is_none() && world.recalled() == [CREATOR]);
+    world.finish(&pages).0.unwrap();
+    let is_told = |world: &mut World, bytes| {
+        let lock = world.ask_as(OTHER, write(other, FIRST, bytes));
+        let Ok(Answer::Locked { ahead, .. }) = world.finish(&lock).0 else { panic!() };
+        ahead == lock::Ahead::BESIDE_PAGES
+    };
+    assert!(is_told(&mut world, 0..1));
+    world.ask_as(READER, Query::CaughtUp { file: file.file, seen: None });
+    assert!(!is_told(&mut world, 1..2));
 }
 
 #[test]

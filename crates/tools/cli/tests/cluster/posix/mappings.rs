@@ -69,18 +69,27 @@ fn read_into_mapping(meanwhile: impl FnOnce(&File, [PathBuf; 2]) + Send) -> Resu
     fill_mapping(|input, page| input.read_exact_at(page, 0).unwrap(), meanwhile)
 }
 
-/// The daemon does not find the buffer of such a read.
-fn submit_read(input: &File, page: &mut [u8]) {
+/// Reads the start of `input` into each page, by one `io_submit`.
+fn submit_reads<const N: usize>(input: &File, pages: [&mut [u8]; N]) {
     let mut context = 0u64;
-    // SAFETY: all zeros are a valid request to read. It lasts until its context has ended.
+    // SAFETY: all zeros are a valid request to read. They last until their context has ended.
     unsafe {
-        let mut read = std::mem::zeroed::<libc::iocb>();
-        read.aio_fildes = input.as_raw_fd() as u32;
-        (read.aio_buf, read.aio_nbytes) = (page.as_mut_ptr() as u64, page.len() as u64);
-        assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
-        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [&raw mut read].as_ptr()), 1);
+        let mut reads = pages.map(|page| {
+            let mut read = std::mem::zeroed::<libc::iocb>();
+            read.aio_fildes = input.as_raw_fd() as u32;
+            (read.aio_buf, read.aio_nbytes) = (page.as_mut_ptr() as u64, page.len() as u64);
+            read
+        });
+        let batch = reads.each_mut().map(std::ptr::from_mut);
+        assert_eq!(libc::syscall(libc::SYS_io_setup, N, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, N, batch.as_ptr()), N as i64);
         assert_eq!(libc::syscall(libc::SYS_io_destroy, context), 0);
     }
+}
+
+/// Stands for io_uring: the daemon cannot tell which buffer a request is for.
+fn read_unseen(input: &File, page: &mut [u8]) {
+    submit_reads(input, [page, &mut [0; PAGE]]);
 }
 
 fn fill_mapping(
@@ -122,7 +131,7 @@ fn a_mounts_own_changes_and_locks_drop_no_page_that_a_read_is_filling() {
             path.metadata().and(File::open(&path)).and(output.sync_all()).unwrap();
             output.lock().and_then(|()| output.unlock()).unwrap();
         };
-        fill_mapping(submit_read, look).unwrap();
+        fill_mapping(read_unseen, look).unwrap();
     }
 }
 
@@ -162,14 +171,15 @@ fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_howev
 fn no_drop_of_its_pages_loses_the_bytes_of_a_read_into_a_mapping() {
     if can_map_shared() {
         read_into_mapping(|file, _| drop(map(file))).unwrap();
-        read_into_mapping(|file, _| file.set_len(3 * PAGE as u64).unwrap()).unwrap();
+        let grow = |file: &File, _| file.set_len(3 * PAGE as u64).unwrap();
+        fill_mapping(|input, page| submit_reads(input, [page]), grow).unwrap();
     }
 }
 
 #[test]
 fn another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping() {
     if can_map_shared() {
-        let read = || fill_mapping(submit_read, |file, _| drop(map(file)));
+        let read = || fill_mapping(read_unseen, |file, _| drop(map(file)));
         known_bug::sometimes("read-into-mapping", read);
     }
 }
@@ -219,9 +229,10 @@ fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_o
         fs::write(&there, [0; PAGE]).unwrap();
         let mut mapping = map(&open(&here));
         assert_eq!(mapping[0], 0);
-        let unsynced = open(&there);
-        unsynced.write_all_at(&1u64.to_le_bytes(), 0).unwrap();
+        cluster.pause("mount0");
+        open(&there).write_all_at(&1u64.to_le_bytes(), 0).unwrap();
         mapping[..8].copy_from_slice(&number.to_le_bytes());
+        cluster.resume("mount0");
         let (is_synced, found) = (mapping.flush().is_ok(), number_at(&open(&there), 0));
         let is_right = found == if is_synced { number } else { 1 };
         is_right.then_some(()).ok_or(format!("a synced store of {number} over 1 made {found}"))
@@ -233,7 +244,7 @@ fn a_store_over_another_mounts_bytes_is_kept_whole_or_fails_though_the_page_is_o
 }
 
 #[test]
-fn a_writers_mapping_shows_what_another_mount_has_synced_and_any_store_over_that_is_kept() {
+fn a_writers_mapping_shows_what_another_mount_has_written_and_any_store_over_that_is_kept() {
     if !can_map_shared() {
         return;
     }
@@ -243,13 +254,33 @@ fn a_writers_mapping_shows_what_another_mount_has_synced_and_any_store_over_that
     let mut mapping = map(&file);
     assert_eq!(mapping[0], 0);
     for number in [0, 0, 256, 1 << 32, 0u64] {
-        writer.write_all_at(&1u64.to_le_bytes(), 0).unwrap();
-        unless_late(&file, || writer.sync_all().unwrap());
+        unless_late(&file, || writer.write_all_at(&1u64.to_le_bytes(), 0).unwrap());
         assert_eq!(mapping[..8], 1u64.to_le_bytes());
         mapping[..8].copy_from_slice(&number.to_le_bytes());
         mapping.flush().unwrap();
         assert_eq!(number_at(&writer, 0), number);
     }
+}
+
+#[test]
+fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_cut_it() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let files = on_both(&cluster, "file").map(|path| open(&path));
+    let cut = |file: &File| {
+        file.set_len(100).unwrap();
+        let mapping = map(file);
+        let is_quick = |size: &u64| {
+            let began = Instant::now();
+            assert_eq!(mapping[0], 0);
+            file.set_len(*size).unwrap();
+            began.elapsed() < shoal_proto::timeouts::LEASE
+        };
+        assert!((100..120).filter(is_quick).count() > 10);
+    };
+    thread::scope(|threads| files.iter().for_each(|file| drop(threads.spawn(move || cut(file)))));
 }
 
 #[test]

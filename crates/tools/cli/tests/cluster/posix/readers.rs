@@ -351,10 +351,10 @@ fn sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open() {
     });
 }
 
-/// Another mount's `sync` waits one lease for that of `file`. On a machine that is too busy for that, it takes a `stat`.
-pub fn unless_late(file: &File, sync: impl FnOnce()) {
+/// Another mount's `change` waits one lease for that of `file`. On a machine that is too busy for that, it takes a `stat`.
+pub fn unless_late(file: &File, change: impl FnOnce()) {
     let began = std::time::Instant::now();
-    sync();
+    change();
     if began.elapsed() >= shoal_proto::timeouts::LEASE {
         file.metadata().unwrap();
     }
@@ -367,21 +367,22 @@ fn sendfile_through_a_writers_descriptor_gives_what_a_read_would() {
     fs::write(&there, "old").unwrap();
     with_own_descriptors(|| {
         let source = File::options().read(true).write(true).open(&here).unwrap();
-        assert_eq!(sent(&cluster, &source), b"old");
-        for bytes in [&b"newer"[..], &[7; 3 * PAGE], b"", b"last"] {
-            unless_late(&source, || fs::write(&there, bytes).unwrap());
-            assert_eq!(sent(&cluster, &source), bytes);
-        }
-        // The kernel answers from its pages and its size, and nobody has told us of this write.
-        let mut unsynced = File::options().append(true).open(&there).unwrap();
-        unsynced.write_all(b"!").unwrap();
+        let mut writer = File::options().append(true).open(&there).unwrap();
+        writer.write_all(b"!").unwrap();
+        // The kernel goes by its size, and nobody knew that it would.
         let found = String::from_utf8(sent(&cluster, &source)).unwrap();
         // It shows every time, but on kernels that pass it on as a read.
         known_bug::sometimes("sendfile-misses-writes", || {
-            (found == "last!").then_some(()).ok_or(format!("it gave {found:?} for \"last!\""))
+            (found == "old!").then_some(()).ok_or(format!("it gave {found:?} for \"old!\""))
         });
         source.metadata().unwrap();
-        assert_eq!(sent(&cluster, &source), b"last!");
+        assert_eq!(sent(&cluster, &source), b"old!");
+        for bytes in [&b"newer"[..], &[7; 3 * PAGE], b"last"] {
+            unless_late(&source, || nix::unistd::truncate(&there, 0).unwrap());
+            assert_eq!(sent(&cluster, &source), b"");
+            unless_late(&source, || writer.write_all(bytes).unwrap());
+            assert_eq!(sent(&cluster, &source), bytes);
+        }
     });
 }
 
