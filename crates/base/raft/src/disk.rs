@@ -147,6 +147,10 @@ pub trait Table: Store + Send {
     /// It holds so many unsaved writes that it should be given no more.
     fn is_backlogged(&self) -> bool;
 
+    /// The disk has no room for what has been applied. Deleting older rows makes none, since those
+    /// deletions can only be saved after it.
+    fn is_wedged(&self) -> bool;
+
     /// Says how much of the log waits to be applied, so that room is kept for it.
     fn expect(&mut self, _bytes: usize) {}
 

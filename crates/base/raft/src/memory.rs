@@ -24,6 +24,7 @@ struct Contents {
     groups: BTreeMap<GroupId, Group>,
     is_short_of_space: bool,
     is_full: bool,
+    is_wedged: bool,
     snapshots: Snapshots,
     is_in_surge: bool,
     syncer: Option<Waker>,
@@ -134,6 +135,11 @@ impl MemoryDisk {
         self.0.lock().is_full = is_full;
     }
 
+    /// It is full, until a table is replaced.
+    pub fn wedge(&self) {
+        self.0.lock().is_wedged = true;
+    }
+
     pub fn set_room_for(&self, snapshots: Snapshots) {
         self.0.lock().snapshots = snapshots;
     }
@@ -188,7 +194,8 @@ impl Disk for MemoryDisk {
     }
 
     fn is_full(&self) -> bool {
-        self.0.lock().is_full
+        let contents = self.0.lock();
+        contents.is_full || contents.is_wedged
     }
 }
 
@@ -279,6 +286,10 @@ impl Table for MemoryTable {
         false
     }
 
+    fn is_wedged(&self) -> bool {
+        self.disk.0.lock().is_wedged
+    }
+
     fn ask_to_stage(&mut self, _: bool) -> Staging {
         match self.disk.0.lock().snapshots {
             Snapshots::Any => Staging::Now,
@@ -297,6 +308,7 @@ impl Table for MemoryTable {
     }
 
     fn install(&mut self, applied: &Applied) {
+        self.disk.0.lock().is_wedged = false;
         self.rows = std::mem::take(&mut self.staged);
         self.advance(applied);
         let mut group = self.disk.group(self.group);

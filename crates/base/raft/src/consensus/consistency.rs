@@ -193,8 +193,6 @@ impl Consensus {
         }
         tracing::error!(group = %self.group, "a quorum agrees against our table; rebuilding it");
         let (checked, _) = self.consistency.digests[&self.me];
-        self.raft.mut_store().compact(checked.index);
-        self.write(now);
-        self.empty_table(self.applied.membership.clone());
+        self.drop_through(now, checked.index);
     }
 }

@@ -18,7 +18,7 @@ impl Consensus {
             return;
         }
         self.everyone_has = everyone_has;
-        self.intake.note(now, &heartbeat);
+        self.note_commits(now, &heartbeat);
         self.lag.note(now, &heartbeat, self.last().index);
         let applied = self.is_whole().then_some(self.reach());
         // An echo says nothing of the disk, so a slow disk does not cost the leader its lease.

@@ -20,18 +20,36 @@ pub struct Intake {
     pub dropped_for: Option<NodeId>,
 }
 
-impl Intake {
-    pub fn note(&mut self, now: Time, heartbeat: &Heartbeat) {
+impl Consensus {
+    /// Notes whether the group goes on without this replica.
+    ///
+    /// A wedged table is freed only by replacing it. So such members take entries last, and in order.
+    /// One that has been passed holds nothing that a quorum of others lacks, and borrows a table.
+    /// The others are needed until it is back, so they go one at a time.
+    pub(super) fn note_commits(&mut self, now: Time, heartbeat: &Heartbeat) {
         let &Heartbeat { leader_has, quorum_has, .. } = heartbeat;
-        if quorum_has == leader_has || quorum_has != self.commits.0 {
-            self.commits = (quorum_has, now);
-        } else if now >= self.commits.1 + timing::ALLOWED_LAG {
-            self.needed_until = now + timing::NEEDED;
+        let (is_wedged, leader) = (self.table.is_wedged(), self.leader());
+        let before = self.applied.membership.voters.range(..=self.me);
+        let place = before.filter(|node| is_wedged && Some(**node) != leader).count() as u32;
+        if quorum_has == leader_has || quorum_has != self.intake.commits.0 {
+            self.intake.commits = (quorum_has, now);
+        } else if now >= self.intake.commits.1 + timing::ALLOWED_LAG + timing::PRECEDENCE * place {
+            self.intake.needed_until = now + timing::NEEDED;
+        }
+        let is_passed = quorum_has > self.last().index && !self.has_room_for_entries(now);
+        if is_wedged && is_passed && self.raft.snap().is_none() {
+            tracing::warn!(group = %self.group, "has no room to save its table; dropping it");
+            self.drop_table(now);
         }
     }
-}
 
-impl Consensus {
+    /// Only while a leader has more. What is committed goes from the log too, or the room that its
+    /// rows need in the next table would still be taken.
+    fn drop_table(&mut self, now: Time) {
+        self.intake.dropped_for = self.leader();
+        self.drop_through(now, self.raft.raft_log.committed);
+    }
+
     /// A full disk keeps the last of its room for freeing more, unless the group cannot go on
     /// without it. The group is then short of space, and logs little but deletions.
     pub(super) fn has_room_for_entries(&self, now: Time) -> bool {
@@ -43,7 +61,7 @@ impl Consensus {
     }
 
     /// Whether a piece of `snapshot` can be staged. If the snapshot does not fit beside the table,
-    /// the table goes: the sender has a later one, and the log is kept and [salvaged](super::salvage).
+    /// the table goes: the sender has a later one, and the log's end is kept and [salvaged](super::salvage).
     pub(super) fn make_room_for(&mut self, now: Time, snapshot: &Applied) -> bool {
         self.intake.offered_until = now + timing::NO_ROOM + timing::LENDER_SILENCE;
         if now < self.intake.closed_until {
@@ -60,8 +78,7 @@ impl Consensus {
             } else {
                 tracing::warn!(group = %self.group, "has no room for two tables; dropping the old");
                 mark!("a table made room for its successor");
-                self.intake.dropped_for = self.leader();
-                self.empty_table(self.applied.membership.clone());
+                self.drop_table(now);
             }
         }
         staging == Staging::Now

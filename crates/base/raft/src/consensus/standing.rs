@@ -200,7 +200,14 @@ impl Consensus {
         self.raft.mut_store().write(now, &ballot, Vec::new());
     }
 
-    pub(super) fn empty_table(&mut self, membership: Membership) {
+    /// Drops the table, and the log through `index`. The rest of the log is [salvaged](super::salvage).
+    pub(super) fn drop_through(&mut self, now: Time, index: u64) {
+        self.raft.mut_store().compact(index);
+        self.write(now);
+        self.empty_table(self.applied.membership.clone());
+    }
+
+    fn empty_table(&mut self, membership: Membership) {
         self.table.unstage();
         self.table.install(&Applied::blank(Position::default(), membership));
         self.is_retired = true;

@@ -18,8 +18,8 @@ const STUCK: Duration = Duration::from_secs(20);
 pub struct Admission {
     /// The oldest file of the log that a batch has lately come from, and when.
     oldest: Option<(u64, Instant)>,
-    /// Since when batches have waited and none has been taken.
-    waiting_since: Option<Instant>,
+    /// Since when batches have waited and the log has not moved on, and when one last asked.
+    waiting: Option<(Instant, Instant)>,
     stuck_at: Option<Instant>,
 }
 
@@ -40,11 +40,14 @@ impl Admission {
         }
         // Steps leave room for logging the deletions, and for what is left after those.
         if is_next && room.can_flush(bytes, if self.is_stuck(now) { 2 } else { 16 }) {
-            self.waiting_since = None;
+            // The small batches of a group that keeps up bring the others no nearer.
+            self.waiting.take_if(|_| file.is_some() || bytes >= room.step_bytes());
             return Verdict::Take;
         }
-        if now >= *self.waiting_since.get_or_insert(now) + STUCK {
-            (self.stuck_at, self.waiting_since) = (Some(now), None);
+        let since = self.waiting.filter(|(_, asked)| now < *asked + TURN).map_or(now, |it| it.0);
+        self.waiting = Some((since, now));
+        if now >= since + STUCK {
+            (self.stuck_at, self.waiting) = (Some(now), None);
         }
         if self.stuck_at.is_some_and(|at| now < at + TURN) {
             Verdict::Return
@@ -56,4 +59,17 @@ impl Admission {
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.stuck_at.is_some_and(|at| now < at + 2 * STUCK)
     }
+}
+
+#[test]
+fn a_batch_that_never_fits_is_returned_though_small_ones_pass_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (room, mut admission, began) =
+        (Room::new(dir.path()), Admission::default(), Instant::now());
+    let is_returned = |tenths| {
+        let now = began + TURN * tenths / 10;
+        assert!(matches!(admission.judge(now, &room, 100, None), Verdict::Take));
+        matches!(admission.judge(now, &room, 1 << 60, Some(1)), Verdict::Return)
+    };
+    assert!((0..300).any(is_returned));
 }

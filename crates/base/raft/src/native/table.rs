@@ -104,6 +104,7 @@ impl SharedTable {
             owed_bytes: 0,
             unsaved: None,
             saving: None,
+            is_wedged: false,
         }
     }
 
@@ -390,6 +391,8 @@ struct GroupTable {
     unsaved: Option<u32>,
     /// There is one at a time, so batches arrive in order.
     saving: Option<Saving>,
+    /// The last one came back for want of room.
+    is_wedged: bool,
 }
 
 /// A thread that gives RocksDB the overlay's oldest layers, and returns them if there was room.
@@ -432,7 +435,9 @@ impl GroupTable {
 
     fn finish_saving(&mut self) {
         if let Some(Saving { thread, .. }) = self.saving.take() {
-            match thread.join().expect("saving does not panic") {
+            let saved = thread.join().expect("saving does not panic");
+            self.is_wedged = saved.is_none();
+            match saved {
                 Some(saved) => self.view.overlay.forget(&saved),
                 None => _ = self.unsaved.get_or_insert_default(),
             }
@@ -560,6 +565,10 @@ impl Table for GroupTable {
         overlay.depth() >= most_layers || overlay.bytes() >= bytes + most_bytes as usize
     }
 
+    fn is_wedged(&self) -> bool {
+        self.is_wedged
+    }
+
     fn expect(&mut self, bytes: usize) {
         self.poll_saving();
         self.owe((self.view.overlay.bytes() + bytes) as u64);
@@ -586,7 +595,7 @@ impl Table for GroupTable {
     fn install(&mut self, applied: &Applied) {
         self.finish_saving();
         (self.view.side, self.view.overlay) = (!self.view.side, Overlay::default());
-        (self.applied, self.unsaved) = (applied.clone(), None);
+        (self.applied, self.unsaved, self.is_wedged) = (applied.clone(), None, false);
         let (shared, (record_key, record)) = (&self.view.shared, self.record());
         let replaced = self.staged();
         shared.write(0, |batch| {

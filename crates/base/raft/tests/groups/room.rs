@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shoal_raft::Wait;
+use shoal_raft::disk::Disk;
 use shoal_raft::memory::{MemoryDisk, Snapshots};
 
 use crate::cluster::Cluster;
@@ -35,6 +36,32 @@ fn a_member_keeps_its_old_table_while_dropping_it_would_make_no_room() {
     assert!((lines / 2..=lines * 3 / 2).contains(&cluster.saved_lines(2)));
     old.set_room_for(Snapshots::OneCopy);
     cluster.settle();
+}
+
+#[test]
+fn wedged_tables_are_replaced_one_at_a_time() {
+    for wedged in [&[2][..], &[1, 2], &[0, 1], &[0, 1, 2]] {
+        let mut cluster = three();
+        cluster.run(1000);
+        wedged.iter().for_each(|&node| cluster.nodes[node].disk.wedge());
+        cluster.run_until(|it| {
+            assert!((0..3).filter(|&node| it.saved_lines(node) == 0).count() <= 1);
+            it.nodes.iter().all(|node| !node.disk.is_full())
+        });
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_table_that_is_dropped_for_room_takes_the_committed_log_along() {
+    let mut cluster = three();
+    cluster.run(1000);
+    cluster.nodes[2].disk.wedge();
+    let (_, end) = cluster.logged(2);
+    cluster.latency = Duration::from_millis(100);
+    cluster.run_until(|it| it.saved_lines(2) == 0);
+    cluster.run(50);
+    assert!(cluster.saved_lines(2) == 0 && cluster.logged(2).0 + 20 >= end);
 }
 
 #[test]
