@@ -47,6 +47,9 @@ const SURGE_CHECKPOINTS: u32 = 6;
 /// Every read that misses looks in each layer.
 const MOST_LAYERS: usize = 4;
 const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
+/// After a full disk RocksDB looks for room every 5 s. But it wants more than it needs, and does not
+/// always go on when it has that.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// What a group may hold in memory when the table has no room for it.
 const STUCK_BYTES: u64 = 1 << 30;
 const RECORD: u8 = 2;
@@ -166,6 +169,7 @@ impl SharedTable {
     fn write(&self, bytes: usize, fill: impl Fn(&mut WriteBatch)) {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
+        let (room, mut had_no_room_at) = (&self.folder.room, Instant::now());
         loop {
             let mut batch = WriteBatch::with_capacity_bytes(bytes);
             fill(&mut batch);
@@ -177,7 +181,12 @@ impl SharedTable {
             if self.succeeded(result) {
                 return;
             }
-            self.folder.room.wait("the table is stalled");
+            if !room.can_flush(bytes as u64, 2) {
+                had_no_room_at = Instant::now();
+            } else if had_no_room_at.elapsed() >= RESUME_TIMEOUT {
+                restart("the table takes no writes, though there is room again");
+            }
+            room.wait("the table is stalled");
         }
     }
 
@@ -298,7 +307,7 @@ fn is_damage(error: &rocksdb::Error) -> bool {
         || error.as_ref().contains("No such")
 }
 
-/// RocksDB gets over a full disk by itself. After any other failure to write it refuses all writes
+/// RocksDB mostly gets over a full disk by itself. After any other failure to write it refuses all writes
 /// until it is opened again.
 fn is_lasting(error: &rocksdb::Error) -> bool {
     error.kind() == ErrorKind::IOError && !is_out_of_space(error.as_ref())

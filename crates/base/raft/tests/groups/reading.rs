@@ -302,6 +302,26 @@ fn what_one_group_has_gained_is_kept_when_a_part_is_put_back_for_another() {
 }
 
 #[test]
+fn a_table_that_stays_stopped_after_a_full_disk_is_opened_again() {
+    let story = |root: &Path, start| {
+        let (disk, ballast) = (disk(root), root.join("ballast"));
+        if start == 1 {
+            fill(&*disk, &ballast);
+        }
+        let mut table = disk.table(GROUP);
+        let installing = thread::spawn(move || table.install(&Applied::default()));
+        if start == 1 {
+            sleep(Duration::from_secs(2));
+            // Less than a memtable, and far more than this one holds.
+            let file = fs::File::options().write(true).open(ballast).unwrap();
+            file.set_len(file.metadata().unwrap().len() - (1 << 20)).unwrap();
+        }
+        eventually(|| installing.is_finished().then_some(()));
+    };
+    tell("a_table_that_stays_stopped", |_| {}, story);
+}
+
+#[test]
 fn a_log_that_lacks_the_descriptors_for_a_new_file_waits_for_them() {
     let story = |root: &Path, _| {
         let disk = disk(root);
