@@ -6,7 +6,7 @@ Rank 1. Breaks P12. Fixed.
 
 **Cause.** All its replicas staged a second copy at once, and replaced rows were freed only when space was short.
 
-**Fix.** Once half of the disk is used, one group stages at a time, and waits for replaced rows to be freed. If its snapshot still does not fit, it drops its old table, keeps its log, and borrows the leader's table.
+**Fix.** Once half of the disk is used, one group stages at a time, and waits for replaced rows to be freed. If its snapshot still does not fit, it drops its old table, keeps its log's end, and borrows the leader's table.
 
 The simulator found a bug in the first form of this. The borrowed table could be older than the leader's log, so the member was sent a snapshot again, and dropped its table again, for ever.
 It now asks the leader first, a leader keeps its log for a borrower, and a loan that the log has left behind is renewed.

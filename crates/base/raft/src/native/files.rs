@@ -18,11 +18,13 @@ use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::folder::{Folder, Part, restart};
+use super::folder::{Folder, Part, is_unreadable, open_uncached, restart};
 use super::surge::Surge;
 
 /// The file being written and those just before it, which a slow follower may still need.
 const CACHED_FILES: usize = 3;
+/// Where the engine's first batch begins.
+const FILE_HEADER_BYTES: u64 = 69;
 const PIECE_BYTES: u64 = 1 << 20;
 const PAGE_BYTES: u64 = 4 << 10;
 static ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
@@ -44,7 +46,18 @@ pub fn number(path: &Path, queue: &str) -> Option<u64> {
     path.file_stem().filter(|_| path.extension() == Some(queue.as_ref()))?.to_str()?.parse().ok()
 }
 
+/// What a start may cut off the newest file, where the engine finds a batch that is not whole.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cut {
+    /// The space that was made ready for the next.
+    Zeros,
+    /// What a crash can have torn: each batch is synced before the next is written.
+    LastBatch,
+    Anything,
+}
+
 pub struct LogFiles {
+    cut: Cut,
     folder: Arc<Folder>,
     surge: Arc<Surge>,
     cached: Mutex<VecDeque<Weak<LogFile>>>,
@@ -54,6 +67,7 @@ pub struct LogFile {
     file: File,
     path: PathBuf,
     permission: Permission,
+    cut: Cut,
 }
 
 /// A file, and a position in it.
@@ -66,8 +80,8 @@ pub struct Cursor {
 }
 
 impl LogFiles {
-    pub fn new(folder: Arc<Folder>, surge: Arc<Surge>) -> Self {
-        Self { folder, surge, cached: Mutex::default() }
+    pub fn new(folder: Arc<Folder>, surge: Arc<Surge>, cut: Cut) -> Self {
+        Self { cut, folder, surge, cached: Mutex::default() }
     }
 }
 
@@ -81,13 +95,18 @@ impl FileSystem for LogFiles {
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // The engine opens the folder next, and panics if there is no descriptor for that.
         file.try_clone()?;
-        Ok(LogFile { file, path: path.as_ref().into(), permission: Permission::ReadWrite })
+        Ok(LogFile {
+            file,
+            path: path.as_ref().into(),
+            permission: Permission::ReadWrite,
+            cut: self.cut,
+        })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         let is_writable = permission == Permission::ReadWrite;
         let file = File::options().read(true).write(is_writable).open(&path)?;
-        Ok(LogFile { file, path: path.as_ref().into(), permission })
+        Ok(LogFile { file, path: path.as_ref().into(), permission, cut: self.cut })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -116,12 +135,39 @@ impl FileSystem for LogFiles {
     }
 }
 
+impl LogFile {
+    fn may_cut(&self, offset: u64) -> bool {
+        // The engine's header of a batch: its length with a byte of flags, and where its entries end.
+        let header_at = |offset| {
+            let mut bytes = [0; 16];
+            let _ = self.file.read_at(&mut bytes, offset);
+            u128::from_be_bytes(bytes)
+        };
+        let end_of_batch = |offset: u64| {
+            let header = header_at(offset);
+            let (len, entries_end) = ((header >> 72) as u64, header as u64);
+            (len < 1 << 31 && (16..len).contains(&entries_end)).then_some(offset + len)
+        };
+        let is_followed =
+            || end_of_batch(offset.max(FILE_HEADER_BYTES)).and_then(end_of_batch).is_some();
+        match self.cut {
+            Cut::Zeros => header_at(offset) == 0,
+            Cut::LastBatch => number(&self.path, APPENDED).is_none() || !is_followed(),
+            Cut::Anything => true,
+        }
+    }
+}
+
 impl Handle for LogFile {
     fn truncate(&self, len: usize) -> io::Result<()> {
         // The engine would cut a damaged last batch off any file. Only the newest can be torn.
         if self.permission == Permission::ReadOnly {
             let reason = format!("the end of {} is damaged", self.path.display());
             return Err(io::Error::new(ErrorKind::InvalidData, reason));
+        }
+        if !self.may_cut(len as u64) {
+            open_uncached(&self.path)?;
+            return Err(ErrorKind::Interrupted.into());
         }
         self.file.set_len(len as u64)
     }
@@ -181,10 +227,10 @@ impl Read for Cursor {
         let count = file.read_at(bytes, self.position).unwrap_or_else(|error| {
             let reason = format!("{}: {error}", path.display());
             let is_in_use = path.starts_with(self.folder.path(Part::Log));
-            match error.raw_os_error() {
-                Some(libc::EIO) if is_in_use => self.folder.suspect(Part::Log, reason),
-                _ => restart(reason),
+            if is_in_use && is_unreadable(&reason) {
+                self.folder.suspect(Part::Log, reason)
             }
+            restart(reason)
         });
         self.position += count as u64;
         Ok(count)
@@ -218,7 +264,7 @@ impl Seek for Cursor {
 
 impl WriteExt for Cursor {
     fn truncate(&mut self, len: usize) -> io::Result<()> {
-        self.file.truncate(len)?;
+        self.file.file.set_len(len as u64)?;
         (self.position, self.zeroed_until) = (len as u64, len as u64);
         Ok(())
     }
@@ -244,7 +290,7 @@ mod tests {
         surge.note(Instant::now() + std::time::Duration::from_secs(3600), surge_bytes);
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::open(dir.path(), "ours", shoal_proto::NodeId(1)).unwrap();
-        let files = LogFiles::new(folder.into(), surge.into());
+        let files = LogFiles::new(folder.into(), surge.into(), Cut::Zeros);
         let file = files.open(&used, Permission::ReadWrite).unwrap();
         let mut cursor = files.new_writer(file.into()).unwrap();
         writes.iter().for_each(|&len| cursor.write_all(&vec![1; len]).unwrap());

@@ -262,9 +262,12 @@ impl Folder {
     }
 }
 
-/// Whether an error's text is that of `EIO`. RocksDB gives only the text.
+/// Whether an error's text tells of a bad sector, or of damage to the file system's own records.
+/// RocksDB gives only the text.
 pub fn is_unreadable(error: &str) -> bool {
-    error.contains("Input/output error")
+    ["Input/output error", "No data available", "Bad message", "Structure needs cleaning"]
+        .iter()
+        .any(|text| error.contains(text))
 }
 
 pub fn is_out_of_space(error: &str) -> bool {
@@ -279,7 +282,7 @@ pub fn files_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-fn open_uncached(path: &Path) -> io::Result<File> {
+pub fn open_uncached(path: &Path) -> io::Result<File> {
     let file = File::open(path)?;
     let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     Ok(file)

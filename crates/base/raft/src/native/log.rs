@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,14 +10,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use shoal_proto::codec;
 
-use super::files::{APPENDED, LAST_READ, LogFiles, MOVED, number};
-use super::folder::{Folder, OpenError, Part, restart};
+use super::files::{APPENDED, Cut, LAST_READ, LogFiles, MOVED, number};
+use super::folder::{Folder, OpenError, Part, is_unreadable, restart};
 use super::surge::Surge;
 
 use crate::GroupId;
@@ -30,6 +30,8 @@ const MOST_LOG_BYTES: u64 = 256 << 20;
 const MOST_BATCH_BYTES: usize = 256 << 20;
 /// raft-engine makes room for the whole range that it is asked for, however few entries fit.
 const MOST_ENTRIES: u64 = 4096;
+/// For so long a start reads a broken batch again, if others follow it.
+const MISREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct SharedLog {
     files: Arc<Files>,
@@ -140,8 +142,17 @@ fn open_engine(
         ..Config::default()
     };
     drop_unborn_files(dir)?;
-    let files = Arc::new(LogFiles::new(folder.clone(), surge.clone()));
-    let engine = Engine::open_with_file_system(config, files)?;
+    let open = |cut| {
+        let files = Arc::new(LogFiles::new(folder.clone(), surge.clone(), cut));
+        Engine::open_with_file_system(config.clone(), files)
+    };
+    // What is cut off is gone, so it is read again first: for a while, if no crash explains it.
+    let (mut opened, deadline) = (open(Cut::Zeros), Instant::now() + MISREAD_TIMEOUT);
+    while matches!(&opened, Err(Error::Io(error)) if error.kind() == ErrorKind::Interrupted) {
+        std::thread::sleep(Duration::from_millis(250));
+        opened = open(if Instant::now() < deadline { Cut::LastBatch } else { Cut::Anything });
+    }
+    let engine = opened?;
     check_for_holes(&engine, &strays_in(dir)?)?;
     Ok(engine)
 }
@@ -149,7 +160,11 @@ fn open_engine(
 impl From<Error> for OpenError {
     fn from(error: Error) -> Self {
         match error {
-            Error::Io(error) if error.raw_os_error().is_some() => Self::Io(error),
+            Error::Io(error)
+                if error.raw_os_error().is_some() && !is_unreadable(&error.to_string()) =>
+            {
+                Self::Io(error)
+            }
             Error::TryAgain(reason) => Self::Io(io::Error::other(reason)),
             other => Self::Damaged(other.to_string()),
         }

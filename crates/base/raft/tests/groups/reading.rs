@@ -21,22 +21,28 @@ use crate::native::{eventually, open, wait_until_closed};
 
 const GROUP: GroupId = GroupId(1);
 /// The folder of a story's process. Beside `data` it has `starts`, with a byte for each, and may
-/// have `bad`, with the extension of the files that cannot be read.
+/// have `bad`, with the extension of the files that cannot be read, or `garbled`, with the path of
+/// one whose longer reads come out wrong.
 const ROOT: &str = "SHOAL_STORY_ROOT";
 
 /// Stands in for the C library's, for RocksDB too.
 #[unsafe(no_mangle)]
 extern "C" fn pread(file: i32, bytes: *mut c_void, count: usize, offset: i64) -> isize {
-    let is_bad = || {
-        let bad = fs::read_to_string(Path::new(&std::env::var_os(ROOT)?).join("bad")).ok()?;
-        Some(*fs::read_link(format!("/proc/self/fd/{file}")).ok()?.extension()? == *bad)
-    };
-    if is_bad() == Some(true) {
-        Errno::EIO.set();
+    let note = |name| fs::read_to_string(Path::new(&std::env::var_os(ROOT)?).join(name)).ok();
+    let path = || fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    if note("bad").is_some_and(|bad| path().extension() == Some(bad.as_ref())) {
+        note("errno").map_or(Errno::EIO, |it| Errno::from_raw(it.parse().unwrap())).set();
         return -1;
     }
-    // SAFETY: the arguments are the caller's, for the same call.
-    unsafe { libc::syscall(libc::SYS_pread64, file, bytes, count, offset) as isize }
+    let is_garbled = note("garbled").is_some_and(|garbled| path() == Path::new(&garbled));
+    // SAFETY: the arguments are the caller's, for the same call, which has filled the first byte.
+    unsafe {
+        let read = libc::syscall(libc::SYS_pread64, file, bytes, count, offset) as isize;
+        if is_garbled && read > 100 {
+            *bytes.cast::<u8>() ^= 1;
+        }
+        read
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -144,6 +150,44 @@ fn a_read_error_that_passes_costs_a_restart_and_neither_log_nor_table() {
             assert_whole(&*disk(root));
         };
         assert_eq!(tell("a_read_error_that_passes", prepare, story), 2, "{extension}");
+    }
+}
+
+#[test]
+fn a_log_is_not_cut_where_it_was_only_misread() {
+    let prepare = |root: &Path| {
+        save(root);
+        let newest = files(root, "log", "raftlog").pop().unwrap();
+        fs::write(root.join("garbled"), newest.to_str().unwrap()).unwrap();
+    };
+    let story = |root: &Path, _| {
+        let garbled = root.join("garbled");
+        thread::spawn(move || (sleep(Duration::from_secs(2)), fs::remove_file(garbled)));
+        assert_whole(&*disk(root));
+    };
+    tell("a_log_is_not_cut_where", prepare, story);
+}
+
+#[test]
+fn damage_that_the_file_system_reports_ends_in_no_loop_of_restarts() {
+    for (extension, errno) in [("raftlog", libc::EUCLEAN), ("blob", libc::EBADMSG)] {
+        let prepare = |root: &Path| {
+            save(root);
+            fs::write(root.join("bad"), extension).unwrap();
+            fs::write(root.join("errno"), errno.to_string()).unwrap();
+        };
+        let story = |root: &Path, _| {
+            spare_the_second_reading(root);
+            let disk = disk(root);
+            eventually(|| disk.has_replaced_damage().then_some(()));
+        };
+        tell("damage_that_the_file_system", prepare, story);
+    }
+}
+
+fn spare_the_second_reading(root: &Path) {
+    for part in ["data/log", "data/table"].map(|part| root.join(part)) {
+        let _ = fs::rename(part.with_extension("suspected"), part.with_extension("condemned"));
     }
 }
 
@@ -275,13 +319,7 @@ fn what_one_group_has_gained_is_kept_when_a_part_is_put_back_for_another() {
         };
         let story = |root: &Path, start| {
             if start == 2 {
-                // Spares the wait for a second reading.
-                for note in ["data/log", "data/table"].map(|part| root.join(part)) {
-                    let _ = fs::rename(
-                        note.with_extension("suspected"),
-                        note.with_extension("condemned"),
-                    );
-                }
+                spare_the_second_reading(root);
                 fs::remove_file(root.join("bad")).unwrap();
             }
             let disk = disk(root);
