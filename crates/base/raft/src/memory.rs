@@ -135,7 +135,7 @@ impl MemoryDisk {
         self.0.lock().is_full = is_full;
     }
 
-    /// It is full, until a table is replaced.
+    /// It is full and saves nothing, until a table is replaced.
     pub fn wedge(&self) {
         self.0.lock().is_wedged = true;
     }
@@ -272,6 +272,9 @@ impl Table for MemoryTable {
     }
 
     fn checkpoint(&mut self) -> Position {
+        if self.is_wedged() {
+            return self.disk.group(self.group).durable.0.position;
+        }
         let mut group = self.disk.group(self.group);
         let current = (self.applied.clone(), self.rows.clone());
         group.durable = std::mem::replace(&mut group.saving, current);

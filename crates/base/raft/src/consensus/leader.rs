@@ -340,6 +340,15 @@ impl Consensus {
         (is_wanted_out && can_go_on).then_some(successor)
     }
 
+    /// See [`Self::note_commits`].
+    fn successor_if_wedged(&self, leadership: &Leadership) -> Option<NodeId> {
+        let mut earlier = self.applied.membership.voters.range(..self.me).copied();
+        let is_caught_up = |node: &NodeId| {
+            leadership.followers.get(node).is_some_and(|it| it.caught_up_since.is_some())
+        };
+        earlier.find(|node| self.table.is_wedged() && is_caught_up(node))
+    }
+
     /// Takes the next step towards the placement, or away from a server that is stood down or
     /// whose disk is stalled or filling.
     fn steer(&mut self, now: Time) {
@@ -351,6 +360,8 @@ impl Consensus {
         let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space(now);
         let step = if let Some(successor) = self.relief(now, leadership) {
             Some(Step::HandOver(successor))
+        } else if let Some(first) = self.successor_if_wedged(leadership) {
+            Some(Step::HandOver(first))
         } else if is_filling || self.is_stalled(now) {
             let fitter = leadership.followers_where(|follower| {
                 let is_ahead = follower.applied > Some(self.raft.raft_log.applied);

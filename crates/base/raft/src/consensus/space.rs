@@ -12,6 +12,8 @@ pub struct Intake {
     commits: (u64, Time),
     /// Until then the group is taken to commit nothing without this replica.
     needed_until: Time,
+    /// Since when its table is wedged and the group has gone on without it.
+    passed_since: Option<Time>,
     /// Until then it counts on the member that last sent it a piece.
     offered_until: Time,
     /// A snapshot has not fitted, and until then no other is tried.
@@ -23,9 +25,12 @@ pub struct Intake {
 impl Consensus {
     /// Notes whether the group goes on without this replica.
     ///
-    /// A wedged table is freed only by replacing it. So such members take entries last, and in order.
-    /// One that has been passed holds nothing that a quorum of others lacks, and borrows a table.
-    /// The others are needed until it is back, so they go one at a time.
+    /// A wedged table is freed only by replacing it. So such members take entries last, in the order
+    /// of their ids. One that has been passed holds nothing that a quorum of others lacks, and borrows
+    /// a table. The others are needed until it is back, so they go one at a time.
+    ///
+    /// A server's log is freed only once all its groups have done so. Hence the same order in each,
+    /// and the wait, in which a wedged leader hands over to one that comes before it.
     pub(super) fn note_commits(&mut self, now: Time, heartbeat: &Heartbeat) {
         let &Heartbeat { leader_has, quorum_has, .. } = heartbeat;
         let (is_wedged, leader) = (self.table.is_wedged(), self.leader());
@@ -37,7 +42,10 @@ impl Consensus {
             self.intake.needed_until = now + timing::NEEDED;
         }
         let is_passed = quorum_has > self.last().index && !self.has_room_for_entries(now);
-        if is_wedged && is_passed && self.raft.snap().is_none() {
+        let since = self.intake.passed_since.unwrap_or(now);
+        self.intake.passed_since = (is_wedged && is_passed).then_some(since);
+        if is_wedged && is_passed && now >= since + timing::STRAGGLING && self.raft.snap().is_none()
+        {
             tracing::warn!(group = %self.group, "has no room to save its table; dropping it");
             self.drop_table(now);
         }

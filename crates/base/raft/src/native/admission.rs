@@ -39,7 +39,8 @@ impl Admission {
             self.oldest = Some((file, now));
         }
         // Steps leave room for logging the deletions, and for what is left after those.
-        if is_next && room.can_flush(bytes, if self.is_stuck(now) { 2 } else { 16 }) {
+        let fits = room.can_flush(bytes, 16) || self.is_stuck(now) && room.can_flush(2 * bytes, 2);
+        if is_next && fits {
             // The small batches of a group that keeps up bring the others no nearer.
             self.waiting.take_if(|_| file.is_some() || bytes >= room.step_bytes());
             return Verdict::Take;

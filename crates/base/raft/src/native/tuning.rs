@@ -83,10 +83,22 @@ impl BlobCollector {
         self.set_cutoff(db, if is_worthwhile { 0.25 } else { 0.0 })
     }
 
-    /// Finds out what is dead, and frees some of it. Says whether dead blobs are left.
+    /// Finds out what is dead, and frees some of it. Says whether more can be freed.
+    ///
+    /// Files that are wholly dead go first. That takes no room, and a copy that finds none frees nothing.
     pub fn force(&mut self, db: &DB, space: Space) -> Result<bool, rocksdb::Error> {
-        self.compact(db, space, dead_bytes(db)? > 0)?;
-        Ok(dead_bytes(db)? > 0)
+        let failures = || property(db, "rocksdb.background-errors");
+        let failures_before = failures()?;
+        self.compact(db, space, false)?;
+        let (dead, all) = (dead_bytes(db)?, property(db, "rocksdb.live-blob-file-size")?);
+        let live_share = 1.0 - dead as f64 / all as f64;
+        let file_bytes = memtable_bytes(space.total_bytes).min(all);
+        if dead == 0 || file_bytes as f64 * live_share > space.free_bytes as f64 {
+            return Ok(false);
+        }
+        self.compact(db, space, true)?;
+        self.set_cutoff(db, 0.0)?;
+        Ok(dead_bytes(db)? > 0 && failures()? == failures_before)
     }
 
     /// Each flush leaves a blob file, however small, which stays for as long as one of its rows

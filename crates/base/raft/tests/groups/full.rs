@@ -138,6 +138,29 @@ fn deleting_half_of_the_names_on_a_full_disk_makes_room() {
     deleting_makes_room(500);
 }
 
+#[test]
+fn files_that_are_wholly_dead_are_freed_where_there_is_no_room_to_copy_another() {
+    let small = SmallDisk::mount();
+    let (folder, ballast) = (small.path().join("data"), small.path().join("ballast"));
+    let disk = open(&folder, "ours", 1).unwrap().disk();
+    let mut table = disk.table(GroupId(1));
+    let key = |row: u64| row.to_be_bytes();
+    (0..400).for_each(|row| table.stage(&[(key(row).to_vec().into(), noise(row, 60_000).into())]));
+    table.install(&Applied::default());
+    fill(&*disk, &ballast);
+    let ballast = File::options().write(true).open(ballast).unwrap();
+    ballast.set_len(ballast.metadata().unwrap().len() - (1400 << 10)).unwrap();
+    for step in [10, 1] {
+        (100..400).step_by(step).for_each(|row| table.delete(&key(row)));
+        table.advance(&Applied::default());
+        (0..4).for_each(|_| _ = (table.checkpoint(), sleep(Duration::from_secs(1))));
+    }
+    eventually(|| {
+        table.checkpoint();
+        (shoal_datadir::space(small.path()).unwrap().free_bytes > 6 << 20).then_some(())
+    });
+}
+
 /// Fills the disk, until its reserve has been given up and is gone too.
 pub fn fill(disk: &dyn Disk, ballast: &Path) {
     let mut file = File::create(ballast).unwrap();

@@ -42,13 +42,26 @@ fn a_member_keeps_its_old_table_while_dropping_it_would_make_no_room() {
 fn wedged_tables_are_replaced_one_at_a_time() {
     for wedged in [&[2][..], &[1, 2], &[0, 1], &[0, 1, 2]] {
         let mut cluster = three();
-        cluster.run(1000);
+        cluster.run(3000);
         wedged.iter().for_each(|&node| cluster.nodes[node].disk.wedge());
-        cluster.run_until(|it| {
-            assert!((0..3).filter(|&node| it.saved_lines(node) == 0).count() <= 1);
-            it.nodes.iter().all(|node| !node.disk.is_full())
-        });
+        for left in (0..wedged.len()).rev() {
+            cluster.run_until(|it| {
+                assert!((0..3).filter(|&node| it.saved_lines(node) == 0).count() <= 1);
+                it.nodes.iter().filter(|node| node.disk.is_full()).count() <= left
+            });
+        }
         cluster.settle();
+    }
+}
+
+#[test]
+fn the_last_of_three_wedged_members_goes_first_whoever_leads() {
+    for placement in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
+        let mut cluster = Cluster::found(1, 3, &placement);
+        cluster.run(1000);
+        cluster.nodes.iter().for_each(|node| node.disk.wedge());
+        cluster.run_until(|it| it.nodes.iter().any(|node| !node.disk.is_full()));
+        assert!(!cluster.nodes[2].disk.is_full(), "{placement:?}");
     }
 }
 
