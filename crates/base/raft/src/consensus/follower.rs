@@ -42,10 +42,13 @@ impl Consensus {
     }
 
     pub(super) fn handle_append(&mut self, now: Time, from: NodeId, append: Raft) {
+        // One that does not follow on is refused, room or not. Unless the leader hears that, it takes
+        // its entries to be on their way, and sends no snapshot.
+        let is_beyond = append.position.index > self.last().index;
         if self.hear_leader(now, from, append.term, 0)
             && self.agrees_with(now, append.positions())
             && !self.raft.store().is_backlogged()
-            && self.has_room_for_entries(now)
+            && (is_beyond || self.has_room_for_entries(now))
         {
             self.step(now, from, append.unpack());
         }

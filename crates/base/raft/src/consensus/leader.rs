@@ -340,13 +340,15 @@ impl Consensus {
         (is_wanted_out && can_go_on).then_some(successor)
     }
 
-    /// See [`Self::note_commits`].
+    /// One with room, or else an earlier one. See [`Self::note_commits`].
     fn successor_if_wedged(&self, leadership: &Leadership) -> Option<NodeId> {
-        let mut earlier = self.applied.membership.voters.range(..self.me).copied();
-        let is_caught_up = |node: &NodeId| {
-            leadership.followers.get(node).is_some_and(|it| it.caught_up_since.is_some())
-        };
-        earlier.find(|node| self.table.is_wedged() && is_caught_up(node))
+        let able = leadership.followers.iter().filter(|(node, it)| {
+            self.table.is_wedged()
+                && self.applied.membership.voters.contains(node)
+                && it.caught_up_since.is_some()
+                && (!it.is_short_of_space || **node < self.me)
+        });
+        able.min_by_key(|(_, it)| it.is_short_of_space).map(|(node, _)| *node)
     }
 
     /// Takes the next step towards the placement, or away from a server that is stood down or

@@ -25,26 +25,27 @@ pub struct Intake {
 impl Consensus {
     /// Notes whether the group goes on without this replica.
     ///
-    /// A wedged table is freed only by replacing it. So such members take entries last, in the order
-    /// of their ids. One that has been passed holds nothing that a quorum of others lacks, and borrows
-    /// a table. The others are needed until it is back, so they go one at a time.
+    /// A wedged table is freed only by replacing it. So the last of the followers, if it is wedged,
+    /// takes entries last. Once it has been passed it holds nothing that a quorum of others lacks, and
+    /// borrows a table. The others are needed until it is back, so they go one at a time.
     ///
-    /// A server's log is freed only once all its groups have done so. Hence the same order in each,
-    /// and the wait, in which a wedged leader hands over to one that comes before it.
+    /// A server's log is freed only once all its groups have done so, so all must choose the same
+    /// server. Hence the order of ids, and the wait, in which a wedged leader hands over.
     pub(super) fn note_commits(&mut self, now: Time, heartbeat: &Heartbeat) {
         let &Heartbeat { leader_has, quorum_has, .. } = heartbeat;
-        let (is_wedged, leader) = (self.table.is_wedged(), self.leader());
-        let before = self.applied.membership.voters.range(..=self.me);
-        let place = before.filter(|node| is_wedged && Some(**node) != leader).count() as u32;
+        let last = self.applied.membership.voters.iter().rfind(|it| Some(**it) != self.leader());
+        let is_next = self.table.is_wedged() && last == Some(&self.me);
+        let patience = if is_next { timing::WEDGED_LAG } else { timing::ALLOWED_LAG };
         if quorum_has == leader_has || quorum_has != self.intake.commits.0 {
             self.intake.commits = (quorum_has, now);
-        } else if now >= self.intake.commits.1 + timing::ALLOWED_LAG + timing::PRECEDENCE * place {
+        } else if now >= self.intake.commits.1 + patience {
             self.intake.needed_until = now + timing::NEEDED;
         }
         let is_passed = quorum_has > self.last().index && !self.has_room_for_entries(now);
-        let since = self.intake.passed_since.unwrap_or(now);
-        self.intake.passed_since = (is_wedged && is_passed).then_some(since);
-        if is_wedged && is_passed && now >= since + timing::STRAGGLING && self.raft.snap().is_none()
+        let passed_since = self.intake.passed_since.or(Some(now)).filter(|_| is_next && is_passed);
+        self.intake.passed_since = passed_since;
+        if passed_since.is_some_and(|since| now >= since + timing::STRAGGLING)
+            && self.raft.snap().is_none()
         {
             tracing::warn!(group = %self.group, "has no room to save its table; dropping it");
             self.drop_table(now);

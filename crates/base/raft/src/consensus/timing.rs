@@ -55,8 +55,8 @@ pub const PIECE_RETRY: Duration = millis(1000);
 pub const LENDER_SILENCE: Duration = millis(10_000);
 /// How long a full disk takes entries, once its group has stood still for want of it.
 pub const NEEDED: Duration = millis(10_000);
-/// How much longer a member whose table is wedged lets it stand still than the one before it.
-pub const PRECEDENCE: Duration = millis(1000);
+/// How long its group must have stood still for that, if its table is the next to be replaced.
+pub const WEDGED_LAG: Duration = millis(2500);
 /// How long a replica waits to try again for a table that did not fit.
 pub const NO_ROOM: Duration = millis(15_000);
 /// While space is short, the log is kept for so long for a member that is behind.

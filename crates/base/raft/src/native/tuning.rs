@@ -90,6 +90,8 @@ impl BlobCollector {
         let failures = || property(db, "rocksdb.background-errors");
         let failures_before = failures()?;
         self.compact(db, space, false)?;
+        // Files that a reader held when their compaction ended would stay until the next. This looks for them.
+        db.disable_file_deletions().and_then(|()| db.enable_file_deletions())?;
         let (dead, all) = (dead_bytes(db)?, property(db, "rocksdb.live-blob-file-size")?);
         let live_share = 1.0 - dead as f64 / all as f64;
         let file_bytes = memtable_bytes(space.total_bytes).min(all);

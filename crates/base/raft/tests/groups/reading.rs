@@ -22,7 +22,7 @@ use crate::native::{eventually, open, wait_until_closed};
 const GROUP: GroupId = GroupId(1);
 /// The folder of a story's process. Beside `data` it has `starts`, with a byte for each, and may
 /// have `bad`, with the extension of the files that cannot be read, or `garbled`, with the path of
-/// one whose longer reads come out wrong.
+/// one whose longer reads come out wrong. While it has `slow`, the thread of that name waits in its reads.
 const ROOT: &str = "SHOAL_STORY_ROOT";
 
 /// Stands in for the C library's, for RocksDB too.
@@ -33,6 +33,9 @@ extern "C" fn pread(file: i32, bytes: *mut c_void, count: usize, offset: i64) ->
     if note("bad").is_some_and(|bad| path().extension() == Some(bad.as_ref())) {
         note("errno").map_or(Errno::EIO, |it| Errno::from_raw(it.parse().unwrap())).set();
         return -1;
+    }
+    while note("slow").is_some() && thread::current().name() == Some("slow") {
+        sleep(Duration::from_millis(10));
     }
     let is_garbled = note("garbled").is_some_and(|garbled| path() == Path::new(&garbled));
     // SAFETY: the arguments are the caller's, for the same call, which has filled the first byte.
@@ -357,6 +360,29 @@ fn a_table_that_stays_stopped_after_a_full_disk_is_opened_again() {
         eventually(|| installing.is_finished().then_some(()));
     };
     tell("a_table_that_stays_stopped", |_| {}, story);
+}
+
+#[test]
+fn files_that_a_reader_held_through_their_compaction_are_freed_after_it() {
+    let story = |root: &Path, _| {
+        let disk = disk(root);
+        let (mut table, mut other) = (disk.table(GROUP), disk.table(GroupId(2)));
+        for table in [&mut table, &mut other] {
+            table.stage(&[("row".into(), vec![7; 4096].into())]);
+            table.install(&Applied::default());
+        }
+        fs::write(root.join("slow"), []).unwrap();
+        let read = move || other.get(b"row").is_some();
+        let reader = thread::Builder::new().name("slow".into()).spawn(read).unwrap();
+        sleep(Duration::from_millis(500));
+        table.install(&Applied::default());
+        fs::write(root.join("ballast"), vec![0; 52 << 20]).unwrap();
+        sleep(Duration::from_secs(4));
+        fs::remove_file(root.join("slow")).unwrap();
+        assert!(reader.join().unwrap());
+        eventually(|| (files(root, "table", "blob").len() == 1).then_some(()));
+    };
+    tell("files_that_a_reader_held", |_| {}, story);
 }
 
 #[test]

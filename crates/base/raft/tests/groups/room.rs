@@ -70,6 +70,7 @@ fn a_table_that_is_dropped_for_room_takes_the_committed_log_along() {
     let mut cluster = three();
     cluster.run(1000);
     cluster.nodes[2].disk.wedge();
+    cluster.nodes[2].disk.set_room_for(Snapshots::OneCopy);
     let (_, end) = cluster.logged(2);
     cluster.latency = Duration::from_millis(100);
     cluster.run_until(|it| it.saved_lines(2) == 0);
@@ -105,6 +106,15 @@ fn a_full_member_takes_no_entries_that_a_quorum_has_room_for_and_no_log_is_kept_
     cluster.nodes[2].disk.set_full(false);
     cluster.nodes[0].is_idle = false;
     cluster.settle();
+}
+
+#[test]
+fn a_member_that_stays_full_is_sent_a_snapshot_which_is_without_what_was_deleted() {
+    let mut cluster = three();
+    cluster.nodes[2].disk.set_full(true);
+    cluster.run(3000);
+    let lines = cluster.saved_lines(2);
+    cluster.run_until(|it| it.saved_lines(2) > lines);
 }
 
 #[test]
