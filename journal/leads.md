@@ -4,7 +4,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- Seed 7000019 once had a truncation answer `ENOSPC`, on a build that has since changed.
 - The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
 
 ## From the reviews of ff69997
@@ -22,3 +21,4 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - The stall of 15.3 s under [losses of power](power-loss.md) broke no promise: P7 allows 60 s. Each partition of that run lasted 14 s, one left shards with no path to each other, and an election takes 1 to 1.5 s. That it was this fault is not proven, as the record is gone.
 - **io_uring's close of a registered descriptor flushes nothing.** It is no `close`: `io_fixed_fd_remove` only drops a reference, as `munmap` does, and no file system is asked. The release commits at once.
   In 200 tries another mount that then opened the file read every byte, and so it did when the daemon was killed a second later. [The semantics](../docs/use/semantics.md#bytes) tell of it.
+- **Seed 7000019 once had a truncation answer `ENOSPC`.** That build lacked the cure of [truncation-after-refused-write](bugs/truncation-after-refused-write.md), and passed on a refused write's error. A shard asks no room for a truncation. It did not show in over 1,400 new seeds from 7,001,000.
