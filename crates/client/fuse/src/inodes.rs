@@ -132,6 +132,10 @@ impl Inodes {
         Some((plain(*parent).or_else(|| self.aliases.get(parent).copied())?, name.clone()))
     }
 
+    pub fn parent(&self, inode: INodeNo) -> Option<INodeNo> {
+        Some(self.place(inode)?.0)
+    }
+
     /// The one that has been entered comes last.
     pub fn numbers_of(&self, file: FileId) -> Vec<INodeNo> {
         let mut numbers = Vec::from_iter(self.numbers(file));

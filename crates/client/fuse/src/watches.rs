@@ -76,6 +76,12 @@ impl Volume {
         let dir = self.file(inode);
         self.watch_way_to(caller, dir, MOST_WATCHES).await;
         self.watches.all.lock().entry(dir).and_modify(|watch| watch.entered = Some(inode));
+        // A watch that has just been without its lease may have missed a move.
+        let (mut next, mut seen) = (Some(inode), HashSet::default());
+        while let Some(inode) = next.filter(|it| *it != INodeNo::ROOT && seen.insert(*it)) {
+            self.keep_in_place(caller, inode).await;
+            next = self.inodes.lock().parent(inode);
+        }
         self.give_name_to(caller, inode).await;
     }
 
