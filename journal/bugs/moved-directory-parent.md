@@ -32,5 +32,5 @@ kernel's locks waits 1 s. Each step looks the directory's own name up, nearly al
 for the kernel's locks, 10 s at most, and lists the new parent if the name has changed. After `umount -l`, or if the new place is shut to both root and the caller,
 relative paths give `ESTALE`.
 
-A directory's rename takes one more request, and waits for its watchers: 1.1 s for a silent one. A `chdir` takes one for each directory above it that is not yet watched, and needs their shards.
+A directory's rename takes one more request, and waits for its watchers: 1.1 s for a silent one, or for one that is renaming a watched directory itself. A `chdir` takes one for each directory above it that is not yet watched, and needs their shards.
 A node with a working directory in the mount renews its leases twice a second, though it is idle. The daemon reads `/proc/*/cwd` every 5 s. Level 3 has two more queries.

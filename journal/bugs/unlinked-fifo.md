@@ -11,10 +11,11 @@ none. A regular file whose last name goes through this mount is reported as open
 once unless a program holds it.
 
 For any other unlink, the daemon has the kernel drop the unused names of files that have lain idle for 10 s (`FUSE_NOTIFY_PRUNE`). What it does not
-forget then is held. The daemon asks the shards about those every 10 s, and reports the ones without a name as open (`unopened.rs`).
+forget then is held. The daemon reports those as open (`unopened.rs`). A file with pages is spared the drop, and its shard is asked every 10 s whether it has a name.
 
 Left: Linux before 6.18 has no such notification, and there the *bytes* of such a file still go 45 s after another client or the preload library unlinks it.
-`FUSE_NOTIFY_INVAL_ENTRY` will not do for a live file, as `d_invalidate` detaches whatever is mounted on it. The same is left with a `kernel_cache` of over 20 s.
+`FUSE_NOTIFY_INVAL_ENTRY` will not do for a live file, as `d_invalidate` detaches whatever is mounted on it. The same is left with a `kernel_cache` of over 20 s,
+and if its owner meets a quota before the file has been found held, as the shard then reaps it early.
 
 **Test.** `what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not`, whose last step is expected to
 fail before Linux 6.18.

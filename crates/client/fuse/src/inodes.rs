@@ -205,6 +205,11 @@ impl Inodes {
         inode
     }
 
+    /// No lookup finds `inode` until it is offered or settled.
+    pub fn withhold(&mut self, inode: INodeNo) {
+        self.number(inode).into_iter().for_each(|number| number.is_in_transit = true);
+    }
+
     /// Counts a reply that has the kernel try to move the directory `inode` to `place`. False if the
     /// kernel has forgotten it.
     pub fn offer(&mut self, inode: INodeNo, place: &Place) -> bool {

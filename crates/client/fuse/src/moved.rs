@@ -237,6 +237,10 @@ impl Volume {
             let walk = |thread| {
                 let (parent, name) = walk_to(kernel.device, &path)?;
                 aim(&mut all.lock(), thread, inode)?;
+                // A rename of the kernel's own may have picked the inode, and be yet to move it. Its old
+                // place would then pass for right. So none may pick it now, and we wait for its lock.
+                inodes.lock().withhold(inode);
+                let _too_long = step(&parent, OsStr::from_bytes(&[b'x'; Name::MAX_LEN + 1]));
                 let found = step(&parent, name);
                 let shown = all.lock()[&thread].shown.clone().filter(|_| found.is_ok());
                 inodes.lock().settle(inode, shown.clone());

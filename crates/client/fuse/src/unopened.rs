@@ -11,7 +11,7 @@ use fuser::INodeNo;
 use futures_util::future::join_all;
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
-use shoal_proto::{Caller, FileId};
+use shoal_proto::{Caller, FileId, HashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cached::Freshness;
@@ -40,7 +40,8 @@ impl Volume {
             let due = idle
                 .iter()
                 .filter(|it| it.is_kept || it.time > PAGES_LIFETIME || !has_pages(it.inode));
-            if let Err(error) = self.page_cache().prune(due.map(|it| it.inode).collect()).await {
+            let due = HashSet::from_iter(due.map(|it| it.inode));
+            if let Err(error) = self.page_cache().prune(due.iter().copied().collect()).await {
                 return tracing::info!(%error, "a file that is held but not open will not outlive its unlink elsewhere");
             }
             sleep(FORGETTING).await;
@@ -51,22 +52,25 @@ impl Volume {
             let pages = files
                 .chunk_by(|one, next| one.shard() == next.shard())
                 .flat_map(|it| it.chunks(PAGE_ITEMS));
-            let asked = join_all(pages.map(|files| self.keep_nameless(files)));
+            let asked = join_all(pages.map(|files| self.keep_survivors(files, &due)));
             let _asked_again = timeout(SWEEP_PERIOD - FORGETTING, asked).await;
         }
     }
 
-    /// `files` are of one shard.
-    async fn keep_nameless(&self, files: &[FileId]) {
+    /// `files` are of one shard. Those that were `pruned` are surely held, and are reported from now on: at
+    /// a quota, a shard reaps an unlinked file at once if nobody does.
+    async fn keep_survivors(&self, files: &[FileId], pruned: &HashSet<INodeNo>) {
         let (client, root) = (self.client(), Caller::root());
         let answer = client.query(files[0].shard(), &root, Query::Attrs(files.into())).await;
         let Ok(Answer::Attrs(attrs)) = answer else { return };
-        let mut nameless = Vec::new();
-        for attr in attrs.iter().filter(|attr| attr.links == 0) {
+        let mut kept = Vec::new();
+        for attr in
+            attrs.iter().filter(|attr| attr.links == 0 || pruned.contains(&INodeNo(attr.file.0)))
+        {
             self.inodes.lock().keep_until_forgotten(attr.file, || client.keep(attr));
-            nameless.push(INodeNo(attr.file.0));
+            kept.push(INodeNo(attr.file.0));
         }
         // It may have been spared for its pages.
-        let _pruned_again = self.page_cache().prune(nameless).await;
+        let _pruned_again = self.page_cache().prune(kept).await;
     }
 }
