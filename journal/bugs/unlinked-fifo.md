@@ -18,7 +18,7 @@ Left: Linux before 6.18 has no such notification, and there the *bytes* of such 
 and if its owner meets a quota before the file has been found held, as the shard then reaps it early.
 
 **Test.** `what_is_held_without_being_opened_outlives_its_unlink_and_what_is_only_cached_does_not`, whose last step is expected to
-fail before Linux 6.18.
+fail before Linux 6.18. Expected to fail: `a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota`.
 
 **Cost.** About 400 bytes of the daemon's memory for each inode in the kernel's cache, by the sizes of the types. The kernel keeps a closed file's name for
 20 s at most, and its pages for ten minutes. While it has such pages or held files, a node sends each of their shards a request every 10 s.

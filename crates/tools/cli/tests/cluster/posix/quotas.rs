@@ -226,3 +226,21 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
     let read = |file: &File| fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
     assert_eq!(held.iter().filter_map(read).count(), 1);
 }
+
+/// Its mount finds that it is held only after 10 to 20 s.
+#[test]
+fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
+    let cluster = cluster!(meta: 4, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 20M", &cluster.mount(0)));
+    let write = |name| as_user(USER, || store(&there.join(name), &vec![7; 12 * MIB]));
+    write("held").unwrap();
+    let held =
+        File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
+    fs::remove_file(there.join("held")).unwrap();
+    let _may_be_refused = write("next");
+    shoal_testkit::known_bug::sometimes("unlinked-fifo", || {
+        let reopened = File::open(format!("/proc/self/fd/{}", held.as_raw_fd()));
+        reopened.map(drop).map_err(|error| format!("at a quota: {error}"))
+    });
+}
