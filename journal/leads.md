@@ -5,10 +5,11 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## In the fixes of release 0.3
 
 - The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
+- With both object servers of two paused, and 200 writers on one mount, a `write` took 243 s, though each wait in the library ends after 120 s. By reading, it first waits up to 120 s for room in the mount's backlog, and then begins afresh.
+- The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
 
 ## From the reviews of ff69997
 
-- `shoal status` does not name a client's bad link. `drain --wait` may wait for ever.
 - A listing's snapshots are bounded in number, not in bytes. Memory still rose at the end of [the soak](soak.md).
 
 ## No bugs
@@ -22,3 +23,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - **io_uring's close of a registered descriptor flushes nothing.** It is no `close`: `io_fixed_fd_remove` only drops a reference, as `munmap` does, and no file system is asked. The release commits at once.
   In 200 tries another mount that then opened the file read every byte, and so it did when the daemon was killed a second later. [The semantics](../docs/use/semantics.md#bytes) tell of it.
 - **Seed 7000019 once had a truncation answer `ENOSPC`.** That build lacked the cure of [truncation-after-refused-write](bugs/truncation-after-refused-write.md), and passed on a refused write's error. A shard asks no room for a truncation. It did not show in over 1,400 new seeds from 7,001,000.
+- **`shoal status` does not name a client's bad link.** P64 comes from [partial-faults.md](../docs/design/partial-faults.md), which said at ff69997 already that the status does not show a link between a client and a server. It names servers; clients make no reports.
+- **Packs seemed to form less since d3c4d02.** With one job that commit grants as before. Packs form only while closes wait for credit, and a starved host ends the head start early. Four checkpoints of 4,000 files, six times in turn at a load of 190 to 340,
+  made 3,100 to 6,557 objects with ff69997 and 2,866 to 6,835 with 7577154, both as release builds. The least is 800.

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::dirty::{ChunkId, Dirty};
 use crate::memory::{Charge, Room};
+use crate::objects::wait_in_line;
 use crate::pack::MOST_SHARE_BYTES;
 use crate::{Data, place};
 
@@ -124,7 +125,7 @@ impl Batch {
         let (data, began) = (&self.0.data, Instant::now());
         self.send_sealed(began).await;
         let logged = self.0.state.lock().dirty.logged_bytes();
-        if logged > data.inline_bytes() && self.check().is_ok() {
+        if logged > data.inline_bytes() {
             match self.may_join_a_pack() {
                 true => Box::pin(self.offer_to_a_pack(logged, began)).await,
                 false => self.send(began).await,
@@ -177,7 +178,7 @@ impl Batch {
     /// Stores the log in a pack if one forms, and otherwise starts to upload it by itself.
     async fn offer_to_a_pack(&self, logged: usize, called: Instant) {
         let Shared { data, capability, state, .. } = &*self.0;
-        let room = data.0.memory.room_to_send(logged, called).await;
+        let Some(room) = self.room_to_send(logged, called).await else { return };
         let Some((chunk, bytes)) = state.lock().dirty.seal() else { return };
         let (stored, credit) = data.offer(*capability, bytes.clone(), called).await;
         let state = &mut *state.lock();
@@ -234,17 +235,25 @@ impl Batch {
         self.send_sealed(called).await;
     }
 
-    /// The time of all chunks counts from the call, lest each that follows a failure take as long again.
+    /// The time of all chunks counts from the call, lest each take as long again.
     async fn send_sealed(&self, called: Instant) {
         let next = || self.0.state.lock().sealed.front().map(|it| (it.chunk, it.bytes.len()));
         while let Some((chunk, len)) = next() {
-            let room = self.0.data.0.memory.room_to_send(len, called).await;
+            let Some(room) = self.room_to_send(len, called).await else {
+                return self.0.state.lock().sealed.clear();
+            };
             let state = &mut *self.0.state.lock();
             // Another writer, which waited for room as well, may have sent it.
             if let Some(Sealed { bytes, .. }) = state.sealed.pop_front_if(|it| it.chunk == chunk) {
                 self.upload(state, chunk, bytes, room, None);
             }
         }
+    }
+
+    /// `None` once the batch has failed. Later calls may hold the room for all of their own limit.
+    async fn room_to_send(&self, len: usize, called: Instant) -> Option<Room> {
+        let room = self.0.data.0.memory.room_to_send(len, called);
+        wait_in_line(room, || self.check().is_err()).await
     }
 
     fn upload(

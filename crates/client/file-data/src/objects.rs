@@ -4,6 +4,7 @@ mod get;
 mod put;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,7 +25,7 @@ use crate::place::Turn;
 
 /// How often an operation that waits looks for servers to go around.
 const GLANCE: Duration = Duration::from_millis(50);
-/// How often one that stands in line looks whether others have found it hopeless.
+/// How often one that stands in line looks whether that is still of use.
 const GLANCE_IN_LINE: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
 
@@ -95,15 +96,25 @@ impl Effort<'_> {
         bytes: u64,
         limit: Duration,
     ) -> Option<Credit> {
-        let (asked, mut credit) = (Instant::now(), cluster.await_credit(bytes));
-        while !self.is_hopeless(limit) {
-            if let Ok(credit) = timeout(GLANCE_IN_LINE, &mut credit).await {
-                self.began += asked.elapsed();
-                return credit;
-            }
-        }
-        None
+        let asked = Instant::now();
+        let credit = wait_in_line(cluster.await_credit(bytes), || self.is_hopeless(limit)).await?;
+        self.began += asked.elapsed();
+        credit
     }
+}
+
+/// Waits for a `turn`, unless that is or becomes pointless.
+pub async fn wait_in_line<T>(
+    turn: impl Future<Output = T>,
+    is_pointless: impl Fn() -> bool,
+) -> Option<T> {
+    let mut turn = pin!(turn);
+    while !is_pointless() {
+        if let Ok(given) = timeout(GLANCE_IN_LINE, &mut turn).await {
+            return Some(given);
+        }
+    }
+    None
 }
 
 impl Objects {

@@ -232,6 +232,26 @@ async fn a_write_of_many_objects_and_its_close_give_up_within_one_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_whose_object_has_failed_waits_for_no_memory_that_later_files_hold() {
+    let servers = Servers::start(3);
+    (0..3).for_each(|server| servers.kill(server));
+    let client = servers.client(Settings::default());
+    let [first, later] = [1, 2].map(|file| Handle::of(&client, &Shard::new(file)));
+    first.write(0, &vec![1; 2 * MIB]).await.unwrap();
+    sleep(MINUTE).await;
+    later.write(0, &vec![1; 22 * MIB]).await.unwrap();
+    sleep(MINUTE / 2).await;
+    let (bytes, began) = (vec![1; 2 * MIB], Instant::now());
+    let save = async {
+        let _kept_for_the_commit = first.write(2 * MIB, &bytes).await;
+        assert_eq!(first.commit().await, Err(Errno::Io));
+        began.elapsed()
+    };
+    let (_, took) = tokio::join!(biased; later.write(22 * MIB, &bytes), save);
+    assert!(took < MINUTE, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn those_whose_time_has_run_out_in_line_make_no_slow_attempts_in_turn() {
     let mut servers = Servers::start(3);
     servers.line = MINUTE / 4;
