@@ -13,7 +13,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use shoal_testkit::{TestCluster, cluster, eventually, run};
+use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 
 use super::users::as_user;
 use super::{errno, on_both};
@@ -225,6 +225,9 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
     let held = Vec::from_iter((0..4).filter_map(hold));
     let read = |file: &File| fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
     assert_eq!(held.iter().filter_map(read).count(), 1);
+    known_bug::sometimes("held-file-goes-for-a-quota", || {
+        read(&held[0]).map(drop).ok_or("the first has made way for a later one".into())
+    });
 }
 
 /// Its mount finds that it is held only after 10 to 20 s.
