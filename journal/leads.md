@@ -10,7 +10,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## From the reviews of ff69997
 
-- A listing's snapshots are bounded in number, not in bytes. Memory still rose at the end of [the soak](soak.md).
 
 ## No bugs
 
@@ -26,3 +25,4 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - **`shoal status` does not name a client's bad link.** P64 comes from [partial-faults.md](../docs/design/partial-faults.md), which said at ff69997 already that the status does not show a link between a client and a server. It names servers; clients make no reports.
 - **Packs seemed to form less since d3c4d02.** With one job that commit grants as before. Packs form only while closes wait for credit, and a starved host ends the head start early. Four checkpoints of 4,000 files, six times in turn at a load of 190 to 340,
   made 3,100 to 6,557 objects with ff69997 and 2,866 to 6,835 with 7577154, both as release builds. The least is 800.
+- **Memory that still rose at the end of [the soak](soak.md#what-still-rose).** A profile of the heaps shows caches that have bounds, and memory that the allocators keep. It shows no leak.

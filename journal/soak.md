@@ -25,6 +25,22 @@ until newer ones pushed them out. Now they leave with their file (`uncache_aggre
 
 That the later rise was glibc's heaps being cut up by those blocks is a guess. A table that really fills the cache has not been soaked.
 
+## What still rose
+
+A build that samples its allocations ran the soak for 33 minutes and 73 rounds, at a load average of 200 to 400. The figures are MiB, as means of each quarter.
+
+| | | | | |
+|---|---|---|---|---|
+| The spared metadata server: resident | 369 | 479 | 538 | 552 |
+| in use of Rust's heap | 63 | 78 | 81 | 79 |
+| in use of glibc's heaps | 49 | 43 | 30 | 18 |
+| the size of glibc's heaps | 126 | 192 | 235 | 244 |
+| A mount: resident | 166 | 169 | 190 | 197 |
+| in use of Rust's heap | 84 | 93 | 101 | 105 |
+
+So what the server uses is level, and what rises is free memory that its allocators keep. Only its table of cache locks grew throughout, from 7 to 20, and that has a bound. The mount's rise is its cache, which may take 300, and
+what it keeps for each inode in the kernel's cache. By reading, a client also keeps some 30 bytes for each split directory that it has ever met.
+
 ## Two checks that could not fail
 
 - The first run ended by waiting for no orphans, and found none at once, beside 3,614 objects. An unlinked file still refers to its objects for 45 s. It now waits for no objects at all.

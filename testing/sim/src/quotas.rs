@@ -407,3 +407,24 @@ fn work_near_several_limits_is_refused_only_where_it_must_be_and_waits_for_few_r
 fn several_limits_hold_through_restarts() {
     try_seeds(true, 5000);
 }
+
+#[test]
+fn a_file_that_a_census_has_reaped_is_not_opened_from_the_cache() {
+    crate::eviction::tell(|cluster, user, _| {
+        user.run(cluster, async |client| {
+            let limits = [(Account::User(1000), Amount::new(1000, 9))];
+            prepare(client, limits.into()).await;
+            let caller = Caller::new(1000, 70);
+            let store = async |path| {
+                let file = client.paths(&caller).open(path, OpenFlags::WRITE.create(0o644)).await?;
+                file.write(0, &[1; 600]).await.and(file.flush().await).and(Ok(file.id()))
+            };
+            let gone = store("/0/gone").await.unwrap();
+            client.paths(&caller).unlink("/0/gone").await.unwrap();
+            let open = async || client.open(&caller, gone, OpenFlags::READ).await.map(drop);
+            assert_eq!(open().await, Ok(()));
+            store("/0/next").await.unwrap();
+            assert_eq!(open().await, Err(Errno::Stale));
+        });
+    });
+}
