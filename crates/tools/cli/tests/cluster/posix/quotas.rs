@@ -225,9 +225,6 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
     let held = Vec::from_iter((0..4).filter_map(hold));
     let read = |file: &File| fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
     assert_eq!(held.iter().filter_map(read).count(), 1);
-    known_bug::sometimes("held-file-goes-for-a-quota", || {
-        read(&held[0]).map(drop).ok_or("the first has made way for a later one".into())
-    });
 }
 
 /// Its mount finds that it is held only after 10 to 20 s.
@@ -242,8 +239,30 @@ fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
         File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
     fs::remove_file(there.join("held")).unwrap();
     let _may_be_refused = write("next");
-    shoal_testkit::known_bug::sometimes("unlinked-fifo", || {
+    known_bug::sometimes("held-file-goes-for-a-quota", || {
         let reopened = File::open(format!("/proc/self/fd/{}", held.as_raw_fd()));
         reopened.map(drop).map_err(|error| format!("at a quota: {error}"))
     });
+}
+
+#[test]
+fn a_file_that_has_long_been_held_keeps_its_room() {
+    // An older kernel cannot be asked what it holds.
+    if procfs::KernelVersion::current().unwrap() < procfs::KernelVersion::new(6, 18, 0) {
+        return;
+    }
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    as_user(USER, || store(&there.join("held"), &vec![1; 6 * MIB])).unwrap();
+    let held =
+        File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
+    // As long as its mount may take to find and report any file that is held.
+    thread::sleep(shoal_proto::timeouts::READER_GRACE);
+    fs::remove_file(there.join("held")).unwrap();
+    assert_eq!(
+        errno(as_user(USER, || store(&there.join("more"), &vec![2; 6 * MIB]))),
+        libc::EDQUOT
+    );
+    assert_eq!(fs::read(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap().len(), 6 * MIB);
 }
