@@ -118,15 +118,34 @@ impl Search<'_> {
         done
     }
 
-    /// Keeps those that still have the most of the blocks which calls after `id` will read.
+    /// Keeps those that still have the most of the blocks which calls after `id` will read, and of the
+    /// modes that they will see next. A write in progress can still be placed, and counts for none.
     fn narrow(&mut self, explanations: &mut Vec<Explanation>, id: usize) {
         let later = self.history.calls[id..].iter().filter_map(|call| match &call.outcome {
             Some(Ok(Seen::Blocks(blocks))) => Some(blocks.iter().copied().enumerate()),
             _ => None,
         });
-        let read: HashSet<(usize, Fill)> = later.flatten().collect();
-        let promise = |it: &Explanation| it.model.blocks().filter(|it| read.contains(it)).count();
-        explanations.sort_by_cached_key(|it| Reverse(promise(it)));
+        let pending = self.running.iter().filter_map(|&id| match self.history.calls[id].op {
+            Op::Write { fill, .. } => Some(fill),
+            _ => None,
+        });
+        let pending = Vec::from_iter(pending);
+        let read: HashSet<(usize, Fill)> =
+            later.flatten().filter(|(_, fill)| !pending.contains(fill)).collect();
+        let modes = self.history.calls[id..].iter().rev().filter_map(|call| {
+            match (&call.op, &call.outcome) {
+                (Op::Stat(file), Some(Ok(Seen::Attr { mode, .. } | Seen::Directory { mode }))) => {
+                    Some((*file, *mode))
+                }
+                _ => None,
+            }
+        });
+        let modes: HashMap<FileId, u16> = modes.collect();
+        let promise = |Explanation { model, .. }: &Explanation| {
+            model.blocks().filter(|it| read.contains(it)).count()
+                + model.modes().filter(|(file, mode)| modes.get(file) == Some(mode)).count()
+        };
+        explanations.sort_by_cached_key(|it| (Reverse(promise(it)), it.placed.len()));
         explanations.truncate(self.width);
         self.has_left_out = true;
     }

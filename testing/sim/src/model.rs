@@ -210,6 +210,10 @@ impl Model {
         self.inodes.values().flat_map(|inode| inode.blocks.iter().copied().enumerate())
     }
 
+    pub fn modes(&self) -> impl Iterator<Item = (FileId, u16)> {
+        self.inodes.iter().map(|(file, inode)| (*file, inode.mode))
+    }
+
     fn inode(&mut self, file: FileId) -> &mut Inode {
         self.inodes.get_mut(&file).expect("the rule has checked")
     }
