@@ -90,6 +90,10 @@ impl OpenFile {
             drop(call);
             return self.end_write(flags).await;
         }
+        // Whatever then cuts the call short, the kernel tells its caller that these bytes are written.
+        if let Some((whole, _)) = call.whole.as_ref().filter(|_| flags & libc::O_DSYNC != 0) {
+            self.file.save_pieces(whole).await?;
+        }
         self.calls.0.lock().insert(thread, call);
         Ok(())
     }

@@ -247,7 +247,11 @@ impl Turn<'_, '_> {
             }
             Query::Renew { ref open } => {
                 self.note_reader(reader.asker.session);
-                open.iter().for_each(|file| self.note_open(*file));
+                for &file in open {
+                    self.note_open(file);
+                    // Until it is reaped, as no close is told. Or a change could wait for its room for ever.
+                    self.leader.quotas.unlinked.set_holder(file, reader.asker.session, true);
+                }
                 Answer::Done
             }
             Query::Hold { ref open, ref closed } => {

@@ -433,8 +433,8 @@ impl OpenInode {
         }
     }
 
-    /// For one who has the gate, and so must not wait for a long write.
-    async fn commit_now(&self) -> Result<(), Errno> {
+    /// For one who has the gate or is in a long write, and so must not wait for one.
+    pub(super) async fn commit_now(&self) -> Result<(), Errno> {
         self.commit_with(false, || false).await.map(drop)
     }
 

@@ -116,6 +116,12 @@ impl File {
         }
     }
 
+    /// As [`Self::save`], between two pieces. It waits for no long write, as two such would wait for each other.
+    pub async fn save_pieces(&self, of: &LongWrite) -> Result<(), Errno> {
+        let committed = of.0.commit_now().await;
+        self.check_synced().and(committed)
+    }
+
     /// As [`Self::read`], and shows a long write whole or not at all. It is not for the pages of a mapping,
     /// out of which the next piece may come.
     pub async fn read_whole(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {

@@ -456,6 +456,24 @@ fn a_silent_session_holds_up_only_the_room_of_files_that_it_may_have_open_and_on
 }
 
 #[test]
+fn a_change_does_not_wait_for_the_room_of_a_file_that_a_client_of_level_2_reports() {
+    let (mut world, dir, file, next) = opened_by_another_session(1);
+    world.silent = Some(READER);
+    world.change(unlink(dir, "read")).unwrap();
+    let call = world.begin(write(&next, 0, 600));
+    world.pass(timeouts::OPEN_REPORT_PERIOD);
+    let writer = std::mem::replace(&mut world.session, READER);
+    world.query(file.shard(), Query::Renew { open: vec![file] }).unwrap();
+    world.session = writer;
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.poll(&call).map(|reply| reply.result), Some(OVER));
+
+    // It tells of no close.
+    world.pass(timeouts::READER_GRACE);
+    world.change(write(&next, 0, 600)).unwrap();
+}
+
+#[test]
 fn a_removal_that_its_inodes_shard_has_yet_to_hear_of_makes_room() {
     for seed in 0..40 {
         let (mut world, dir) = world_with_dir(4, seed);

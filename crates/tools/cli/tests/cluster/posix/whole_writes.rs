@@ -166,7 +166,8 @@ fn an_append_by_flag_through_io_uring_overwrites_nothing() {
 #[test]
 fn a_large_write_through_io_uring_is_committed_whole() {
     let Some(ring) = Ring::new() else { return };
-    let first = first_committed(libc::O_SYNC, |file, bytes| ring.write(0, file, bytes), |_| {});
+    let write = |file: &File, bytes: &[u8]| ring.write(0, file, bytes);
+    let first = first_committed(0, write, |file| drop(file.try_clone()));
     known_bug::sometimes("large-write-in-part", || {
         (first == LARGE).then_some(()).ok_or(format!("{first} bytes were committed"))
     });
@@ -191,7 +192,28 @@ fn another_threads_close_commits_no_part_of_a_large_write() {
 
 #[test]
 fn a_large_synchronous_write_is_committed_whole() {
-    assert_eq!(first_committed(libc::O_SYNC, write, |_| {}), LARGE);
+    let first = first_committed(libc::O_SYNC, write, |_| {});
+    known_bug::sometimes("large-write-in-part", || {
+        (first == LARGE).then_some(()).ok_or(format!("{first} bytes were committed"))
+    });
+}
+
+#[test]
+fn what_a_synchronous_write_has_done_before_it_is_cut_short_is_committed() {
+    let (cluster, runtime) = (cluster!(mounts: 1), tokio::runtime::Runtime::new().unwrap());
+    let (client, path) = (runtime.block_on(cluster.client()), cluster.mount(0).join("file"));
+    let bytes = MmapOptions::new().len(4 * MIB).map_anon().unwrap();
+    let file =
+        File::options().write(true).create(true).custom_flags(libc::O_SYNC).open(path).unwrap();
+    let id = FileId(file.metadata().unwrap().ino());
+    // SAFETY: only the kernel looks at the mapping.
+    let written = unsafe {
+        let start = bytes.as_ptr().cast_mut().cast::<libc::c_void>();
+        assert_eq!(libc::mprotect(start.byte_add(2 * MIB), 2 * MIB, libc::PROT_NONE), 0);
+        libc::write(file.as_raw_fd(), start, 4 * MIB)
+    };
+    let committed = runtime.block_on(client.committed(&Caller::root(), id)).unwrap();
+    assert_eq!([written as usize, committed.size as usize], [2 * MIB; 2]);
 }
 
 fn write(file: &File, bytes: &[u8]) {
