@@ -17,4 +17,4 @@ The last sends Shoal no request at all. The drop is the kernel's own (`fuse_file
 `another_mapping_loses_no_bytes_of_an_asynchronous_read_into_a_mapping` is expected to fail.
 
 **Cost.** While any mount of a node has pages of a file that is open to read and write, each read on that node takes a look into `/proc`, on another thread. Otherwise it takes one more `fcntl`. Bytes for a mapping are copied three times.
-A `stat` of a file with pages may wait for its own mount's commit. Another client's change drops all pages again: to compare the latest with the file had only made the loss rarer, and is gone.
+A `stat` of a file with pages may wait for its own mount's commit. A `stat` after another client's change drops all pages again: to compare the latest with the file had only made the loss rarer, and is gone.

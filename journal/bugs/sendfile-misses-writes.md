@@ -22,4 +22,4 @@ and `sendfile_through_a_writers_descriptor_gives_what_a_read_would`, whose first
 **Cost.** Opening by number takes `CAP_DAC_READ_SEARCH`, and a look at the mount's root. A daemon without it borrows an opener's descriptor, as before.
 While another node has such pages, each write takes a commit and that node's drop: some 40 ms on a very busy machine. The first fetch has the file's writers commit.
 Each truncation takes one more round trip. An `fsync` or `close` after a change takes one more round trip, unless its mount has made the file and nobody else has asked about it. It waits for other nodes' drops, and a second for a silent one.
-Those nodes lose their pages at each foreign commit. Two new queries and a new recall, at level 3.
+Those nodes lose the changed pages at each foreign commit. Two new queries and a new recall, at level 3.

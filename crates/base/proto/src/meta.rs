@@ -228,6 +228,9 @@ pub enum Query {
     Alert(FileId),
     /// From level 3 on. Since it heard of this census, the session has told of all that it has open here. Answer: `Done`.
     Reported(CensusId),
+    /// From level 3 on, for a session that has sent `CaughtUp`. Where the others have changed the file's bytes
+    /// from version `since` to `until`. Answer: `Ranges`, or `ENOENT` if that is not known.
+    Changes { file: FileId, since: u64, until: u64 },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -456,6 +459,7 @@ pub enum Answer {
         cut: CutId,
         attr: Attr,
     },
+    Ranges(Vec<Range<u64>>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -634,7 +638,7 @@ impl Body {
                 Query::Segments { .. } => "segments",
                 Query::Write { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",
-                Query::CaughtUp { .. } | Query::Announce { .. } => "pages",
+                Query::CaughtUp { .. } | Query::Announce { .. } | Query::Changes { .. } => "pages",
                 Query::Xattrs(_) => "getxattr",
                 Query::List { .. } | Query::Page { .. } | Query::Glance { .. } => "list",
                 Query::TestLock { .. } => "testlock",

@@ -100,7 +100,11 @@ impl Cached {
 
     /// Whether a page is older than `wanted`.
     pub fn is_stale(&self, wanted: Freshness) -> bool {
-        self.oldest_page.min(self.dropping) < wanted
+        self.oldest() < wanted
+    }
+
+    pub fn oldest(&self) -> Freshness {
+        self.oldest_page.min(self.dropping)
     }
 
     /// A drop takes every page whose read has begun by now. Drops must not overlap.

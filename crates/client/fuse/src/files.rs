@@ -194,6 +194,8 @@ impl Volume {
         let begin = async || {
             let (notice, seen) = (board.post().map_err(|_| Errno::Io)?, open.file.attr().version);
             let called = self.client().caught_up(open.file.id(), Some(seen)).await;
+            // The shard notes where changes are from now on, so no page should be older.
+            let _is_learnt = self.committed(open.mapping.inode).await;
             let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
             tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
             Ok(notice)

@@ -318,13 +318,40 @@ impl Volume {
     ///
     /// Returns attributes no older than those, whose size is at most the kernel's: during a call that
     /// makes the file longer, Linux 7.3 caps the size in a `stat` at its own.
-    pub async fn catch_up(&self, thread: u32, mut attr: Attr) -> Result<Attr, Errno> {
+    pub async fn catch_up(&self, thread: u32, attr: Attr) -> Result<Attr, Errno> {
         let Some(mapping) = self.mappings.get(INodeNo(attr.file.0)) else { return Ok(attr) };
-        while self.correct_size(thread, &mapping, attr.size).await.is_some_and(|it| it < attr.size)
-        {
+        let attr = self.reach_size(thread, &mapping, attr).await?;
+        self.drop_older_pages(&mapping, &attr).await.and(Ok(attr))
+    }
+
+    async fn reach_size(
+        &self,
+        thread: u32,
+        mapping: &Arc<Mapping>,
+        mut attr: Attr,
+    ) -> Result<Attr, Errno> {
+        while self.correct_size(thread, mapping, attr.size).await.is_some_and(|it| it < attr.size) {
             attr = self.committed(mapping.inode).await?;
         }
-        self.drop_older_pages(&mapping, &attr).await.and(Ok(attr))
+        Ok(attr)
+    }
+
+    /// As [`Self::catch_up`], for pages that are right as of version `known`. No program has asked for it, and
+    /// one may be filling pages. So where the shard can tell, only those go that others have changed.
+    async fn catch_up_unasked(&self, inode: INodeNo, known: u64, attr: Attr) -> Result<(), Errno> {
+        let Some(mapping) = self.mappings.get(inode) else { return Ok(()) };
+        self.reach_size(0, &mapping, attr.clone()).await?;
+        let changes = match self.page_cache().with(inode, |cached| cached.oldest()) {
+            Some(Freshness::Version(oldest)) => {
+                self.client().changes(attr.file, oldest.max(known), attr.version).await
+            }
+            _ => None,
+        };
+        let Some(changes) = changes else { return self.drop_older_pages(&mapping, &attr).await };
+        for range in changes {
+            self.page_cache().invalidate(inode, range).await?;
+        }
+        Ok(())
     }
 
     /// Drops the pages if they may miss a change of another client's that `attr` tells of.
@@ -348,10 +375,11 @@ impl Volume {
         called.await;
         while mapping.strong_count() > 0 {
             match self.committed(inode).await {
+                Ok(_) if !client.has_announcements() => {}
                 Ok(attr) => {
                     let known = std::mem::replace(&mut seen, attr.version);
                     if client.own_since(&attr).await > known {
-                        let _left_to_a_stat = self.catch_up(0, attr).await;
+                        let _left_to_a_stat = self.catch_up_unasked(inode, known, attr).await;
                     }
                 }
                 Err(_) => sleep(LONGEST_PAUSE).await,

@@ -4,14 +4,14 @@
 //! cannot stop its kernel, so it is passed over after one lease. Every write lock tells if there are such
 //! sessions, since a new one has all others recalled. Nothing here is logged: each mapper speaks twice a lease.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Range, RangeInclusive};
 
 use shoal_locks::Purpose;
 use shoal_proto::lock::{Recall, WHOLE_FILE};
-use shoal_proto::meta::{Answer, FromShard};
+use shoal_proto::meta::{Answer, Change, FromShard};
 use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE};
-use shoal_proto::{Errno, FileId, SessionId, Time};
+use shoal_proto::{Attr, Errno, FileId, SessionId, Time};
 
 use crate::Output;
 use crate::leader::Turn;
@@ -19,11 +19,18 @@ use crate::query::{Answering, Reader};
 use crate::waits::{Event, OpId};
 
 const MOST_MAPPERS: usize = 1 << 20;
+const MOST_CHANGES: usize = 4096;
+/// More than these are told as one.
+const MOST_RANGES: usize = 256;
 
 #[derive(Default)]
 pub struct Mappers {
     all: BTreeMap<(FileId, SessionId), Mapper>,
     sweep_at: Time,
+    /// The latest to files with mappers, by the version that each has made: whose it was, and its bytes.
+    changes: BTreeMap<(FileId, u64), (SessionId, Vec<Range<u64>>)>,
+    /// Their keys, oldest first.
+    order: VecDeque<(FileId, u64)>,
 }
 
 #[derive(Default)]
@@ -39,6 +46,43 @@ struct Mapper {
 impl Mappers {
     pub fn has_other(&self, file: FileId, session: SessionId) -> bool {
         self.all.range(of_file(file)).any(|(key, _)| key.1 != session)
+    }
+
+    /// `attr` is its outcome.
+    pub fn note_change(&mut self, writer: SessionId, change: &Change, attr: &Attr) {
+        if self.all.range(of_file(attr.file)).next().is_none() {
+            return;
+        }
+        let bytes = match change {
+            Change::SetAttr { set, .. } => Vec::from_iter(set.size.map(|it| it..WHOLE_FILE.end)),
+            Change::Commit { commit, .. } if commit.writes() => {
+                let extents = commit.extents.iter().map(|it| it.offset..it.end());
+                extents.chain(commit.holes.iter().cloned()).collect()
+            }
+            // A compaction. One without extents may have made no version.
+            Change::Commit { commit, .. } if !commit.extents.is_empty() => Vec::new(),
+            _ => return,
+        };
+        self.changes.insert((attr.file, attr.version), (writer, join(bytes)));
+        self.order.push_back((attr.file, attr.version));
+        if self.order.len() > MOST_CHANGES {
+            self.order.pop_front().map(|oldest| self.changes.remove(&oldest));
+        }
+    }
+
+    /// The bytes in which the others have changed these versions. `None` unless we know of each.
+    pub fn changes(
+        &self,
+        asker: SessionId,
+        file: FileId,
+        versions: Range<u64>,
+    ) -> Option<Vec<Range<u64>>> {
+        let mut all = Vec::new();
+        for version in versions {
+            let (writer, bytes) = self.changes.get(&(file, version + 1))?;
+            all.extend(bytes.iter().filter(|_| *writer != asker).cloned());
+        }
+        Some(join(all))
     }
 
     pub fn pass_time(&mut self, now: Time) {
@@ -109,6 +153,25 @@ impl Turn<'_, '_> {
             .then_some(Answer::Done)
             .ok_or(Errno::NotFound)?)
     }
+}
+
+/// Few, in order and none empty, that cover them all.
+fn join(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.retain(|it| !it.is_empty());
+    ranges.sort_by_key(|it| it.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    if ranges.len() > MOST_RANGES {
+        ranges[0].end = ranges[ranges.len() - 1].end;
+        ranges.truncate(1);
+    }
+    ranges.shrink_to_fit();
+    ranges
 }
 
 fn of_file(file: FileId) -> RangeInclusive<(FileId, SessionId)> {

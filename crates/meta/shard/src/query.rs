@@ -219,6 +219,10 @@ impl Turn<'_, '_> {
                 let writer = (reader.asker.session, reader.arrived);
                 self.announce(id, writer, attr.file, version.min(attr.version))?
             }
+            Query::Changes { file, since, until } => {
+                let changes = self.leader.mappers.changes(reader.asker.session, file, since..until);
+                Answer::Ranges(changes.ok_or(Errno::NotFound)?)
+            }
             Query::IsSilent(session) => {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
             }

@@ -1,5 +1,6 @@
 //! How a client whose kernel has pages of a file hears of the others' syncs, before those return.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use shoal_proto::level::Level;
@@ -8,9 +9,22 @@ use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Caller, Errno, FileId};
 use tokio::time::timeout;
 
+use crate::request::unpack;
 use crate::{Client, File};
 
 impl Client {
+    /// Whether the cluster's level has any of this.
+    pub fn has_announcements(&self) -> bool {
+        self.map().level.active >= Level::SAFEGUARDS
+    }
+
+    /// The bytes that others have changed between two versions, if the shard knows.
+    pub async fn changes(&self, file: FileId, since: u64, until: u64) -> Option<Vec<Range<u64>>> {
+        let query = Query::Changes { file, since, until };
+        let answer = self.query(file.shard(), &Caller::root(), query).await.ok()?;
+        unpack!(answer, Ranges(ranges) => ranges).ok()
+    }
+
     /// Tells the shard which version of a file we have caught up with, or that our pages are gone.
     /// The result ends when a later one is announced, or it is time to tell again.
     pub async fn caught_up(
@@ -19,7 +33,7 @@ impl Client {
         seen: Option<u64>,
     ) -> impl Future<Output = ()> + use<> {
         let mut announced = self.current().announced.subscribe();
-        if self.map().level.active >= Level::SAFEGUARDS {
+        if self.has_announcements() {
             let _repeated =
                 self.query(file.shard(), &Caller::root(), Query::CaughtUp { file, seen }).await;
         }
@@ -32,7 +46,7 @@ impl Client {
     /// Returns once those who have pages of the file have [caught up](Self::caught_up) with this version, or
     /// have had a lease's time for it. Tells whether any are left.
     pub async fn announce(&self, file: FileId, version: u64) -> Result<bool, Errno> {
-        if self.map().level.active < Level::SAFEGUARDS {
+        if !self.has_announcements() {
             return Ok(false);
         }
         match self.query(file.shard(), &Caller::root(), Query::Announce { file, version }).await {

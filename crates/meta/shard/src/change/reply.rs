@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shoal_namespace::{Outcome, TxnId};
 use shoal_proto::load::WaitKind;
 use shoal_proto::lock::LockKey;
-use shoal_proto::meta::{Answer, Change, Found, Node, Opened, Refusal};
+use shoal_proto::meta::{Answer, Change, Committed, Found, Node, Opened, Refusal};
 use shoal_proto::{Errno, FileId, Kind, Name, Rights};
 use smallvec::{SmallVec, smallvec};
 
@@ -40,7 +40,13 @@ impl Turn<'_, '_> {
             Task::Request { change: Change::SetLimit(set), .. } if is_done => {
                 self.leader.quotas.master.announce(set.account);
             }
-            Task::Request { .. } => {}
+            Task::Request { asker, ref change, .. } => {
+                if let Outcome::Committed(Committed { attr, .. }) | Outcome::Updated(attr, _) =
+                    &outcome
+                {
+                    self.leader.mappers.note_change(asker.session, change, attr);
+                }
+            }
         }
         let (answer, locks) = self.answer(&op.task, outcome);
         self.finish(op, answer, locks);

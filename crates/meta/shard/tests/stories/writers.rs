@@ -156,6 +156,28 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
 }
 
 #[test]
+fn a_mapper_is_told_where_others_have_written_unless_a_version_between_is_unknown() {
+    let (mut world, file, _) = shared_file();
+    let mut write = |mapper: Option<SessionId>| {
+        mapper.map(|it| world.ask_as(it, Query::CaughtUp { file: file.file, seen: Some(0) }));
+        world.session = CREATOR;
+        match world.change(commit(file, FencingToken::CREATOR, false)) {
+            Ok(Answer::Committed(done)) => done.attr.version,
+            other => panic!("{other:?}"),
+        }
+    };
+    let [unnoted, _, last] = [None, Some(CREATOR), None].map(&mut write);
+    let mut changes = |asker, since, until| {
+        let call = world.ask_as(asker, Query::Changes { file: file.file, since, until });
+        world.finish(&call).0.ok()
+    };
+    assert_eq!(changes(OTHER, unnoted, last), Some(Answer::Ranges(Vec::from_iter(Some(0..5)))));
+    assert_eq!(changes(CREATOR, unnoted, last), Some(Answer::Ranges(Vec::new())));
+    assert_eq!(changes(OTHER, unnoted - 1, last), None);
+    assert_eq!(changes(OTHER, unnoted, last + 1), None);
+}
+
+#[test]
 fn no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_of_them() {
     let (mut world, file, other) = shared_file();
     let pages = world.ask_as(READER, Query::CaughtUp { file: file.file, seen: Some(0) });

@@ -147,6 +147,20 @@ fn another_mounts_write_to_other_pages_loses_no_read_into_a_mapping() {
 }
 
 #[test]
+fn another_mounts_write_drops_only_its_own_pages_from_under_an_asynchronous_read() {
+    if can_map_shared() {
+        let write_at = |offset: usize| {
+            fill_mapping(read_unseen, |_, [_, there]| {
+                open(&there).write_all_at(b"?", offset as u64).unwrap();
+                thread::sleep(shoal_proto::timeouts::LEASE);
+            })
+        };
+        write_at(PAGE).unwrap();
+        known_bug::sometimes("foreign-change-drops-every-page", || write_at(2 * PAGE));
+    }
+}
+
+#[test]
 fn a_stat_brings_another_mounts_changes_to_every_page_of_a_writers_mapping_however_old() {
     const LEN: usize = 48 << 20;
     if !can_map_shared() {
@@ -281,6 +295,30 @@ fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_cut_it() {
         assert!((100..120).filter(is_quick).count() > 10);
     };
     thread::scope(|threads| files.iter().for_each(|file| drop(threads.spawn(move || cut(file)))));
+}
+
+#[test]
+fn mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other() {
+    const LEN: usize = 4 << 20;
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = ["first", "second"].map(|name| on_both(&cluster, name));
+    paths.iter().for_each(|it| fs::write(&it[0], vec![1; LEN]).unwrap());
+    let has_stalled = AtomicBool::new(false);
+    let copy = |mount: usize| {
+        let (own, mapping) = (open(&paths[mount][mount]), map(&open(&paths[1 - mount][mount])));
+        for _ in (0..20).take_while(|_| !has_stalled.load(SeqCst)) {
+            let began = Instant::now();
+            own.write_all_at(&mapping, 0).unwrap();
+            has_stalled.fetch_or(began.elapsed() >= Duration::from_secs(10), SeqCst);
+        }
+    };
+    known_bug::sometimes("mappers-wait-for-each-other", || {
+        thread::scope(|threads| (0..2).for_each(|mount| drop(threads.spawn(move || copy(mount)))));
+        (!has_stalled.load(SeqCst)).then_some(()).ok_or("a write took over 10 s".into())
+    });
 }
 
 #[test]
