@@ -145,6 +145,12 @@ impl Turn<'_, '_> {
             self.block_until(id, arrived + LEASE);
             return Err(self.block_on(id, Event::CaughtUp(file, first)).into());
         }
+        if !behind.is_empty() {
+            // Or each of their other files would cost its writer a lease too.
+            self.leader.mappers.all.retain(|(_, session), it| {
+                arrived <= it.heard_at || behind.binary_search(session).is_err()
+            });
+        }
         behind.into_iter().for_each(|session| _ = self.forget_mapper(file, session));
         Ok(self
             .leader

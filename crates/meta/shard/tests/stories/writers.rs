@@ -156,6 +156,26 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
 }
 
 #[test]
+fn a_silent_mapper_is_waited_for_once_however_many_files_it_has() {
+    let mut world = World::new(1, 1);
+    let [first, second, third] = ["first", "second", "third"].map(|name| {
+        world.session = CREATOR;
+        let file = world.make(ROOT, name, Kind::File).opened.unwrap().capability;
+        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
+        file.file
+    });
+    for (session, file) in [(OTHER, first), (OTHER, second), (READER, third)] {
+        world.ask_as(session, Query::CaughtUp { file, seen: Some(0) });
+    }
+    world.pass(LEASE / 4);
+    for (file, waits) in [(first, true), (second, false), (third, true)] {
+        let sync = world.ask_as(CREATOR, Query::Announce { file, version: u64::MAX });
+        assert_eq!(world.poll(&sync).is_none(), waits);
+        world.pass(LEASE);
+    }
+}
+
+#[test]
 fn a_mapper_is_told_where_others_have_written_unless_a_version_between_is_unknown() {
     let (mut world, file, _) = shared_file();
     let mut write = |mapper: Option<SessionId>| {
