@@ -27,10 +27,15 @@ const MOST_RANGES: usize = 256;
 pub struct Mappers {
     all: BTreeMap<(FileId, SessionId), Mapper>,
     sweep_at: Time,
-    /// The latest to files with mappers, by the version that each has made: whose it was, and its bytes.
-    changes: BTreeMap<(FileId, u64), (SessionId, Vec<Range<u64>>)>,
+    /// The latest to files with mappers, by the version that each has made.
+    changes: BTreeMap<(FileId, u64), Changed>,
     /// Their keys, oldest first.
     order: VecDeque<(FileId, u64)>,
+}
+
+struct Changed {
+    writer: SessionId,
+    bytes: Vec<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -63,7 +68,7 @@ impl Mappers {
             Change::Commit { commit, .. } if !commit.extents.is_empty() => Vec::new(),
             _ => return,
         };
-        self.changes.insert((attr.file, attr.version), (writer, join(bytes)));
+        self.changes.insert((attr.file, attr.version), Changed { writer, bytes: join(bytes) });
         self.order.push_back((attr.file, attr.version));
         if self.order.len() > MOST_CHANGES {
             self.order.pop_front().map(|oldest| self.changes.remove(&oldest));
@@ -79,7 +84,7 @@ impl Mappers {
     ) -> Option<Vec<Range<u64>>> {
         let mut all = Vec::new();
         for version in versions {
-            let (writer, bytes) = self.changes.get(&(file, version + 1))?;
+            let Changed { writer, bytes } = self.changes.get(&(file, version + 1))?;
             all.extend(bytes.iter().filter(|_| *writer != asker).cloned());
         }
         Some(join(all))
