@@ -8,6 +8,6 @@ Rank 1. Breaks P13. Fixed. No release had it: it came with [the cure of another]
 
 **Fix.** With `O_SYNC` or `O_DSYNC` each part is committed before it is answered. The call still keeps its write lock throughout, so nobody reads or writes between its parts.
 
-**Test.** `what_a_synchronous_write_has_done_before_it_is_cut_short_is_committed`.
+**Test.** `what_a_synchronous_write_has_done_before_it_is_cut_short_is_committed`, and in the simulator `a_piece_of_a_long_write_can_be_saved_after_an_eviction_that_took_nothing`.
 
 **Cost.** A commit for each MiB, as in release 0.2. A node's death can leave a part of such a call, and of another large write to that file which the node has under way.

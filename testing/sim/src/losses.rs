@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use shoal_client::{Client, File, Manner, OpenFlags};
+use shoal_client::{Client, File, LongWrite, Manner, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{Query, RenameMode, SetAttr};
@@ -364,6 +364,25 @@ fn no_close_sync_unlock_or_timer_commits_a_part_of_a_long_write() {
                 cluster.world.run_for(1000);
             }
         }
+    });
+}
+
+#[test]
+fn a_piece_of_a_long_write_can_be_saved_after_an_eviction_that_took_nothing() {
+    async fn save_piece(client: &Client, file: &File, whole: &LongWrite, offset: u64) {
+        file.write_as(Manner::PieceOf(whole), Some(offset), b"x").await.unwrap();
+        file.save_pieces().await.unwrap();
+        assert_eq!(committed_size(client, file.id()).await, offset + 1);
+    }
+    tell(|cluster, victim, _| {
+        let (file, whole) = victim.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            let whole = file.begin_long_write(Some(0), 3).await.unwrap();
+            save_piece(client, &file, &whole, 0).await;
+            (file, whole)
+        });
+        evict(cluster, victim);
+        victim.run(cluster, async move |client| save_piece(client, &file, &whole, 1).await);
     });
 }
 

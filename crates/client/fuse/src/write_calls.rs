@@ -91,8 +91,8 @@ impl OpenFile {
             return self.end_write(flags).await;
         }
         // Whatever then cuts the call short, the kernel tells its caller that these bytes are written.
-        if let Some((whole, _)) = call.whole.as_ref().filter(|_| flags & libc::O_DSYNC != 0) {
-            self.file.save_pieces(whole).await?;
+        if flags & libc::O_DSYNC != 0 {
+            self.file.save_pieces().await?;
         }
         self.calls.0.lock().insert(thread, call);
         Ok(())

@@ -117,8 +117,11 @@ impl File {
     }
 
     /// As [`Self::save`], between two pieces. It waits for no long write, as two such would wait for each other.
-    pub async fn save_pieces(&self, of: &LongWrite) -> Result<(), Errno> {
-        let committed = of.0.commit_now().await;
+    pub async fn save_pieces(&self) -> Result<(), Errno> {
+        let committed = match self.present() {
+            Some((_, inode)) => inode.commit_now().await,
+            None => Ok(()),
+        };
         self.check_synced().and(committed)
     }
 
