@@ -13,7 +13,7 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## No bugs
 
-- **A copy out of a mapping that matches no single write** ([seed 120](../docs/results/reliability.md)). A copy is many loads, and a page may change between two. P39 promises a whole write only to a descriptor, and P33 and P66 are about bytes that nobody wrote.
+- **A copy out of a mapping that matches no single write** ([seed 120](reliability-at-269e184.md)). A copy is many loads, and a page may change between two. P39 promises a whole write only to a descriptor, and P33 and P66 are about bytes that nobody wrote.
   Beside a writer, 40 of 178,839 such copies were torn on the local disk and 10 of 459,236 on Shoal. Every byte of each was some write's.
 - **`moved.rs` held a mount's one turn while it waited for a user's threads.** That was so by reading, and was not staged. Each user now has a turn of their own.
 - With one metadata server gone and two others restarted, calls wait until it returns or is vouched for. They must: the three disks look the same if one of the two is old, and the third has the only copy of an entry that it had acknowledged
