@@ -5,7 +5,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## In the fixes of release 0.3
 
 - The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
-- With both object servers of two paused, and 200 writers on one mount, a `write` took 243 s, though each wait in the library ends after 120 s. By reading, it first waits up to 120 s for room in the mount's backlog, and then begins afresh.
 - The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
 
 ## From the reviews of ff69997
@@ -13,6 +12,7 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## No bugs
 
+- **Seed 7002457 was not healthy after a growth, at 9a0255e.** Exposed objects that had just been overwritten counted for their readers' grace. That build passes the seed, with the same faults, once 107ea0b is applied to it.
 - **A copy out of a mapping that matches no single write** ([seed 120](reliability-at-269e184.md)). A copy is many loads, and a page may change between two. P39 promises a whole write only to a descriptor, and P33 and P66 are about bytes that nobody wrote.
   Beside a writer, 40 of 178,839 such copies were torn on the local disk and 10 of 459,236 on Shoal. Every byte of each was some write's.
 - **`moved.rs` held a mount's one turn while it waited for a user's threads.** That was so by reading, and was not staged. Each user now has a turn of their own.

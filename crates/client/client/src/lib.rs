@@ -30,7 +30,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use shoal_config::ClientConfig;
-pub use shoal_file_data::Sought;
+use shoal_file_data::Data;
+pub use shoal_file_data::{Sought, for_call};
 use shoal_proto::manager::{self, Capacity};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::Answer;
@@ -177,6 +178,11 @@ impl Client {
     /// The present session.
     pub fn session(&self) -> Session {
         self.current().session.clone()
+    }
+
+    /// What the files of the present session share.
+    pub fn data(&self) -> Data {
+        self.current().data.clone()
     }
 
     /// Waits until some call has replaced the session `old`.

@@ -65,6 +65,19 @@ impl State {
     }
 }
 
+tokio::task_local! {
+    static CALLED: Instant;
+}
+
+/// Does `work` for a call that began earlier. Its waits to store objects count from then.
+pub fn for_call<F: Future>(called: Instant, work: F) -> impl Future<Output = F::Output> {
+    CALLED.scope(called, work)
+}
+
+fn called() -> Instant {
+    CALLED.try_get().unwrap_or_else(|_| Instant::now())
+}
+
 impl Batch {
     pub fn new(data: &Data, capability: Capability, layout: Layout, mode: CommitMode) -> Self {
         let state = Mutex::default();
@@ -113,7 +126,7 @@ impl Batch {
 
     /// Waits only while the client has as much on its way to the object servers as it may.
     pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-        let called = Instant::now();
+        let called = called();
         self.send_sealed(called).await;
         self.log(offset, bytes)?;
         self.send_sealed(called).await;
@@ -122,13 +135,13 @@ impl Batch {
 
     /// Waits until every object is synced, and leaves the batch empty. No write may run beside it.
     pub async fn finish(&self) -> Result<Commit, Errno> {
-        let (data, began) = (&self.0.data, Instant::now());
-        self.send_sealed(began).await;
+        let (data, began, called) = (&self.0.data, Instant::now(), called());
+        self.send_sealed(called).await;
         let logged = self.0.state.lock().dirty.logged_bytes();
         if logged > data.inline_bytes() {
             match self.may_join_a_pack() {
-                true => Box::pin(self.offer_to_a_pack(logged, began)).await,
-                false => self.send(began).await,
+                true => Box::pin(self.offer_to_a_pack(logged, called)).await,
+                false => self.send(called).await,
             }
         }
         self.settle().await;
@@ -250,10 +263,15 @@ impl Batch {
         }
     }
 
-    /// `None` once the batch has failed. Later calls may hold the room for all of their own limit.
+    /// `None` once the batch has failed, as it does when the call's time is up. Later calls may hold the
+    /// room for all of their own limit.
     async fn room_to_send(&self, len: usize, called: Instant) -> Option<Room> {
         let room = self.0.data.0.memory.room_to_send(len, called);
-        wait_in_line(room, || self.check().is_err()).await
+        let room = wait_in_line(room, || self.check().is_err());
+        self.0.data.unless_hopeless(called, room).await.unwrap_or_else(|errno| {
+            self.0.state.lock().failed.get_or_insert(errno);
+            None
+        })
     }
 
     fn upload(

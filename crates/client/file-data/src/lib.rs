@@ -23,17 +23,20 @@ mod streams;
 
 use std::sync::Arc;
 
+use shoal_proto::Errno;
 use shoal_proto::data::INLINE_BYTES;
 use shoal_proto::meta::Commit;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
+pub use batch::for_call;
 pub use cluster::Cluster;
 pub use file::{FileData, Link, Sought};
 pub use segments::SegmentPage;
 pub use shoal_config::DataSettings as Settings;
 
 use memory::Memory;
-use objects::Objects;
+use objects::{Objects, wait_in_line};
 use pack::Packer;
 use reader::Reader;
 
@@ -80,6 +83,15 @@ impl Data {
         if let Err(errno) = Box::pin(link.commit(nothing)).await {
             tracing::debug!(file = %link.capability().file, %errno, "could not give up objects");
         }
+    }
+
+    /// Has a write wait for a `turn`, unless the object servers are out for all of its time.
+    pub async fn unless_hopeless<T>(
+        &self,
+        called: Instant,
+        turn: impl Future<Output = T>,
+    ) -> Result<T, Errno> {
+        wait_in_line(turn, || self.0.objects.is_hopeless_to_write(called)).await.ok_or(Errno::Io)
     }
 
     /// The most bytes that a commit carries itself.

@@ -14,7 +14,7 @@ use shoal_erasure::{Failure, Servers};
 use shoal_proto::NodeId;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::object::Refusal;
-use shoal_proto::timeouts::READ_TIMEOUT;
+use shoal_proto::timeouts::{CALL_TIMEOUT, READ_TIMEOUT};
 use shoal_rpc::{Backoff, Env};
 use shoal_session::Credit;
 use tokio::time::{Instant, sleep, timeout};
@@ -55,6 +55,12 @@ impl Drop for Load<'_> {
 /// When transfers of one kind first and last found too few servers, with none succeeding.
 type Outage = Mutex<Option<Range<Instant>>>;
 
+/// Whether the servers were still out when the time of a call was up. Another may have found that:
+/// were each in a line to try for itself, the wait would grow with the line.
+fn is_hopeless(outage: &Outage, called: Instant, limit: Duration) -> bool {
+    outage.lock().as_ref().is_some_and(|it| it.end - it.start.max(called) > limit)
+}
+
 /// How long a transfer has been tried. Its time in the lines for memory and credit counts only
 /// during an outage: a long line that moves fails nobody, and one that does not fails all together.
 struct Effort<'a> {
@@ -82,10 +88,8 @@ impl Effort<'_> {
         self.spent() > limit || self.is_hopeless(limit)
     }
 
-    /// Whether the servers were still out when its time was up. Another transfer may have found that:
-    /// were each in a line to try for itself, the wait would grow with the line.
     fn is_hopeless(&self, limit: Duration) -> bool {
-        self.outage.lock().as_ref().is_some_and(|it| it.end - it.start.max(self.called) > limit)
+        is_hopeless(self.outage, self.called, limit)
     }
 
     /// For one attempt only, lest a transfer that waits for dead servers keep it from others. One that
@@ -123,6 +127,10 @@ impl Objects {
         let servers = Servers::following(cluster.endpoint(), move || Some(watched.map()));
         let (next_serial, (health, turn, reads, writes)) = (AtomicU64::new(1), Default::default());
         Self { cluster, servers, health, next_serial, turn, reads, writes }
+    }
+
+    pub fn is_hopeless_to_write(&self, called: Instant) -> bool {
+        is_hopeless(&self.writes, called, CALL_TIMEOUT)
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

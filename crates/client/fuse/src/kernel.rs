@@ -14,7 +14,7 @@ use fuser::{
     ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
     RequestId, TimeOrNow, WriteFlags,
 };
-use shoal_client::Sought;
+use shoal_client::{Sought, for_call};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::meta::{NewNode, SetAttr};
 use shoal_proto::{Caller, Entry, Errno, Kind};
@@ -409,8 +409,10 @@ impl Filesystem for Kernel {
             false => Payload::take(user.clone(), volume.overflow.get(), bytes),
         };
         self.bytes.serve(reply, |volume| async move {
-            let (bytes, _room) = payload?.load().await?;
             let open = volume.files.get(handle)?;
+            let called = open.called(thread, offset);
+            let (bytes, _room) =
+                volume.client().data().unless_hopeless(called, payload?.load()).await??;
             match origin.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 true if volume.has_fenced_stores(&open).await => {
                     open.file.lose(Errno::Io);
@@ -418,7 +420,8 @@ impl Filesystem for Kernel {
                 }
                 true => open.write_back(offset, &bytes).await,
                 false => {
-                    let write = open.write_for((user, thread), offset, &bytes, flags.0);
+                    let write = open.write_for((user, thread), called, offset, &bytes, flags.0);
+                    let write = for_call(called, write);
                     volume.unless_fenced(thread, write).await.and(Ok(bytes.len() as u32))
                 }
             }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use procfs::process::{LimitValue, Process, StatFlags, Syscall};
 use shoal_client::{LongWrite, Manner};
 use shoal_proto::{Errno, HashMap};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::convert::IO_BYTES;
@@ -42,6 +42,8 @@ type Registers = (i64, [u64; 6]);
 pub struct WriteCalls(Arc<Mutex<HashMap<u32, Call>>>);
 
 struct Call {
+    /// When its first request came.
+    called: Instant,
     /// The offsets that the kernel has yet to send.
     rest: Range<u64>,
     /// The descriptor's, as the call has changed them.
@@ -60,10 +62,18 @@ struct Seen {
 }
 
 impl OpenFile {
+    /// When the call began of which a request has just come.
+    pub fn called(&self, thread: u32, offset: u64) -> Instant {
+        let calls = self.calls.0.lock();
+        let earlier = calls.get(&thread).filter(|it| it.rest.start == offset);
+        earlier.map_or_else(Instant::now, |it| it.called)
+    }
+
     /// As [`Self::write`], for one request of a call that `thread` is in.
     pub async fn write_for(
         &self,
         (user, thread): (Arc<User>, u32),
+        called: Instant,
         offset: u64,
         bytes: &[u8],
         flags: i32,
@@ -81,7 +91,7 @@ impl OpenFile {
         let request = offset..offset + bytes.len() as u64;
         let mut call = match earlier {
             Some(call) => call,
-            None => Box::pin(self.begin_call(user, thread, request.clone(), flags)).await?,
+            None => Box::pin(self.begin_call(user, thread, called, request.clone(), flags)).await?,
         };
         let manner = call.whole.as_ref().map_or(Manner::Plain, |it| Manner::PieceOf(&it.0));
         self.write(manner, offset, bytes, call.flags).await?;
@@ -109,13 +119,14 @@ impl OpenFile {
         &self,
         user: Arc<User>,
         thread: u32,
+        called: Instant,
         request: Range<u64>,
         mut flags: i32,
     ) -> Result<Call, Errno> {
         let (offset, first) = (request.start, request.clone());
         let look = user.run_blocking(move || write_call(thread, first));
         let Ok(Some(seen)) = timeout(LOOK_TIMEOUT, look).await else {
-            return Ok(Call { rest: request, flags, is_plain: true, whole: None });
+            return Ok(Call { called, rest: request, flags, is_plain: true, whole: None });
         };
         if seen.flags & libc::RWF_APPEND != 0 {
             flags |= libc::O_APPEND;
@@ -123,7 +134,8 @@ impl OpenFile {
             flags &= !libc::O_APPEND;
         }
         let is_plain = matches!(seen.registers.0, libc::SYS_write | libc::SYS_pwrite64);
-        let mut call = Call { rest: offset..offset + seen.len, flags, is_plain, whole: None };
+        let mut call =
+            Call { called, rest: offset..offset + seen.len, flags, is_plain, whole: None };
         if call.rest.end > request.end {
             let place = (flags & libc::O_APPEND == 0).then_some(offset);
             let whole = self.file.begin_long_write(place, seen.len).await?;

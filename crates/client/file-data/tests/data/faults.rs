@@ -252,6 +252,21 @@ async fn a_file_whose_object_has_failed_waits_for_no_memory_that_later_files_hol
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_has_stood_in_another_line_gives_up_though_later_ones_hold_the_memory() {
+    let servers = Servers::start(3);
+    (0..3).for_each(|server| servers.kill(server));
+    let (client, called) = (servers.client(Settings::default()), Instant::now());
+    let [first, later, delayed] = [1, 2, 3].map(|file| Handle::of(&client, &Shard::new(file)));
+    first.write(0, &vec![1; 2 * MIB]).await.unwrap();
+    sleep(MINUTE * 3 / 2).await;
+    later.write(0, &vec![1; 22 * MIB]).await.unwrap();
+    let bytes = vec![1; 8 * MIB];
+    let _kept_for_the_commit = shoal_file_data::for_call(called, delayed.write(0, &bytes)).await;
+    assert_eq!(delayed.commit().await, Err(Errno::Io));
+    assert!((2 * MINUTE..MINUTE * 5 / 2).contains(&called.elapsed()), "{:?}", called.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn those_whose_time_has_run_out_in_line_make_no_slow_attempts_in_turn() {
     let mut servers = Servers::start(3);
     servers.line = MINUTE / 4;

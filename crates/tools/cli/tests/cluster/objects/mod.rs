@@ -2,6 +2,7 @@
 
 mod access;
 mod fsck;
+mod outage;
 mod packs;
 mod repair;
 mod space;
