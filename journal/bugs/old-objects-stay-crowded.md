@@ -15,5 +15,5 @@ On real clusters that ff69997 had written, every file could then be read without
 and `what_was_written_before_the_groups_had_widened_gets_its_parity`.
 
 **Cost.** Nothing records what an object was promised. So a site of two domains that gets a third has most of its data written again, in a narrower code, and so has what was written on one or two servers when the parity grows.
-The cluster is not healthy meanwhile, which holds up a rolling restart that waits for that. Each object then needs the third domain, so a small one fills up first: with two disks beside eight that were 94% full, the cluster stayed unhealthy and asked for room. The work waits while a server is down or full, and gives way to a writer that overwrites the same 32 MiB.
+The cluster is not healthy meanwhile, which holds up a rolling restart that waits for that. Each object then needs the third domain, so a small one fills up first: with two disks beside eight that were 94% full, the cluster stayed unhealthy and asked for room. The work waits while a server is down or full.
 A mount of the earlier build can still close a file with too little, which is reported at once and mended afterwards. If that object's first server restarted between the put and the commit, it is reported a second later.

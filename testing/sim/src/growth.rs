@@ -331,3 +331,29 @@ fn what_was_written_before_the_groups_had_widened_gets_its_parity() {
         site.assert_survival_once_healthy();
     }
 }
+
+#[test]
+fn a_file_that_is_overwritten_all_the_time_gets_its_parity() {
+    let (mut site, bytes) = (Site::new(0, "A"), || vec![7; 8 << 20]);
+    let host = site.cluster.clients[1];
+    let writer = User::start(&mut site.cluster, host);
+    let _writing = writer.begin(async move |client| {
+        let (root, flags) = (Caller::root(), OpenFlags::WRITE.create_new(0o644));
+        let file = client.paths(&root).open("/busy", flags).await.unwrap();
+        file.write(0, &bytes()).await.unwrap();
+        loop {
+            file.sync().await.unwrap();
+            file.write(0, &[7; 100]).await.unwrap();
+            sleep(Duration::from_millis(2)).await;
+        }
+    });
+    site.cluster.world.run_for(2000);
+    let first = *site.cluster.domains.keys().next().unwrap();
+    site.add("AA");
+    await_health(&mut site.cluster, 60_000);
+    site.cluster.kill(first);
+    as_new_client(&mut site.cluster, async move |client| {
+        let file = client.paths(&Caller::root()).open("/busy", OpenFlags::READ).await.unwrap();
+        assert!(file.read(0, bytes().len()).await.unwrap() == bytes());
+    });
+}

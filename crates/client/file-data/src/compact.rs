@@ -14,6 +14,7 @@ use shoal_proto::level::Level;
 use shoal_proto::meta::{Commit, CommitMode, Scattered};
 
 use crate::batch::Batch;
+use crate::segments::clip;
 use crate::{Data, Link};
 
 /// An extent of this size is left where it is.
@@ -22,6 +23,8 @@ const LARGE_BYTES: u64 = 256 << 10;
 const RIDDLED_EXTENTS: usize = 1 << 16;
 /// What such a segment has its holes filled with, where that is long enough.
 static ZEROS: [u8; 4096] = [0; _];
+/// How often one copy is offered to a segment that keeps changing.
+const MOST_OFFERS: usize = 50;
 
 impl Data {
     /// Compacts a segment, unless it changes meanwhile. This gives up no earlier objects of the
@@ -40,19 +43,16 @@ impl Data {
         }
     }
 
-    /// Writes again what a file has in these objects, but for segments that change meanwhile. The
-    /// session must have no other writes to the file.
+    /// Writes again what a file has in these objects. The session must have no other writes to the file.
     pub async fn replace(&self, link: &impl Link, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+        let is_old = |extent: &Extent| extent.object_id().is_some_and(|id| ids.contains(&id));
         let replaced = async {
             let mut first = 0;
             loop {
                 let page = link.segments(first, u32::MAX).await?;
                 for segment in &page.segments {
-                    let used = segment.extents.iter().filter_map(Extent::object_id);
-                    let thin = BTreeSet::from_iter(used.filter(|id| ids.contains(id)));
-                    if !thin.is_empty() {
-                        let due = Scattered { segment: segment.index, thin: Vec::from_iter(thin) };
-                        self.compact(link, &due).await?;
+                    if segment.extents.iter().any(is_old) {
+                        self.replace_in(link, segment.index, is_old).await?;
                     }
                 }
                 first = page.next;
@@ -64,6 +64,46 @@ impl Data {
         let replaced = replaced.await;
         self.abandon(link, self.next_serial()).await;
         replaced
+    }
+
+    /// A busy segment changes during every copy. So a copy that is refused is offered again, without
+    /// the bytes that no longer lie where they were read.
+    async fn replace_in(
+        &self,
+        link: &impl Link,
+        index: u64,
+        is_old: impl Fn(&Extent) -> bool,
+    ) -> Result<(), Errno> {
+        let mut read = Vec::new();
+        let choose = |extents: &[Extent]| {
+            read.extend(extents.iter().filter(|it| is_old(it)).cloned());
+            read.clone()
+        };
+        let Some(batch) = self.rewrite_chosen(link, index, u64::MAX, choose).await? else {
+            return Ok(());
+        };
+        let mut commit = Commit { abandon_below: 0, min_size: 0, ..batch.finish().await? };
+        commit.extents.sort_unstable_by_key(|extent| extent.offset);
+        let range = |extent: &Extent| extent.offset..extent.end();
+        for _ in 0..MOST_OFFERS {
+            match link.commit(commit.clone()).await {
+                Err(Errno::WouldBlock) => {}
+                committed => return committed.map(drop),
+            }
+            let page = link.segments(index, 1).await?;
+            let Some(now) = page.segments.iter().find(|it| it.index == index) else {
+                return Ok(());
+            };
+            let same = now.extents.iter().filter(|&it| clip(&read, &range(it)).eq([it.clone()]));
+            commit.extents =
+                same.flat_map(|it| clip(&commit.extents, &range(it)).collect::<Vec<_>>()).collect();
+            if let CommitMode::Compact { version, .. } | CommitMode::CompactSince { version, .. } =
+                &mut commit.mode
+            {
+                *version = now.version;
+            }
+        }
+        Err(Errno::WouldBlock)
     }
 
     /// The writes that would compact a segment, if that is worth it. It is not if the segment has

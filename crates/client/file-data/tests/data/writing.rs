@@ -1,11 +1,14 @@
 //! What writes become, and when others see them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use shoal_file_data::{Link, SegmentPage};
+use shoal_proto::Capability;
 use shoal_proto::data::{Extent, Layout, Object};
 use shoal_proto::lock::WHOLE_FILE;
-use shoal_proto::meta::CommitMode;
+use shoal_proto::meta::{Commit, CommitMode, Committed};
 
 use crate::*;
 
@@ -311,4 +314,45 @@ async fn the_clean_bytes_around_a_range_end_at_the_nearest_write_hole_or_new_siz
     }
     handle.commit().await.unwrap();
     assert_eq!(handle.file.clean_around(&(100..110)), Some(WHOLE_FILE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_are_replaced_beside_a_writer_and_undo_none_of_its_changes() {
+    /// Before each of the first commits, the file is overwritten, cut and extended.
+    struct Busy(Handle, tokio::sync::Mutex<(usize, Vec<u8>)>);
+
+    impl Link for Busy {
+        fn capability(&self) -> Capability {
+            self.0.shard.capability()
+        }
+
+        async fn segments(&self, first: u64, count: u32) -> Result<SegmentPage, Errno> {
+            self.0.shard.segments(first, count).await
+        }
+
+        async fn commit(&self, commit: Commit) -> Result<Committed, Errno> {
+            let (Self(writer, _), (left, bytes)) = (self, &mut *self.1.lock().await);
+            if *left > 0 {
+                bytes.truncate(bytes.len() - 700 * KIB);
+                writer.shard.truncate(bytes.len() as u64);
+                writer.file.refresh(&writer.shard.attr(), None);
+                bytes.resize(bytes.len() + 300 * KIB, 0);
+                for (offset, len) in [(*left * MIB - 9, *left * 40 * KIB), (bytes.len() - 5, 5)] {
+                    bytes[offset..][..len].copy_from_slice(&noise(offset as u64, len));
+                    writer.save(offset, &bytes[offset..][..len]).await;
+                }
+                *left -= 1;
+            }
+            writer.shard.commit(commit).await
+        }
+    }
+
+    let (servers, shard, bytes) = (Servers::start(6), Shard::new(1), noise(1, 9 * MIB));
+    let writer = Handle::open(&servers, &shard);
+    writer.save(0, &bytes).await;
+    let old = BTreeSet::from_iter(shard.objects().iter().map(|object| object.id));
+    let busy = Busy(writer, (3, bytes).into());
+    servers.client(Settings::default()).replace(&busy, &old).await.unwrap();
+    assert!(shard.objects().iter().all(|object| !old.contains(&object.id)));
+    Handle::open(&servers, &shard).assert_holds(&busy.1.into_inner().1).await;
 }
