@@ -10,7 +10,7 @@ its objects dead. Raft's messages crossed too, so the new managers could overwri
 **Fix.** Every server marks its directory with its formation, and a client keeps that of its first relay. The handshake refuses another. A server that has none serves nobody who has, and judges nothing.
 Managers publish their first shards only when every server is heard or gone and none is of another formation, and `shoal status` names those that are.
 
-**Test.** The first two stories of the simulator's `past`, and its seeds from 6,000,000, which catch the planted bug `mix-formations`.
+**Test.** The first two stories of the simulator's `past`, and its seeds from 6,900,000, which catch the planted bug `mix-formations`.
 
 **Cost.** Two messages of the handshake are 8 bytes longer. Earlier builds ignore those, so this needs no level, but nothing guards a connection to such a build. An object server on an empty disk takes
 no object until it has heard from the managers. A new file system waits for its object servers too, and one that holds an earlier formation stops it until it is emptied.

@@ -209,17 +209,14 @@ impl Cluster {
     }
 
     /// Nothing passes between the two sides from now on.
-    #[cfg(test)]
     pub fn part(&self, these: &[Host], from: &[Host]) {
         self.set_cuts(these, from, true);
     }
 
-    #[cfg(test)]
     pub fn reunite(&self, these: &[Host], with: &[Host]) {
         self.set_cuts(these, with, false);
     }
 
-    #[cfg(test)]
     fn set_cuts(&self, these: &[Host], from: &[Host], is_cut: bool) {
         for (&one, &other) in
             these.iter().flat_map(|one| from.iter().map(move |other| (one, other)))

@@ -90,6 +90,8 @@ pub const PACK_SEEDS: Range<u64> = 5_000_000..6_000_000;
 pub const SLIP_SEEDS: Range<u64> = 6_000_000..7_000_000;
 /// From this one of those on, the slips are of object servers, or of more old disks.
 pub const FIRST_SEED_TO_SLIP_OBJECTS: u64 = 6_500_000;
+/// From this one on, managers and metadata servers form another file system before any client meets it.
+pub const FIRST_SEED_TO_FORM_ANEW: u64 = 6_900_000;
 /// In these, metadata servers' disks are nearly full too.
 pub const FULL_DISK_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// From this seed on, a run has one lasting partial fault in place of the others.

@@ -96,6 +96,15 @@ fn assert_unhealthy_for(cluster: &mut Cluster, span: Millis) {
     }
 }
 
+/// As [`assert_unhealthy_for`], and in the end not merely because servers are on other disks.
+#[track_caller]
+fn assert_shows_a_loss_for(cluster: &mut Cluster, span: Millis) {
+    assert_unhealthy_for(cluster, span);
+    let problems = status(cluster).problems;
+    let is_of_disks = |it: &String| it.contains("other disk");
+    assert!(!problems.is_empty() && !problems.iter().any(is_of_disks), "{problems:?}");
+}
+
 /// Every file can be read without these servers.
 #[track_caller]
 fn assert_survives(cluster: &mut Cluster, lost: &[Host]) {
@@ -157,12 +166,13 @@ fn emptied_servers_are_not_healthy_until_the_lost_files_are_deleted() {
     tell(|cluster, servers| {
         servers.iter().for_each(|&host| restart_on(cluster, host, Drive::empty()));
         accept_their_disks(cluster, servers);
-        assert_unhealthy_for(cluster, 20_000);
+        assert_shows_a_loss_for(cluster, 20_000);
         // Nor does a rolling restart make them forget.
         for &host in servers {
             restart_on(cluster, host, Drive::empty());
             assert_unhealthy_for(cluster, 3000);
         }
+        assert_shows_a_loss_for(cluster, 5000);
         as_new_client(cluster, async |client| {
             for number in 0..FILES {
                 client.paths(&Caller::root()).unlink(format!("/{number}")).await.unwrap();
@@ -180,7 +190,7 @@ fn servers_that_are_all_on_old_disks_are_not_healthy() {
         as_new_client(cluster, async |client| save(client, FILES).await);
         servers.iter().zip(old).for_each(|(&host, drive)| restart_on(cluster, host, drive));
         accept_their_disks(cluster, servers);
-        assert_unhealthy_for(cluster, 20_000);
+        assert_shows_a_loss_for(cluster, 20_000);
     });
 }
 
@@ -335,7 +345,7 @@ fn an_object_that_lost_every_copy_before_its_commit_does_not_escape_the_audit() 
         cluster.world.run_for(14_000);
         cluster.reunite(&[host], &cluster.hosts_of(Some(Role::Meta)));
         assert!(cluster.world.run_until(15_000, || saved.try_recv() == Ok(Ok(()))));
-        assert_unhealthy_for(cluster, 20_000);
+        assert_shows_a_loss_for(cluster, 20_000);
     });
 }
 

@@ -1,5 +1,7 @@
 //! More disks go wrong than a group can stand. It may wait, but never serves the past as the present.
 
+use std::time::Duration;
+
 use shoal_client::OpenFlags;
 use shoal_proto::manager::Verb;
 use shoal_proto::map::Role;
@@ -202,6 +204,30 @@ fn every_object_server_may_get_a_new_disk_in_its_turn_with_no_operator() {
         }
         reader.check(cluster);
     });
+}
+
+/// They log their clock and the shards' commits every second, which here takes longer than that.
+#[test]
+fn managers_whose_disks_are_slow_still_open_sessions_and_notice_a_death() {
+    for sync_time in [600, 1200] {
+        let (mut cluster, [writer, _]) = settle();
+        let cluster = &mut cluster;
+        let _writing = writer.begin(async |client| {
+            for name in 0..u32::MAX {
+                client.paths(&Caller::root()).mkdir(format!("/d{name}"), 0o755).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        });
+        for host in cluster.hosts_of(Some(Role::Manager)) {
+            cluster.servers[&host].drive.set_sync_time(sync_time);
+        }
+        cluster.world.run_for(10_000);
+        cluster.kill(cluster.hosts_of(Some(Role::Object))[0]);
+        let host = cluster.clients[2];
+        User::start(cluster, host);
+        cluster.world.run_for(15_000);
+        assert_status_says(cluster, "is down");
+    }
 }
 
 #[test]

@@ -18,6 +18,9 @@ pub fn strike(cluster: &mut Cluster, seed: u64) -> Fault {
     let mut rng = cluster.world.rng.fork();
     let [managers, metas, objects] =
         [Role::Manager, Role::Meta, Role::Object].map(|role| cluster.hosts_of(Some(role)));
+    if seed >= crate::FIRST_SEED_TO_FORM_ANEW {
+        return form_anew(cluster, &managers, &metas);
+    }
     let is_wider = seed >= crate::FIRST_SEED_TO_SLIP_OBJECTS;
     let of_two = if is_wider { Fault::TwoOldDisks } else { Fault::TwoEmptyDisks };
     let fault = [Fault::BareRole, Fault::OldRole, of_two][rng.usize(..3)];
@@ -58,6 +61,23 @@ pub fn strike(cluster: &mut Cluster, seed: u64) -> Fault {
     managers.iter().for_each(|&host| cluster.start(host));
     cluster.world.run_for(AGE);
     fault
+}
+
+/// All who have sessions are kept away until the new shards have leaders. One that got through earlier
+/// would stop the new managers with its session's number, and no shard would ever answer it.
+fn form_anew(cluster: &mut Cluster, managers: &[Host], metas: &[Host]) -> Fault {
+    let victims = &[managers, metas].concat();
+    let users = &[cluster.clients.clone(), cluster.hosts_of(Some(Role::Object))].concat();
+    cluster.world.run_for(AGE);
+    cluster.part(users, metas);
+    let own = swap(cluster, victims, empty(victims));
+    cluster.world.run_for(AGE);
+    cluster.reunite(users, metas);
+    let span = cluster.world.rng.u64(3000..15_000);
+    cluster.world.run_for(span);
+    swap(cluster, victims, own);
+    cluster.world.run_for(AGE);
+    Fault::BareRole
 }
 
 pub fn restart(cluster: &mut Cluster, hosts: &[Host]) {

@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use shoal_sim::{
-    FIRST_PARTIAL_SEED, FIRST_SEED_TO_LOSE_TABLES, FIRST_SEED_TO_SLIP_OBJECTS,
-    FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FULL_DISK_SEEDS, Fault, JOB_SEEDS, PACK_SEEDS,
-    SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
+    FIRST_PARTIAL_SEED, FIRST_SEED_TO_FORM_ANEW, FIRST_SEED_TO_LOSE_TABLES,
+    FIRST_SEED_TO_SLIP_OBJECTS, FIRST_SEED_TO_UNLOCK, FIRST_STRAINED_SEED, FULL_DISK_SEEDS, Fault,
+    JOB_SEEDS, PACK_SEEDS, SHARED_FILE_SEEDS, SLIP_SEEDS, Summary,
 };
 
 // Each is run once, for its own test and for that of the marks.
@@ -95,6 +95,11 @@ fn nothing_is_lost_or_stale_when_object_servers_or_two_roles_run_on_the_wrong_di
     let total = pass(FIRST_SEED_TO_SLIP_OBJECTS..FIRST_SEED_TO_SLIP_OBJECTS + 24);
     let slips = [Fault::BareRole, Fault::OldRole, Fault::TwoOldDisks];
     assert!(slips.iter().all(|slip| total.faults.contains_key(slip)), "{total:?}");
+}
+
+#[test]
+fn no_client_is_answered_by_a_file_system_that_was_formed_beside_its_own() {
+    pass(FIRST_SEED_TO_FORM_ANEW..FIRST_SEED_TO_FORM_ANEW + 4);
 }
 
 #[test]

@@ -140,7 +140,10 @@ impl<Ticket> Lead<Ticket> {
         cluster: &Cluster,
     ) {
         let is_review_due = cx.now >= self.next_review;
-        if self.in_flight.is_some() || (self.waiting.is_empty() && !is_review_due) {
+        if self.in_flight.is_some() {
+            return self.watch.stay_awake(cx.now, &cluster.map);
+        }
+        if self.waiting.is_empty() && !is_review_due {
             return;
         }
         self.has_called_roll =
@@ -252,17 +255,23 @@ impl<Ticket> Lead<Ticket> {
         }
         // It stands still while no object server is heard, or it would overtake what they know.
         let disks = self.watch.disks.records();
-        if (now >= self.next_tick && *disks != state.disks)
+        if (self.is_due(now, self.next_tick) && *disks != state.disks)
             || stand_ins(disks).ne(stand_ins(&state.disks))
         {
             self.next_tick = now + PUBLICATION_PERIOD;
             return Some(Entry::Tick(state.clock + 1, disks.clone()));
         }
-        let is_due = now >= self.next_commits && self.commits != state.commits;
+        let is_due = self.is_due(now, self.next_commits) && self.commits != state.commits;
         is_due.then(|| {
             self.next_commits = now + PUBLICATION_PERIOD;
             Entry::Commits(self.commits.clone())
         })
+    }
+
+    /// Whether an entry that comes once a period may come again. A review must lie between the two,
+    /// or on a slow disk such entries would leave no turn for a record.
+    fn is_due(&self, now: Time, next: Time) -> bool {
+        now >= next && self.next_review + PUBLICATION_PERIOD > next + REVIEW_PERIOD
     }
 
     /// Answers a request, or keeps it for later.

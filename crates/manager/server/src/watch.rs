@@ -138,6 +138,13 @@ impl Watch {
         }
     }
 
+    /// Called instead while the leader waits for its log. That is no absence: it hears all the same.
+    pub fn stay_awake(&mut self, now: Time, map: &ClusterMap) {
+        if now - self.last_look > ABSENCE / 2 {
+            self.look(now, map);
+        }
+    }
+
     /// The latest time since which at least half of the servers of a role have been heard.
     fn half_heard(&self, now: Time, map: &ClusterMap, role: Role) -> Option<Time> {
         let expected = map.nodes.iter().filter(|(_, node)| node.role == role && !node.gone);
