@@ -10,9 +10,10 @@ use std::thread;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::stat::{Mode, mkdirat};
-use shoal_testkit::{cluster, run};
+use shoal_testkit::{cluster, known_bug, run};
 use xattr::FileExt as _;
 
+use super::users::as_user;
 use super::{errno, on_both};
 
 #[test]
@@ -133,6 +134,34 @@ fn a_directory_that_another_mount_has_removed_is_empty_and_never_stale() {
     let script = "cd /proc/self/fd/0 && test -r . && touch . && ls -A && ! touch new";
     assert_eq!(run(Command::new("bash").args(["-ec", script]).stdin(held)), "");
     assert_eq!(fs::metadata(&here).unwrap().mode(), successor.mode());
+}
+
+#[test]
+fn a_directory_that_another_mount_has_removed_keeps_its_times_and_attributes() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "dir");
+    fs::create_dir(&there).unwrap();
+    let made = fs::metadata(&there).unwrap().mtime();
+    let held = File::open(&here).unwrap();
+    xattr::set(&there, "user.label", b"kept").unwrap();
+    fs::remove_dir(&there).unwrap();
+    let found = (held.metadata().unwrap().mtime(), held.get_xattr("user.label").unwrap());
+    known_bug::always("removed-directory-forgets", || match found {
+        (mtime, Some(_)) if mtime >= made => Ok(()),
+        _ => Err(format!("its time and label are {found:?}")),
+    });
+}
+
+#[test]
+fn anybody_may_rename_one_link_of_a_file_to_another() {
+    let cluster = cluster!(mounts: 1);
+    let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
+    fs::set_permissions(cluster.mount(0), Permissions::from_mode(0o1777)).unwrap();
+    fs::write(&first, "").unwrap();
+    fs::hard_link(&first, &second).unwrap();
+    let renamed = as_user(1002, || fs::rename(&first, &second));
+    assert!(first.exists() && second.exists());
+    known_bug::always("rename-between-links-is-refused", || renamed.map_err(|it| it.to_string()));
 }
 
 #[test]
