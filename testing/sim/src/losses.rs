@@ -88,6 +88,48 @@ fn a_handle_that_lay_idle_across_an_eviction_syncs_and_closes_for_the_others_too
     });
 }
 
+/// Begins `call` in a session whose eviction the client has yet to learn of.
+fn on_waking<T: 'static>(
+    cluster: &mut Cluster,
+    victim: &User,
+    call: impl AsyncFnOnce(&Client) -> T + 'static,
+) -> T {
+    let first = session(cluster, victim);
+    pause(cluster, victim, 40_000);
+    let outcome = victim.run(cluster, call);
+    assert_ne!(session(cluster, victim), first);
+    outcome
+}
+
+#[test]
+fn a_handle_that_is_opened_across_an_eviction_works() {
+    tell(|cluster, victim, other| {
+        let id = other.run(cluster, async |client| open(client, "/file").await.id());
+        let by_id = on_waking(cluster, victim, async move |client| {
+            client.open(&Caller::root(), id, OpenFlags::READ).await.unwrap()
+        });
+        let by_name = on_waking(cluster, victim, async |client| {
+            let name = Name::new("file").unwrap();
+            client.open_at(&Caller::root(), FileId::ROOT, &name, OpenFlags::READ).await.unwrap()
+        });
+        victim.run(cluster, async move |_| {
+            for file in [by_id, by_name] {
+                assert_eq!(file.read(0, 1).await.map(drop), Ok(()));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_handle_that_is_bound_anew_across_a_second_eviction_works() {
+    tell(|cluster, victim, _| {
+        let idle = victim.run(cluster, async |client| open(client, "/file").await);
+        evict(cluster, victim);
+        let idle = on_waking(cluster, victim, async move |_| idle.read(0, 1).await.map(|_| idle));
+        victim.run(cluster, async move |_| assert_eq!(idle.unwrap().write(0, b"x").await, Ok(())));
+    });
+}
+
 #[test]
 fn a_handle_that_lay_idle_across_an_eviction_ends_its_owners_locks() {
     tell(|cluster, victim, other| {

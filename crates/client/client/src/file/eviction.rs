@@ -186,6 +186,10 @@ impl File {
         let (session_state, caller) = (self.client.session_state().await?, &old.permit.caller);
         let watch = session_state.files.sightings.watch();
         let node = self.client.open_again(&old.permit).await.map_err(|_| Errno::Io)?;
+        // The capability may be the next session's.
+        if session_state.session.is_ended() {
+            return Box::pin(self.reopen(old)).await;
+        }
         let (opened, attr) = (node.opened.ok_or(Errno::Io)?, node.attr);
         let binding = Binding::new(session_state.clone(), caller.clone(), &attr, opened, false);
         if watch.has_seen_later_than(&attr) {

@@ -76,9 +76,15 @@ impl Client {
         file: FileId,
         flags: OpenFlags,
     ) -> Result<File, Errno> {
-        let start = self.start_open().await?;
-        let node = self.node(caller, file, flags.intent());
-        self.open_existing(start, caller, node, flags).await?.not_following()
+        loop {
+            let start = self.start_open().await?;
+            let session = start.session_state.session.clone();
+            let node = self.node(caller, file, flags.intent());
+            match self.open_existing(start, caller, node, flags).await {
+                Err(Errno::Stale) if session.is_ended() => {}
+                result => return result?.not_following(),
+            }
+        }
     }
 
     /// Opens a file in the present session, with the rights that it was opened with in an earlier one.
@@ -116,6 +122,13 @@ impl Client {
             if let Some(create) = flags.create.filter(|create| create.exclusive || !is_known()) {
                 let new = NewNode { umask: create.umask, ..NewNode::new(Kind::File, create.mode) };
                 match self.create(caller, dir, name, new, Some(flags.rights)).await {
+                    Ok(node) if start.session_state.session.is_ended() => {
+                        let flags = OpenFlags { truncate: false, ..flags };
+                        let opened = Box::pin(self.open(caller, node.attr.file, flags)).await;
+                        let mut file = opened.or(Err(Errno::Io))?;
+                        file.is_new = true;
+                        return Ok(Opening::File(file));
+                    }
                     Ok(node) => match self.bind(start, caller, node, flags, true).await {
                         Err(Errno::Stale) => continue,
                         file => return file.map(Opening::File),
@@ -137,6 +150,7 @@ impl Client {
         Err(Errno::Stale)
     }
 
+    /// `ESTALE` also if the session has ended meanwhile. The capability may then be the next one's.
     async fn open_existing(
         &self,
         start: Start,
@@ -148,6 +162,7 @@ impl Client {
         let watch = session_state.files.sightings.watch();
         let node = node.await?;
         let mut file = match node.attr.kind {
+            Kind::File if session_state.session.is_ended() => return Err(Errno::Stale),
             Kind::File => self.bind(start, caller, node, flags, false).await?,
             Kind::Symlink => return Ok(Opening::Symlink(node.target)),
             Kind::Directory => return Err(Errno::IsDirectory),
