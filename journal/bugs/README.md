@@ -9,11 +9,12 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 
 | bug | breaks | state |
 |---|---|---|
-| [Object servers without their disks take new objects, which the disks then hide](bare-object-servers-take-objects.md) | P6, P13 | **open** |
+| [Another node's write lost the bytes of a read into other pages](foreign-change-drops-every-page.md) | P5, P32 | **partly fixed** |
 | [After another client moved a directory, `..` led to its old parent](moved-directory-parent.md) | P2, P41 | **partly fixed** |
 | [A `read` into a shared mapping lost its bytes](read-into-mapping.md) | P5, P32 | **partly fixed** |
 | [Added disks put two fragments of an old object in one host](added-disks-crowd-a-domain.md) | P13, P61, P70 | fixed |
 | [Servers that started before their disks were mounted had every object erased](bare-mount-points.md) | P13, P69 | fixed |
+| [Object servers without their disks took new objects, which the disks then hid](bare-object-servers-take-objects.md) | P6, P13 | fixed |
 | [Before Linux 6.6 a synced write was stored as zeros](cached-write-stores-zeros.md) | P5, P27 | fixed |
 | [A checkpoint onto nearly full metadata disks wedged them for good](checkpoint-wedges-full-disks.md) | P67 | fixed |
 | [`close` succeeded though a quota had refused stores through a mapping](close-hides-refused-stores.md) | P5, P35 | fixed |
@@ -22,11 +23,14 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [After a refused commit, reads gave the older file and no error](failed-write-reads-old.md) | P28, P35 | fixed |
 | [A process that had lost its lock could still store through a mapping](fenced-process-maps.md) | P45 | fixed |
 | [After a disk was forgotten or a third host added, one host's loss took new files](forgotten-disk-halves-parity.md) | P13, P61, P70 | fixed |
+| [An empty manager carried Raft's messages between two file systems](formations-meet-by-detour.md) | P13, P69 | fixed |
 | [`fsync`, `close` and an unlock did nothing through a descriptor that lay idle across an eviction](fsync-after-eviction.md) | P5, P43, P44 | fixed |
 | [A server on an old, half-full disk filled it and never caught up](half-full-disk-never-catches-up.md) | P12 | fixed |
 | [One hung disk hung closes with no limit](hung-disk-hangs-closes.md) | P7, P11 | fixed |
+| [After an accepted loss, a shard gave out inode numbers again](ids-repeat-after-a-vouch.md) | P2, P13 | fixed |
 | [A mount with `kernel_cache` wrote from old pages](kernel-cache-ignores-locks.md) | P13, P42 | fixed |
 | [`shoal local` used a folder that a stranger had prepared](local-up-in-a-strangers-directory.md) | P50 | fixed |
+| [Managers and shards that went back together served the past](managers-and-shards-go-back-together.md) | P12, P13 | fixed |
 | [Managers that had gone back gave out a live session's number](managers-forget-sessions.md) | P5, P12 | fixed |
 | [Mappings lost synced stores under a lock](mapping-under-lock.md) | P13, P37, P42 | fixed |
 | [A write-back undid another client's bytes in its page](mappings-share-a-page.md) | P13, P34 | fixed |
@@ -41,6 +45,7 @@ Loses saved data, stops the cluster or a node for good, or lets a user in, in or
 | [User 0 without capabilities was root to the daemon](root-without-capabilities.md) | P50, P53 | fixed |
 | [`SEEK_DATA` ran for hours after a refused write](seek-crawls-after-lost-write.md) | P53 | fixed |
 | [Anybody on a server could read everybody's files](server-files-are-public.md) | P50 | fixed |
+| [A synchronous write that was cut short reported bytes that were not saved](short-synchronous-write-is-not-saved.md) | P13 | fixed |
 | [Silent or cut-off clients held up every other job's closes](silent-clients-hold-the-credit.md) | P7, P16, P48, P74 | fixed |
 | [A slow read made a server throw a sound log away](slow-read-discards-log.md) | P11, P13, P60 | fixed |
 | [Before Linux 6.6 a store undid a synced write](store-undoes-a-cached-write.md) | P32, P34 | fixed |
@@ -59,60 +64,87 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 
 | bug | breaks | state |
 |---|---|---|
-| [Objects that the earlier build has crowded stay so, and the cluster is healthy](old-objects-stay-crowded.md) | P13, P70 | **partly fixed** |
-| [Open, unlinked files counted for nothing](quota-dodged-by-unlinking.md) | P55 | **partly fixed** |
+| [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [Object servers on old disks take new objects while the managers are away](old-object-disks-without-managers.md) | P6, P13 | **open** |
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **partly fixed** |
-| [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **partly fixed** |
+| [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **given up** |
 | [Two members on old disks elected a third that was behind](two-old-disks.md) | P12, P13 | **partly fixed** |
 | [What was held without an open turned stale after its unlink](unlinked-fifo.md) | P23 | **partly fixed** |
-| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | **open** |
 | [One bad sector made a server restart for ever](bad-sector-restarts-for-ever.md) | P62, P66 | fixed |
 | [A member without its table hid a move from one on an old disk](borrower-hides-a-move.md) | P13 | fixed |
 | [On Linux 6.1.176 a `chmod` and an `execve` hung past `SIGKILL`](chmod-beside-exec-hangs.md) | P7, P53 | fixed |
 | [With no object server, closes failed in turns of 120 s](closes-give-up-in-turn.md) | P7 | fixed |
 | [A compaction's late commit pointed a file at a lost object](compaction-slips-past-audit.md) | P6, P13, P70 | fixed |
+| [A bad table and its copy outvoted the sound third](copied-table-outvotes.md) | P13, P66 | fixed |
+| [With no object server, a write in a crowd waited twice its limit](crowded-writes-wait-twice.md) | P7 | fixed |
+| [Damage that the file system itself reported made a server restart for ever](damaged-file-system-restarts-for-ever.md) | P62, P66 | fixed |
+| [A full metadata disk stayed full with its rows deleted](deleted-rows-keep-their-room.md) | P67 | fixed |
 | [`fstat` told of a name's next inode, and `stat` missed a name that was never absent](descriptor-follows-name.md) | P2, P19, P24 | fixed |
 | [Before Linux 6.6 a direct read missed its own process's stores](direct-read-misses-stores.md) | P32 | fixed |
+| [A manager's disk from release 0.2 joined a file system that was formed without it](earlier-managers-join-a-stranger.md) | P13, P69 | fixed |
 | [An evicted holder's store was written through a newer descriptor](evicted-mapping-beside-a-new-one.md) | P47 | fixed |
 | [After an eviction, a clean descriptor was checked against the file's mode again](eviction-checks-modes-again.md) | P44 | fixed |
+| [A rename that a lost lock had failed landed later](fenced-rename-lands-later.md) | P11, P13 | fixed |
 | [`shoal find` searched another directory than its own](find-leaves-its-mount.md) | P2 | fixed |
 | [`shoal find -name '[^k]*'` printed the opposite set](find-negated-class.md) |  | fixed |
 | [A flipped bit near the end of an older log file stopped the server](flipped-bit-in-sealed-log.md) | P66 | fixed |
 | [A flipped bit in its index stopped an object server](flipped-index-stops-server.md) | P66 | fixed |
 | [`shoal fsck` aborted just after `shoal server forget`](fsck-panics-after-forget.md) | P75 | fixed |
+| [`fsync` through a writable descriptor left another mount's writes unsaved](fsync-leaves-other-mounts-writes.md) | P13 | fixed |
+| [A member whose disk stayed full never learned of the deletions](full-member-gets-no-snapshot.md) | P62, P67 | fixed |
 | [A user could shed a group on the preload socket](groups-shed-by-a-reused-id.md) | P50 | fixed |
 | [Two mappings of one file were different memory](hard-link-mappings.md) | P32, P34 | fixed |
 | [A slip in the cluster file gave servers new ids](init-drops-ids.md) | P69 | fixed |
+| [A shard whose lost table had the last copy waited for good, and named no way on](last-table-waits-for-good.md) | P12, P62 | fixed |
 | [A rename that had timed out landed later](late-rename.md) | P11, P13 | fixed |
 | [A node took a live directory for removed](live-directory-dead.md) | P2, P22 | fixed |
 | [`shoal local` refused folders that no stranger had touched](local-refuses-open-folders.md) |  | fixed |
+| [`shoal local` took a stranger's link for its own folder, if the link came and went](local-trusts-a-link-that-has-gone.md) | P50 | fixed |
 | [`shoal local` trusted links that a stranger could have moved into an open folder](local-trusts-moved-links.md) | P50 | fixed |
+| [With no object server, a large write took 120 s for each 24 MiB](long-writes-give-up-in-turn.md) | P7 | fixed |
+| [A shard that had gone back passed its witness, by using the lost term again](lost-term-is-used-again.md) | P12, P13 | fixed |
+| [One wrong read at a start cut acknowledged entries off the log](misread-cuts-the-log.md) | P13, P66 | fixed |
+| [One missing file had sound ones deleted](missing-file-deletes-others.md) | P13, P69 | fixed |
 | [`mount -t shoal -o kernel_cache=N` mounted, and said that it had failed](mount-helper-fails-kernel-cache.md) | P59 | fixed |
 | [`mount -t shoal` succeeded without mounting](mount-helper-false-success.md) | P59 | fixed |
 | [Nobody found a manager that had moved](moved-manager-is-unheard.md) | P44, P63 | fixed |
+| [A mount of a subdirectory gave `ESTALE` for every path once that was moved](moved-subdirectory-mount.md) | P22 | fixed |
+| [Objects that the earlier build had crowded stayed so, and the cluster was healthy](old-objects-stay-crowded.md) | P13, P61, P70 | fixed |
 | [One connection could fill a metadata server's memory](one-connection-fills-a-server.md) | P75, P76 | fixed |
 | [While one server grew to six, files were saved with one copy](one-copy-while-growing.md) | P61 | fixed |
+| [An `open` that spanned an eviction was refused, or gave a descriptor that failed](open-across-an-eviction.md) | P44 | fixed |
+| [An `open` beside another client's close read what was older than its node's `stat`](open-keeps-an-older-version.md) | P30 | fixed |
+| [A job that had outlived its script went on after their `flock` was lost](orphan-outlives-its-lock.md) | P45 | fixed |
 | [A thread's first preloaded call deadlocked in a signal handler](preloaded-open-in-handler.md) | P58 | fixed |
 | [A jump out of a preloaded open left its name behind](preloaded-open-left-by-longjmp.md) | P2, P58 | fixed |
 | [A read could leave no trace for a purge](purge-misses-a-read.md) | P72 | fixed |
 | [No purge reached below 64 levels](purge-passes-deep-files.md) | P72 | fixed |
+| [Open, unlinked files counted for nothing](quota-dodged-by-unlinking.md) | P55 | fixed |
 | [Writes were free while a truncation was reclaimed](quota-overshoot-after-truncation.md) | P55 | fixed |
 | [A restarted quota master counted one shard](quota-overshot-after-restart.md) | P55 | fixed |
+| [At a quota, a write waited for a file that an older mount had open](quota-waits-for-an-older-mount.md) | P56 | fixed |
 | [One cut link stalled a shard for as long as it lasted](raft-takes-no-detour.md) | P7, P64 | fixed |
 | [A read that an eviction overtook missed its own mount's committed write](read-misses-commit-at-eviction.md) | P30, P38 | fixed |
 | [A read showed its mount's later write without another's earlier one](read-skips-earlier-write.md) | P27, P28 | fixed |
+| [A reader passed over a live writer whose relay had died](reader-passes-a-live-writer.md) | P11, P30 | fixed |
 | [A rename that an eviction had failed landed later](rename-lands-after-eviction.md) | P11, P13 | fixed |
 | [A restart after a surge stranded log files](restart-leaks-log-files.md) | P67 | fixed |
 | [After its daemon restarted, a job that had lost its lock wrote by path](restarted-mount-forgets-locks.md) | P11, P45 | fixed |
+| [Putting a table back for one group deleted what the others had gained](restore-deletes-later-rows.md) | P13 | fixed |
 | [Setuid outlived an empty `chown`, and a user's write through root's descriptor](setuid-outlives-a-change.md) | P52 | fixed |
 | [A split directory's size and links were of no instant](split-directory-counts.md) | P2, P4 | fixed |
 | [No change moved a split directory's time once it was set ahead](split-directory-mtime.md) | P24 | fixed |
 | [A squashed root read what the cache held](squashed-root-and-the-cache.md) | P52 | fixed |
+| [A metadata server that started on a full disk left, and stayed away](start-on-a-full-disk.md) | P62, P67 | fixed |
 | [A `stat` missed synced bytes beside a truncation](stat-misses-growth.md) | P30 | fixed |
+| [A daemon that was told to stop unmounted its successor](stop-unmounts-its-successor.md) | P13, P59 | fixed |
+| [After a full disk had room again, its table took no writes for good](table-stays-stopped.md) | P62, P67 | fixed |
 | [A read across two large segments mixed two versions](torn-read-across-segments.md) | P39 | fixed |
 | [One refused write made `truncate`, `chmod` and new descriptors fail](truncation-after-refused-write.md) | P56 | fixed |
+| [After a loss of power, shards on old disks were elected before their witness](witness-loses-the-race.md) | P12, P13 | fixed |
 | [A mount that one shard had evicted kept its locks for 30 s after it woke](woken-mount-keeps-lost-locks.md) | P43, P48 | fixed |
 | [A user's waiting writes grew the daemon without bound](writers-bloat-the-daemon.md) | P53, P76 | fixed |
+| [A write became zeros under a mapping of the last page](zeros-in-a-mapped-last-page.md) | P32, P34 | fixed |
 
 ## Rank 3
 
@@ -120,23 +152,43 @@ Rare and of little harm, or the kernel may allow no cure.
 
 | bug | breaks | state |
 |---|---|---|
-| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **partly fixed** |
-| [A part of one large write outlived its mount](large-write-in-part.md) | P10 | **partly fixed** |
-| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **open** |
-| [Silent clients hold up their own job's closes for 10 s](silent-clients-stall-their-own-job.md) | P16, P48 | **open** |
+| [Appends by `RWF_APPEND` overwrote each other, and a short `writev` tore](append-by-flag.md) | P27, P29 | **given up** |
+| [At a quota's limit, a file that is held and not open can go early](held-file-goes-for-a-quota.md) | P23 | **partly fixed** |
+| [A part of one large write outlived its mount](large-write-in-part.md) | P10, P27, P39 | **given up** |
+| [An evicted holder's change can land after a node that took no lock has looked](late-change-beside-a-third-node.md) | P46 | **open** |
+| [`link` gave `ENOENT` while its source was being replaced](link-misses-a-replaced-source.md) | P19 | **partly fixed** |
+| [Mounts that map each other's files wait for each other](mappers-wait-for-each-other.md) | P48 | **open** |
+| [Managers that have run on old disks make the right ones stop](old-managers-stop-the-right-ones.md) | P62 | **given up** |
+| [A removed directory that is held open has the times of 1970](removed-directory-forgets.md) | P24 | **open** |
+| [A `rename` between two links to one file needs rights](rename-between-links-is-refused.md) | P24 | **open** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **partly fixed** |
-| [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **partly fixed** |
-| [A large truncation frees its bytes step by step](truncated-bytes-count-a-while.md) | P56 | **open** |
-| [Disks that the release before has wedged may need their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **open** |
+| [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **given up** |
+| [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **partly fixed** |
+| [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
+| [A file that was overwritten all the time never got its parity](busy-files-stay-exposed.md) | P61 | fixed |
 | [A late reply to a `chmod` dropped stores](chmod-drops-stores.md) | P34 | fixed |
 | [An open that may create gave `ESTALE`](create-meets-symlink.md) | P2, P24 | fixed |
+| [`drain --wait` waited for ever for a drain that could not end](drain-waits-for-ever.md) |  | fixed |
 | [An empty manager held a level's entries before its pledge](entries-before-pledge.md) | P71 | fixed |
 | [A sparse pack was never emptied if its files had grown](grown-files-stay-in-their-pack.md) | P67 | fixed |
+| [The simulator's judge searched for many minutes through histories that were right](judge-searches-for-ever.md) |  | fixed |
 | [A very long `--wait` panicked](long-wait-panics.md) |  | fixed |
 | [A new shard knew of no limit at first](new-shard-has-no-limits.md) | P55 | fixed |
+| [The digests of a mapped file had no bound](page-digests-grow.md) | P76 | fixed |
+| [A paused mount held a writer up for a second in each mapped file](paused-mapper-costs-a-second-a-file.md) | P48 | fixed |
+| [Listings could keep any amount of a metadata server's memory](pins-keep-memory.md) | P76 | fixed |
+| [A preloaded create in a moved directory was open under a private name](preloaded-create-in-moved-directory.md) | P58 | fixed |
 | [A shell lost writes to a number that the library had taken](preloaded-shell-descriptor.md) | P58 | fixed |
+| [Reports of unlinked files could fill a leader's memory](reports-fill-a-leader.md) | P76 | fixed |
 | [The end of a domain's maintenance ended its drains](resume-ends-drains.md) | P63 | fixed |
+| [Silent clients held up their own job's closes for 10 s](silent-clients-stall-their-own-job.md) | P16, P48 | fixed |
+| [With `squash_root`, a check could go by an old mode if nobody may read the top](squashed-root-stale-mode.md) | P50 | fixed |
 | [The kernel checked a call by the mode from before a `chmod`](stale-mode-race.md) | P50 | fixed |
 | [`lstat` of a name gave no links, after the same thread's `rmdir`](stat-after-rmdir-has-no-links.md) | P2 | fixed |
+| [The recovery storm could kill its server after the checkpoint](storm-strikes-too-late.md) |  | fixed |
+| [A follower dropped its table where that could make no room](table-dropped-in-vain.md) | P13 | fixed |
 | [A test of split directories failed when its directory split](test-splits-in-mid-count.md) |  | fixed |
+| [Managers with slow disks logged their clock and nothing else](ticks-starve-the-managers.md) | P7 | fixed |
+| [Root's tools followed a symlink of root's that a user had renamed](tools-follow-a-renamed-link.md) | P13, P72 | fixed |
+| [What had been freed still counted for a while](truncated-bytes-count-a-while.md) | P56 | fixed |

@@ -1,6 +1,6 @@
 # The simulator's judge searched for many minutes through histories that were right
 
-Rank 3. Fixed.
+Rank 3. Breaks no promise. Fixed.
 
 **How it showed.** At b666ea2, seeds 6500008 and 6500011 did not end within eight minutes on a busy machine. Their calls had long been over.
 

@@ -1,6 +1,6 @@
 # Managers with slow disks logged their clock and nothing else
 
-Rank 3. Fixed.
+Rank 3. Breaks P7. Fixed.
 
 **How it showed.** In the simulator, the managers' disks took 0.9 s or more for a sync. No session was opened, `shoal status` got no answer, and a dead server was never marked down. At 0.6 s sessions were still opened.
 
