@@ -65,6 +65,7 @@ Any other lost data, wrong answer, hang, crash or hole that has a plain cure.
 | bug | breaks | state |
 |---|---|---|
 | [A lock on a directory holds on its own node only](directory-locks-are-local.md) | P41 | **given up** |
+| [A store into a mapping from before an eviction kills its program](evicted-mapping-gives-sigbus.md) | P47 | **open** |
 | [Object servers on old disks take new objects while the managers are away](old-object-disks-without-managers.md) | P6, P13 | **open** |
 | [`sendfile` gives short or old bytes](sendfile-misses-writes.md) | P5, P28, P30 | **partly fixed** |
 | [A store is not seen where it equals an old page](store-equal-to-an-old-page.md) | P27, P34 | **given up** |
@@ -163,6 +164,7 @@ Rare and of little harm, or the kernel may allow no cure.
 | [A `rename` between two links to one file needs rights](rename-between-links-is-refused.md) | P24 | **open** |
 | [A descriptor kept an old ACL, and refuses the new owner's `fchmod`](stale-owner-and-acl.md) | P24, P51 | **partly fixed** |
 | [`syncfs` succeeds and saves nothing](stopped-mount-drops-writes-kill.md) | P5, P13 | **given up** |
+| [Managers with slow disks logged their clock and nothing else](ticks-starve-the-managers.md) | P7 | **partly fixed** |
 | [Disks that the release before has wedged needed their newest files deleted](wedged-log-needs-its-files-deleted.md) | P67 | **partly fixed** |
 | [Any client could use the room that is kept for emptying packs](any-client-takes-the-last-room.md) | P67 | fixed |
 | [The file in which writes wait grew for as long as any waited](backlog-file-grows.md) | P76 | fixed |
@@ -189,6 +191,5 @@ Rare and of little harm, or the kernel may allow no cure.
 | [The recovery storm could kill its server after the checkpoint](storm-strikes-too-late.md) |  | fixed |
 | [A follower dropped its table where that could make no room](table-dropped-in-vain.md) | P13 | fixed |
 | [A test of split directories failed when its directory split](test-splits-in-mid-count.md) |  | fixed |
-| [Managers with slow disks logged their clock and nothing else](ticks-starve-the-managers.md) | P7 | fixed |
 | [Root's tools followed a symlink of root's that a user had renamed](tools-follow-a-renamed-link.md) | P13, P72 | fixed |
 | [What had been freed still counted for a while](truncated-bytes-count-a-while.md) | P56 | fixed |
