@@ -7,7 +7,7 @@ use std::rc::Rc;
 use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
-use shoal_proto::meta::RenameMode;
+use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
 use shoal_testkit::known_bug;
 
@@ -134,6 +134,47 @@ pub fn pause(cluster: &mut Cluster, user: &User, span: Millis) {
     cluster.world.set_paused(user.host, true);
     cluster.world.run_for(span);
     cluster.world.set_paused(user.host, false);
+}
+
+#[test]
+fn a_lock_that_was_asked_for_in_a_session_that_had_ended_is_taken_in_the_next() {
+    tell(|cluster, victim, other| {
+        let file = victim.run(cluster, async |client| open(client, "/locked").await);
+        let (held, rest) = (file.clone(), cluster.hosts_of(None));
+        cluster.part(&[victim.host], &rest);
+        let mut locked = victim.begin(async move |_| held.try_lock(FLOCK).await);
+        cluster.world.run_for(40_000);
+        cluster.reunite(&[victim.host], &rest);
+        cluster.world.run_for(15_000);
+        assert_eq!(locked.try_recv(), Ok(Ok(())));
+        let rival = async |client: &Client| open(client, "/locked").await.try_lock(FLOCK).await;
+        assert_eq!(other.run(cluster, rival), Err(Errno::WouldBlock));
+    });
+}
+
+#[test]
+fn a_client_that_wakes_evicted_begins_no_change_in_its_old_session() {
+    for truncates in [false, true] {
+        tell(|cluster, victim, _| {
+            let file = victim.run(cluster, async |client| {
+                let file = open(client, "/log").await;
+                file.write(0, b"old").await.and(file.sync().await).unwrap();
+                file
+            });
+            pause(cluster, victim, 40_000);
+            let saved = victim.run(cluster, async move |client| {
+                let cut = SetAttr { size: Some(1), ..SetAttr::default() };
+                let change = async {
+                    match truncates {
+                        true => file.set_attr(cut).await.map(drop),
+                        false => file.write(0, b"new").await,
+                    }
+                };
+                client.change_if(async || Ok(()), change).await.and(file.sync().await)
+            });
+            assert_eq!(saved, Ok(()));
+        });
+    }
 }
 
 #[test]

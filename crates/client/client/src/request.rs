@@ -86,21 +86,19 @@ impl Client {
         result
     }
 
-    /// Makes `change` if `check` allows it, and asks again if the session ends meanwhile. A client that wakes
-    /// learns of its eviction from its first requests, which would go on in the next session.
+    /// Makes `change` if `check` allows it, and asks again if the session ends meanwhile: some changes
+    /// go on in the next. After a long silence it first finds out whether it has been evicted, or
+    /// a change that has nothing to do with the old session would be lost with it.
     pub async fn change_if<T, F: Future<Output = Result<(), Errno>>>(
         &self,
         check: impl Fn() -> F,
         change: impl Future<Output = Result<T, Errno>>,
     ) -> Result<T, Errno> {
-        let session_state = self.current();
-        let was_ended = session_state.session.is_ended();
+        self.session().await_touch().await;
+        let session_state = self.session_state().await?;
         check().await?;
         let errno = {
             let mut change = pin!(change);
-            if was_ended {
-                return change.await;
-            }
             tokio::select! {
                 biased;
                 () = session_state.session.ended() => {}

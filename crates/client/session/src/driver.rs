@@ -154,8 +154,8 @@ impl Shared {
         }
     }
 
-    pub fn renew_lease(&self, sent: Time) {
-        self.lease.lock().renew(sent);
+    pub fn hear_heartbeat(&self, sent: Time, is_vouched_for: bool) {
+        self.lease.lock().hear(sent.min(self.endpoint.env().now()), is_vouched_for);
         self.changed.notify_waiters();
     }
 
@@ -198,6 +198,15 @@ impl Shared {
         }
     }
 
+    fn hear_relay(&self, server: NodeId, is_safe: bool) {
+        self.with(|retrier, now| {
+            retrier.hear_answer(now, server);
+            if !is_safe {
+                retrier.flee(now, server);
+            }
+        });
+    }
+
     fn take(&self, server: NodeId, frame: Frame) -> Result<(), Malformed> {
         let (head, payload) = frame.open()?;
         match head {
@@ -230,18 +239,12 @@ impl Shared {
                 self.with(|retrier, _| retrier.wires.notices.try_send(renewed));
             }
             FromRelay::Map => self.update_map(&codec::decode(&payload)?),
-            FromRelay::Heartbeat { is_safe: true, sent } => {
-                self.is_vouched_for.store(true, Relaxed);
-                self.with(|retrier, now| retrier.hear_answer(now, server));
-                let sent = Time(sent).min(self.endpoint.env().now());
-                self.renew_lease(sent);
+            FromRelay::Heartbeat { is_safe, sent } => {
+                self.is_vouched_for.fetch_or(is_safe, Relaxed);
+                self.hear_relay(server, is_safe);
+                self.hear_heartbeat(Time(sent), is_safe);
             }
-            FromRelay::Heartbeat { is_safe: false, .. } | FromRelay::StoodDown => {
-                self.with(|retrier, now| {
-                    retrier.hear_answer(now, server);
-                    retrier.flee(now, server)
-                });
-            }
+            FromRelay::StoodDown => self.hear_relay(server, false),
             FromRelay::Stranded => {
                 self.with(|retrier, now| retrier.leave(now, server));
             }

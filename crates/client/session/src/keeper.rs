@@ -71,7 +71,7 @@ async fn tell_managers(shared: &Shared, managers: &Managers) {
     match managers.round(&Request::KeepAlive).await {
         Ok(answer) => {
             if answer == Answer::Done {
-                shared.renew_lease(sent);
+                shared.hear_heartbeat(sent, true);
             }
             let known = shared.map.lock().epoch;
             if let Ok(Answer::Update(update)) = managers.round(&Request::Map { known }).await {

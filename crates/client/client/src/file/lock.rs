@@ -34,8 +34,14 @@ impl File {
         if lock.mode == LockMode::Unlocked {
             return self.unlock(lock).await;
         }
-        let binding = self.binding().await.map_err(|_| Errno::Io)?;
-        binding.lock(self.turn(&binding.inode, lock).await?, lock).await?;
+        let binding = loop {
+            let binding = self.binding().await.map_err(|_| Errno::Io)?;
+            let locked = binding.lock(self.turn(&binding.inode, lock).await?, lock).await;
+            // One that was granted unheard has ended with its session, and has guarded nothing.
+            if locked.is_ok() || !binding.has_ended() {
+                break locked.and(Ok(binding))?;
+            }
+        };
         self.catch_up().await?;
         // Another thread may have found no lock just before, and opened the file anew.
         if binding.has_ended() { Err(Errno::Io) } else { Ok(()) }

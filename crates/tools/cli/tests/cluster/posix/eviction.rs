@@ -158,6 +158,19 @@ fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_
 }
 
 #[test]
+fn a_lock_that_is_asked_for_before_the_mount_has_heard_of_its_eviction_goes_only_to_the_innocent() {
+    let cluster = cluster!(mounts: 2);
+    let dir = cluster.mount(0);
+    let holder = Program::shell(&dir, "exec 3>lost 4>other; flock 3");
+    let mut programs = [holder, Program::shell(&dir, "exec 4>free")];
+    evict(&cluster, || {
+        programs.iter_mut().for_each(|it| it.send("flock 4 && echo locked"));
+        thread::sleep(Duration::from_millis(200));
+    });
+    assert_eq!(programs.map(Program::finish), ["", "locked\n"]);
+}
+
+#[test]
 fn a_job_that_has_outlived_its_script_changes_nothing_once_their_flock_is_lost() {
     let cluster = cluster!(mounts: 2);
     let job = "read go; touch early; exec 3>&-; touch late; ls early late";
