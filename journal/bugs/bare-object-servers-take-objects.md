@@ -15,4 +15,4 @@ every disk can be replaced in turn without one. The seeds from 6,500,000 catch `
 
 **Cost.** To replace more disks at once than a file can lose (and not of one failure domain) takes `shoal server vouch`, even if no file was lost. Four stories of `outages` do so now. A new disk waits while too many other servers are down.
 Each object server renames a file and syncs its directory about once a second, and the managers log an entry with about 8 bytes for each of them. With the managers away, a restarted server takes no fragment for 2 s.
-Below level 3 only empty disks are caught, and a new leader of the managers does not know which are still catching up. [Old disks are not caught while the managers are away](old-object-disks-without-managers.md).
+Below level 3 only empty disks are caught, and a new leader of the managers does not know which are still catching up. [Not every old disk is caught while the managers are away](old-object-disks-without-managers.md).

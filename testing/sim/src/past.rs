@@ -450,27 +450,55 @@ fn managers_go_on_with_their_own_disks_though_a_perfect_copy_has_run_meanwhile()
     });
 }
 
+/// All object servers start on the `old` drives while the managers are away. A file that is closed
+/// meanwhile must be there once they have their own again.
+fn save_without_managers(
+    cluster: &mut Cluster,
+    [writer, reader]: [&User; 2],
+    old: Vec<Drive>,
+) -> Result<(), String> {
+    let objects = cluster.hosts_of(Some(Role::Object));
+    let own = swap(cluster, &objects, old);
+    let mut saving = writer.begin(write_all);
+    cluster.world.run_for(20_000);
+    swap(cluster, &objects, own);
+    assert!(cluster.world.run_until(20_000, || saving.try_recv().is_ok()), "it has stalled");
+    cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
+    let mut read = reader.begin(async |client| open(client, "/0/file").await.read(0, 1).await);
+    let mut outcome = None;
+    cluster.world.run_until(150_000, || {
+        outcome = read.try_recv().ok();
+        outcome.is_some()
+    });
+    let outcome = outcome.expect("it has stalled");
+    outcome.map(drop).map_err(|errno| format!("a file that was closed gives {errno:?}"))
+}
+
 #[test]
 fn object_servers_on_old_disks_take_nothing_even_if_the_managers_are_away() {
+    for do_witnesses_restart in [false, true] {
+        tell(|cluster, writer, reader| {
+            let old = copy(cluster, &cluster.hosts_of(Some(Role::Object)));
+            cluster.world.run_for(5000);
+            kill_managers(cluster);
+            if do_witnesses_restart {
+                cluster.world.run_for(5000);
+                restart(cluster, &cluster.hosts_of(Some(Role::Meta)));
+            }
+            assert_eq!(save_without_managers(cluster, [writer, reader], old), Ok(()));
+        });
+    }
+}
+
+#[test]
+fn object_servers_take_nothing_on_copies_that_were_made_after_the_managers_had_left() {
     known_bug::always("old-object-disks-without-managers", || {
         let (mut cluster, [writer, reader]) = settle();
         let cluster = &mut cluster;
-        let objects = cluster.hosts_of(Some(Role::Object));
-        let old = copy(cluster, &objects);
-        cluster.world.run_for(5000);
         kill_managers(cluster);
-        let own = swap(cluster, &objects, old);
-        let mut saving = writer.begin(write_all);
-        cluster.world.run_for(20_000);
-        let is_saved = saving.try_recv().is_ok();
-        swap(cluster, &objects, own);
-        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.start(host));
-        let mut read = reader.begin(async |client| open(client, "/0/file").await.read(0, 1).await);
-        cluster.world.run_for(150_000);
-        match read.try_recv().expect("it has stalled") {
-            Err(errno) if is_saved => Err(format!("a file that was closed gives {errno:?}")),
-            _ => Ok(()),
-        }
+        cluster.world.run_for(5000);
+        let copies = copy(cluster, &cluster.hosts_of(Some(Role::Object)));
+        save_without_managers(cluster, [&writer, &reader], copies)
     });
 }
 

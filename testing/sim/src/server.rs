@@ -10,7 +10,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use shoal_config::{NodeConfig, ServerKeys};
 use shoal_meta::ServerDisk;
-use shoal_proto::manager::Space;
+use shoal_proto::manager::{Ages, Space};
 use shoal_proto::map::Role;
 use shoal_raft::disk::Disk;
 use shoal_raft::memory::{MemoryDisk, Snapshots};
@@ -63,6 +63,7 @@ impl Strain {
 pub struct Drive {
     replicas: MemoryDisk,
     map: Arc<Mutex<Option<Edition>>>,
+    ages: Arc<Mutex<Ages>>,
     pledge: Arc<Pledge>,
     fragments: Arc<shoal_object::MemoryDisk>,
     sync_time: Arc<AtomicU64>,
@@ -79,6 +80,7 @@ impl Drive {
         Self {
             replicas: MemoryDisk::default(),
             map: Arc::default(),
+            ages: Arc::default(),
             pledge: Arc::default(),
             fragments: Arc::new(shoal_object::MemoryDisk::new(SPACE.total_bytes)),
             sync_time: Arc::default(),
@@ -95,8 +97,9 @@ impl Drive {
         let fragments = Arc::new(self.fragments.snapshot());
         fragments.lose_power(|| rng.bool());
         let map = Arc::new(Mutex::new(self.map.lock().clone()));
+        let ages = Arc::new(Mutex::new(self.ages.lock().clone()));
         let (replicas, pledge) = (self.replicas.after_power_loss(rng), self.pledge.copy().into());
-        Self { replicas, map, pledge, fragments, ..Self::empty() }
+        Self { replicas, map, ages, pledge, fragments, ..Self::empty() }
     }
 
     /// As release 0.2 leaves a manager's: with its formation in the table alone.
@@ -207,6 +210,14 @@ impl ServerDisk for Drive {
 
     fn keep(&self, edition: Edition) {
         *self.map.lock() = Some(edition);
+    }
+
+    fn load_ages(&self) -> Ages {
+        self.ages.lock().clone()
+    }
+
+    fn keep_ages(&self, ages: Ages) {
+        *self.ages.lock() = ages;
     }
 
     fn space(&self) -> Space {

@@ -60,6 +60,9 @@ pub enum Request {
 /// that a majority of a shard's members come back on old disks.
 pub type Commits = BTreeMap<ShardId, Position>;
 
+/// The managers' clock, as each object server has last shown it to be on its disk.
+pub type Ages = BTreeMap<NodeId, u64>;
+
 /// A client's wish for a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Application {
@@ -116,7 +119,7 @@ pub enum Answer {
     /// The session's lease is not renewed: unless it reaches a relay, it is evicted before a new one would end.
     Expiring,
     Reasons(BTreeMap<NodeId, String>),
-    WitnessedOrders(Box<Orders<MapUpdate>>, Commits),
+    WitnessedOrders(Box<Orders<MapUpdate>>, Commits, Ages),
     /// And the managers' clock. It ticks in their log about once a second, while object servers report.
     AgedOrders(Box<Orders<MapUpdate>>, u64),
 }

@@ -75,6 +75,9 @@ pub enum Request {
     Inventory { after: Option<Cursor>, depth: Depth },
     /// Looks for these, for `fsck` or an audit. Answer: `Parts`, those that the server has.
     Inspect { parts: Vec<Part>, depth: Depth },
+    /// From a metadata server, for the managers: they knew this server's disk to be so
+    /// [old](crate::manager::Ages). Level 3. Answer: `Done`.
+    Testify { age: u64 },
 }
 
 /// How sure a server must be that it has a fragment.

@@ -49,7 +49,7 @@ impl Gossip {
         *self.latest.lock() = Some(edition);
     }
 
-    pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {
+    pub fn map(&self) -> Option<Arc<ClusterMap>> {
         self.latest.lock().as_ref().map(|latest| latest.map.clone())
     }
 

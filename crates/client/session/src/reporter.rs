@@ -8,7 +8,7 @@ use shoal_config::NodeConfig;
 use shoal_proto::NodeId;
 use shoal_proto::level::Release;
 use shoal_proto::manager::{
-    Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Seen, Space,
+    Ages, Answer, Commits, Heartbeat, Orders, Profile, Refusal, Report, Request, Seen, Space,
 };
 use shoal_proto::map::{ClusterMap, MapUpdate, Role};
 use shoal_proto::timeouts::{REPORT_PERIOD, REPORT_TIMEOUT};
@@ -25,6 +25,7 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Progress {
     pub commits: Option<Commits>,
+    pub ages: Option<Ages>,
     pub clock: u64,
 }
 
@@ -183,10 +184,12 @@ impl Reporter {
 fn orders_in(answer: Answer) -> Result<(Orders<MapUpdate>, Progress), ManagerError> {
     match answer {
         Answer::Orders(orders) => Ok((*orders, Progress::default())),
-        Answer::WitnessedOrders(orders, commits) => {
-            Ok((*orders, Progress { commits: Some(commits), clock: 0 }))
+        Answer::WitnessedOrders(orders, commits, ages) => {
+            Ok((*orders, Progress { commits: Some(commits), ages: Some(ages), clock: 0 }))
         }
-        Answer::AgedOrders(orders, clock) => Ok((*orders, Progress { commits: None, clock })),
+        Answer::AgedOrders(orders, clock) => {
+            Ok((*orders, Progress { clock, ..Progress::default() }))
+        }
         _ => Err(ManagerError::Unexpected),
     }
 }

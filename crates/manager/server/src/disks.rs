@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shoal_proto::group::{Group, Incarnation};
 use shoal_proto::level::Level;
+use shoal_proto::manager::Ages;
 use shoal_proto::map::ClusterMap;
 use shoal_proto::timeouts::GONE_AFTER;
 use shoal_proto::{NodeId, Time, spread};
@@ -110,6 +111,10 @@ impl Disks {
             };
             disk.is_stand_in = mapped != run(server) || map.groups.list.iter().any(is_pending);
         }
+    }
+
+    pub fn ages(&self) -> Ages {
+        self.records.iter().map(|(&server, disk)| (server, disk.age.saturating_sub(1))).collect()
     }
 
     pub fn records(&self) -> &Records {

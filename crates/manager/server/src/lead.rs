@@ -301,7 +301,8 @@ impl<Ticket> Lead<Ticket> {
                     && !self.watch.has_heard_objects(now, &cluster.map);
                 self.hear(now, state, cluster, *heartbeat, 0).and_then(|orders| {
                     self.note_commits(cluster, commits);
-                    let answer = Answer::WitnessedOrders(orders, self.commits.clone());
+                    let (commits, ages) = (self.commits.clone(), self.watch.disks.ages());
+                    let answer = Answer::WitnessedOrders(orders, commits, ages);
                     if is_early { Err(Refusal::NotReady) } else { Ok(answer) }
                 })
             }

@@ -11,6 +11,7 @@ mod manager_agent;
 mod meter;
 mod monitor;
 mod server_disk;
+mod witness;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use shoal_raft::{Platform, Replicas};
 use shoal_relay::Relay;
 use shoal_rpc::{Endpoint, Lane};
 use shoal_session::{Gossip, ManagerProxy};
+use witness::Witness;
 
 /// Each replica has a thread besides.
 const NETWORK_THREADS: usize = 4;
@@ -69,11 +71,14 @@ pub async fn serve(
         gossip.clone(),
     );
     let proxy = ManagerProxy::new(&endpoint, manager_agent.uplink().clone(), gossip.clone());
-    let (calls, maps) =
-        (proxy.serve(listener.open(Lane::ManagerProxy)), gossip.serve(listener.open(Lane::Gossip)));
+    let calls = proxy.serve(listener.open(Lane::ManagerProxy));
+    let maps = gossip.clone().serve(listener.open(Lane::Gossip));
+    let witness = Witness::new(&server_disk);
+    let testifying = witness.run(&endpoint, &gossip, &server_disk);
     let prober = manager_agent.prober().clone();
     let measuring = monitor.run(endpoint.env(), &prober, &replicas, &server_disk);
     let peers = host.peers.serve(&listener, &replicas);
-    tokio::join!(biased; peers, manager_agent.run(&monitor, &intake), measuring, calls, maps);
+    let reporting = manager_agent.run(&monitor, &intake, &witness);
+    tokio::join!(biased; peers, reporting, measuring, calls, maps, testifying);
     Ok(())
 }

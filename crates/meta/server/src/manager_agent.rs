@@ -19,6 +19,7 @@ use shoal_shard::{Input, Shard};
 use crate::ServerDisk;
 use crate::host::{Host, Intake, Testimony, Told, group_of, shard_of};
 use crate::monitor::Monitor;
+use crate::witness::Witness;
 
 /// The memory for one client's part in a checkpoint: three copies of a small file for each of its
 /// ranks, and the buffers that they pass through.
@@ -87,7 +88,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
         self.reporter.prober()
     }
 
-    pub async fn run(mut self, monitor: &Monitor, intake: &Intake) {
+    pub async fn run(mut self, monitor: &Monitor, intake: &Intake, witness: &Witness) {
         loop {
             self.replicas.platform().expect_surge(self.host.relay.clients() * CLIENT_BURST_BYTES);
             self.host.meter.export(&self.host.relay);
@@ -102,13 +103,14 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             let answer = self.reporter.report(self.space(), report, wrap).await;
             let is_away = matches!(answer, Err(Unanswered::Away));
             let (orders, progress) = answer.ok().unzip();
+            let (commits, ages) = progress.map(|it| (it.commits, it.ages)).unwrap_or_default();
+            witness.hear(ages);
             self.is_in_touch = orders.is_some();
             if !orders.as_ref().is_some_and(|orders| orders.is_every_session_heard) {
                 self.tell_of_unheard_sessions();
             }
             if let Some(orders) = orders {
                 self.heard.clear();
-                let commits = progress.and_then(|progress| progress.commits);
                 let has_commits = commits.is_some();
                 self.obey(orders, commits);
                 // Only now, when a leader that lacks one of them steps down before its next input.

@@ -4,8 +4,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use shoal_proto::codec;
-use shoal_proto::manager::Space;
+use shoal_proto::manager::{Ages, Space};
 use shoal_session::Edition;
 use shoal_shard::Thresholds;
 use tokio::fs;
@@ -19,6 +21,12 @@ pub trait ServerDisk {
 
     /// Must not wait for the disk: a slow one would make the server seem dead.
     fn keep(&self, edition: Edition);
+
+    /// Empty if none were kept.
+    fn load_ages(&self) -> Ages;
+
+    /// Must not wait for the disk either.
+    fn keep_ages(&self, ages: Ages);
 
     fn space(&self) -> Space;
 
@@ -34,31 +42,43 @@ pub trait ServerDisk {
 /// A real data directory.
 pub struct Directory {
     path: PathBuf,
-    /// To a task that writes the latest.
     editions: watch::Sender<Option<Edition>>,
+    ages: watch::Sender<Option<Ages>>,
 }
 
-const FILE: &str = "map";
+const MAP_FILE: &str = "map";
+const AGES_FILE: &str = "ages";
 const SCRATCH_FILE: &str = "scratch";
 
 impl Directory {
     pub fn new(path: PathBuf) -> Self {
-        let (editions, mut latest) = watch::channel(None);
-        let file = path.join(FILE);
-        tokio::spawn(async move {
-            while latest.changed().await.is_ok() {
-                let Some(edition) = latest.borrow_and_update().clone() else { continue };
-                if let Err(error) = write(&file, &edition).await {
-                    tracing::warn!(%error, "cannot save the cluster map");
-                }
-            }
-        });
-        Self { path, editions }
+        let (editions, ages) = (writer(path.join(MAP_FILE)), writer(path.join(AGES_FILE)));
+        Self { path, editions, ages }
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        let bytes = std::fs::read(self.path.join(name)).ok()?;
+        let (sum, value) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+        codec::decode(value).ok().filter(|_| blake3::hash(value) == *sum)
     }
 }
 
-async fn write(path: &Path, edition: &Edition) -> io::Result<()> {
-    let (bytes, draft) = (codec::encode(edition), path.with_extension("new"));
+/// Starts a task that writes the latest value that it is sent.
+fn writer<T: Serialize + Clone + Send + Sync + 'static>(file: PathBuf) -> watch::Sender<Option<T>> {
+    let (values, mut latest) = watch::channel(None::<T>);
+    tokio::spawn(async move {
+        while latest.changed().await.is_ok() {
+            let Some(value) = latest.borrow_and_update().clone() else { continue };
+            if let Err(error) = write(&file, &value).await {
+                tracing::warn!(%error, file = %file.display(), "cannot save the managers' word");
+            }
+        }
+    });
+    values
+}
+
+async fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let (bytes, draft) = (codec::encode(value), path.with_extension("new"));
     fs::write(&draft, [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat()).await?;
     fs::File::open(&draft).await?.sync_all().await?;
     fs::rename(draft, path).await
@@ -66,13 +86,19 @@ async fn write(path: &Path, edition: &Edition) -> io::Result<()> {
 
 impl ServerDisk for Directory {
     fn load(&self) -> Option<Edition> {
-        let bytes = std::fs::read(self.path.join(FILE)).ok()?;
-        let (sum, edition) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-        codec::decode(edition).ok().filter(|_| blake3::hash(edition) == *sum)
+        self.read(MAP_FILE)
     }
 
     fn keep(&self, edition: Edition) {
         self.editions.send_replace(Some(edition));
+    }
+
+    fn load_ages(&self) -> Ages {
+        self.read(AGES_FILE).unwrap_or_default()
+    }
+
+    fn keep_ages(&self, ages: Ages) {
+        self.ages.send_replace(Some(ages));
     }
 
     fn space(&self) -> Space {

@@ -31,8 +31,12 @@ pub struct Duties {
     me: NodeId,
     incarnation: Incarnation,
     map: Option<Arc<ClusterMap>>,
-    /// Whether the managers have let it in on this disk. If they are away it lets itself in.
+    /// Whether the managers have let it in on this disk.
     is_let_in: Option<bool>,
+    /// Whether they have been found away. Until they answer, it then goes by the witnesses.
+    is_alone: bool,
+    /// Whether every witness that has spoken takes this disk for the latest.
+    is_attested: Option<bool>,
     /// The group's epoch when this server last surveyed it.
     surveyed: BTreeMap<PlacementGroupId, u64>,
     /// The first scrub is under way, and the index may list what the disk has lost.
@@ -57,6 +61,8 @@ impl Duties {
             incarnation,
             map: None,
             is_let_in: None,
+            is_alone: false,
+            is_attested: None,
             surveyed: BTreeMap::new(),
             is_vetting: true,
             wanted: BTreeMap::new(),
@@ -90,16 +96,24 @@ impl Duties {
 
     /// Takes in why a heartbeat has failed, if it has.
     pub fn note_answer(&mut self, failure: Option<Unanswered>) {
-        self.is_let_in = match failure {
-            None => Some(true),
-            Some(Unanswered::Barred) => Some(false),
-            Some(Unanswered::Away) => self.is_let_in.or(Some(true)),
-            Some(Unanswered::Undecided) => self.is_let_in,
-        };
+        match failure {
+            None => self.is_let_in = Some(true),
+            Some(Unanswered::Barred) => self.is_let_in = Some(false),
+            Some(Unanswered::Away) => self.is_alone = true,
+            Some(Unanswered::Undecided) => {}
+        }
+    }
+
+    pub fn note_testimony(&mut self, is_latest: bool) {
+        if !is_latest && self.is_attested != Some(false) && self.is_let_in.is_none() {
+            tracing::warn!("this disk is not the latest; it takes nothing without the managers");
+        }
+        self.is_attested = Some(is_latest && self.is_attested != Some(false));
     }
 
     pub fn admit_put(&self, group: PlacementGroupId, epoch: u64) -> Result<(), Refusal> {
-        if self.is_let_in == Some(true) { self.admit(group, epoch) } else { Err(Refusal::Io) }
+        let is_in = self.is_let_in.unwrap_or(self.is_alone && self.is_attested == Some(true));
+        if is_in { self.admit(group, epoch) } else { Err(Refusal::Io) }
     }
 
     pub fn group_epoch(&self, group: PlacementGroupId) -> Option<u64> {

@@ -120,6 +120,10 @@ pub async fn serve(
 
     let incarnation = Incarnation(endpoint.env().random() as u32);
     let duties = Arc::new(Mutex::new(Duties::new(config.id, incarnation)));
+    // Below level 3 no disk has an age, and nobody testifies.
+    if age.get() == 0 {
+        duties.lock().note_testimony(true);
+    }
     let server = Arc::new(Server {
         me: config.id,
         key: endpoint.server_keys().expect("the endpoint is a server's").capability_key(),

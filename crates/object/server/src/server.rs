@@ -126,6 +126,10 @@ impl Server {
             }
             (_, Request::Mend { parts, .. }) => self.mend(parts),
             (_, Request::Ping) => Ok(Answer::Done),
+            (_, Request::Testify { age }) => {
+                self.duties.lock().note_testimony(self.age.get() >= age);
+                Ok(Answer::Done)
+            }
             (_, Request::Survey { group, epoch, after }) => self.survey(group, epoch, after).await,
             (_, Request::Delete { epoch, objects }) => self.delete(epoch, objects).await,
             (_, Request::Lacking { epoch, parts }) => self.lacking(epoch, parts).await,
@@ -162,7 +166,9 @@ impl Server {
                 (&parts[..], parts.iter().all(|part| may(capability, part, Rights(0))))
             }
             Request::Lacking { parts, .. } => (&parts[..], is_server),
-            Request::Survey { .. } | Request::Delete { .. } => (&[][..], is_server),
+            Request::Survey { .. } | Request::Delete { .. } | Request::Testify { .. } => {
+                (&[][..], is_server)
+            }
             // These tell no more than the shards tell any client machine's root.
             Request::Inspect { parts, .. } => (&parts[..], true),
             Request::Ping | Request::Inventory { .. } => (&[][..], true),
