@@ -7,11 +7,11 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 - The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
 - The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
 - If the second whole member of a group dies late in a wedged member's wait of 30 s, that one may still drop its table. The group then has one copy until it has borrowed another.
-- The simulator does not play a mount's pages, so it never sends the messages that have other nodes drop them.
 
 ## No bugs
 
 - **`shoal fsck` seemed to take 245 s to fail, with both object servers of two paused.** It takes 2.9 s. The probe had started it from a process with unsaved files open, and the child closed those in turn before it ran, each within its limit. `true` took 241 s there.
+- **The simulator did not play a mount's pages.** Now one client does (`testing/sim/src/pages.rs`), while it is paused and leaders are killed. Its pages took in only what the shard told of, and were right after each write. The seeds still play none.
 - **Seed 7002457 was not healthy after a growth, at 9a0255e.** Exposed objects that had just been overwritten counted for their readers' grace. That build passes the seed, with the same faults, once 107ea0b is applied to it.
 - **A copy out of a mapping that matches no single write** ([seed 120](reliability-at-269e184.md)). A copy is many loads, and a page may change between two. P39 promises a whole write only to a descriptor, and P33 and P66 are about bytes that nobody wrote.
   Beside a writer, 40 of 178,839 such copies were torn on the local disk and 10 of 459,236 on Shoal. Every byte of each was some write's.

@@ -1,15 +1,19 @@
-# Mounts that map each other's files wait for each other
+# Mounts that mapped each other's files waited for each other
 
-Rank 3. Breaks P48. Open.
+Rank 3. Breaks P48. Fixed.
 
 **How it showed.** Each of three mounts wrote 4 MiB again and again, out of a mapping of the file that the next was writing. One write of each took over 10 s. Before the cure of [sendfile-misses-writes](sendfile-misses-writes.md), none of 3,104 took a second.
 And of 300 calls of `fallocate` by three mounts that had the file mapped, 9 took about a second. The first write to a file that a paused mount had mapped took 2.1 s.
 
-**Cause.** From reading. A long write keeps its lock while the kernel fetches the source of its next piece, and that fetch waits for the other mount's long write. After 10 s both count as ended, and may be seen in part.
-Pages that had been touched used to stay, and now go at each foreign write. A kernel takes no new size during its own `fallocate`, so two that both lack a third's size wait out the lease. A paused mount is waited for twice: for its cache lock, and for its pages.
+**Cause.** A long write keeps its lock while the kernel fetches the source of its next piece, and that fetch waited for the other mount's long write. After 10 s both counted as ended.
+A kernel takes no size from a `stat` during its own `fallocate`, so two that both lacked a third's size waited out the lease. A paused mount was waited for twice: for its cache lock, and for its pages.
 
-**Fix.** None yet. A long write could touch its whole source before it takes its lock.
+**Fix.** From level 3 on a fetch asks no writer, and goes by the latest commit: beside another mount's pages each write is committed before it returns. Only the first fetch waits for writers.
+An `fallocate` that waits for other mounts has its kernel grow with the file meanwhile. And a mount that is a lease late already is waited for only until the writer's whole call has taken a lease.
 
-**Test.** `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other` is expected to fail.
+The first wait is still there below level 3, for pages that are not yet fetched. By reading, it is also there if the source has stores to write back into the bytes that the other mount is writing.
 
-**Cost.** None.
+**Test.** `a_fetch_of_pages_waits_for_no_long_write_and_shows_no_part_of_it`, `mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other`,
+`a_writers_first_page_waits_for_what_a_silent_mount_has_written`, `mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate` and `a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages`.
+
+**Cost.** A fetch does not show what a mount of release 0.2 has yet to commit, until a `stat` or `fsync`. `Announce` has one more field.

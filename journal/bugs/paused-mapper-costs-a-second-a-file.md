@@ -10,4 +10,4 @@ Rank 3. Breaks P48. Fixed.
 
 **Test.** `a_silent_mapper_is_waited_for_once_however_many_files_it_has`.
 
-**Cost.** The second is still paid once on each shard. The first write can take two, as it waits for the mount's cache lock first: see [mappers-wait-for-each-other](mappers-wait-for-each-other.md).
+**Cost.** The second is still paid once on each shard.

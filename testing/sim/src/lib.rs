@@ -34,6 +34,8 @@ mod neighbours;
 mod outages;
 #[cfg(test)]
 mod packs;
+#[cfg(test)]
+mod pages;
 mod panics;
 mod partial;
 #[cfg(test)]

@@ -220,7 +220,8 @@ pub enum Query {
     CaughtUp { file: FileId, seen: Option<u64> },
     /// From level 3 on. Waits until the other sessions with pages of the file have seen this version, for one
     /// lease at most. Answer: `Done`, or `ENOENT` if there are none.
-    Announce { file: FileId, version: u64 },
+    /// The writer's call has taken `waited_ms` so far, perhaps for a silent one's locks.
+    Announce { file: FileId, version: u64, waited_ms: u16 },
     /// From level 3 on. To the inode's shard. Answer: `Done`, with a `Watch` lock.
     Watch(FileId),
     /// From level 3 on. Recalls the inode's `Watch` locks, as it has moved or has a new owner. Answer: `Done`,

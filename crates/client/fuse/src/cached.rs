@@ -100,17 +100,14 @@ impl Cached {
 
     /// Whether a page is older than `wanted`.
     pub fn is_stale(&self, wanted: Freshness) -> bool {
-        self.oldest() < wanted
+        self.oldest_page.min(self.dropping) < wanted
     }
 
-    pub fn oldest(&self) -> Freshness {
-        self.oldest_page.min(self.dropping)
-    }
-
-    /// A drop takes every page whose read has begun by now. Drops must not overlap.
-    pub fn begin_drop(&mut self) {
+    /// A drop is for every page whose read has begun by now, and this is the oldest. Drops must not overlap.
+    pub fn begin_drop(&mut self) -> Freshness {
         self.dropping = self.dropping.min(self.oldest_page);
         self.oldest_page = Freshness::Current;
+        self.dropping
     }
 
     pub fn end_drop(&mut self) {

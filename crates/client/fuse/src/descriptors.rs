@@ -73,8 +73,8 @@ pub fn held(descriptor: &OwnedFd) -> io::Result<Statx> {
 }
 
 /// Has the kernel ask us, and returns once it is done with the answer.
-pub fn refresh(descriptor: &OwnedFd) -> io::Result<()> {
-    stat(descriptor, AtFlags::STATX_FORCE_SYNC).map(drop)
+pub fn refresh(descriptor: &OwnedFd) -> io::Result<Statx> {
+    stat(descriptor, AtFlags::STATX_FORCE_SYNC)
 }
 
 /// Returns once the kernel has written the file's pages back, as it does at every `close`. It drops none.

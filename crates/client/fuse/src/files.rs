@@ -7,11 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileHandle, FopenFlags, INodeNo};
 use shoal_client::{Charge, Create, File, Manner, OpenFlags, Sought};
 use shoal_proto::{Caller, Errno, FileId, Rights};
+use tokio::time::{Instant, timeout};
 
 use crate::cached::{Cached, Freshness};
 use crate::dispatch::{Inode, Opened};
@@ -24,6 +26,9 @@ use crate::volume::Volume;
 use crate::walks::Retry;
 use crate::write_calls::WriteCalls;
 use crate::{convert, descriptors, inodes};
+
+/// How often an `fallocate` that waits for other mounts takes in how long they have made the file.
+const GROWTH_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct OpenFile {
     pub file: File,
@@ -104,9 +109,9 @@ impl Volume {
 
     /// Each `close` of a descriptor waits for this, so it is where a failed write is reported.
     pub async fn flush(&self, handle: FileHandle, process: u64) -> Result<(), Errno> {
-        let open = self.files.get(handle)?;
+        let (open, called) = (self.files.get(handle)?, Instant::now());
         let flushed = open.file.flush().await.and(open.drop_lost_pages().await);
-        Box::pin(open.file.announce()).await;
+        Box::pin(open.file.announce(called)).await;
         open.has_told.fetch_or(flushed.is_err(), Relaxed);
         let unlocked = open.end_locks_of(process).await;
         self.lock_records.update(handle, Some(&open));
@@ -130,9 +135,9 @@ impl Volume {
 
     /// As `fsync`. It brings other clients' writes, and so does a lock.
     pub async fn sync(&self, thread: u32, handle: FileHandle) -> Result<(), Errno> {
-        let open = self.files.get(handle)?;
+        let (open, called) = (self.files.get(handle)?, Instant::now());
         open.file.sync().await.and(open.drop_lost_pages().await)?;
-        Box::pin(open.file.announce()).await;
+        Box::pin(open.file.announce(called)).await;
         self.refresh(thread, &open).await
     }
 
@@ -194,8 +199,9 @@ impl Volume {
         let begin = async || {
             let (notice, seen) = (board.post().map_err(|_| Errno::Io)?, open.file.attr().version);
             let called = self.client().caught_up(open.file.id(), Some(seen)).await;
-            // The shard notes where changes are from now on, so no page should be older.
-            let _is_learnt = self.committed(open.mapping.inode).await;
+            // The shard notes where changes are from now on, so no page should be older. No fetch asks the
+            // writers, so this waits for one that is silent and has yet to commit.
+            let _is_learnt = open.file.stat().await;
             let (volume, mapping) = (self.clone(), Arc::downgrade(&open.mapping));
             tokio::spawn(volume.keep_up(open.mapping.inode, mapping, seen, called));
             Ok(notice)
@@ -285,10 +291,10 @@ impl OpenFile {
     }
 
     /// Ends a call that has written with these flags.
-    pub async fn end_write(&self, flags: i32) -> Result<(), Errno> {
+    pub async fn end_write(&self, called: Instant, flags: i32) -> Result<(), Errno> {
         if flags & libc::O_DSYNC != 0 || self.file.is_beside_pages() {
             self.file.save().await?;
-            Box::pin(self.file.announce()).await;
+            Box::pin(self.file.announce(called)).await;
         }
         Ok(())
     }
@@ -362,9 +368,10 @@ impl OpenFile {
 
     /// Reads into the page cache. The kernel holds those pages meanwhile, so this never waits for it.
     pub async fn fetch_pages(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        let _comparing = self.mapping.comparing.read().await;
         let version = self.file.committed_version();
         self.cached(|cached| cached.fill(Freshness::Version(version)));
-        let bytes = self.file.read(offset, len).await?;
+        let bytes = self.file.read_beside_writers(offset, len).await?;
         self.mapping.first_fetch.get_or_init(|| self.file.session());
         if bytes.len() < len {
             self.cached(|cached| cached.shorten(offset + bytes.len() as u64));
@@ -383,6 +390,7 @@ impl OpenFile {
     /// holds them meanwhile, so this never waits for it.
     pub async fn write_back(&self, offset: u64, pages: &[u8]) -> Result<u32, Errno> {
         let _turn = self.mapping.turn.read().await;
+        let _comparing = self.mapping.comparing.read().await;
         let stores = self.mapping.originals.get().ok_or(Errno::Io)?.write_back(offset, pages);
         let merge = |file: &[u8], own_since| {
             let wanted = Freshness::Version(own_since);
@@ -400,7 +408,7 @@ impl OpenFile {
 
     pub async fn allocate(&self, offset: u64, length: u64, mode: i32) -> Result<(), Errno> {
         const PUNCH: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
-        let end = offset + length;
+        let (end, called) = (offset + length, Instant::now());
         match mode {
             0 => {
                 let allocate = async { self.file.allocate(end).await.and(Ok(end..end)) };
@@ -412,6 +420,19 @@ impl OpenFile {
             }
             _ => Err(Errno::Unsupported),
         }?;
-        self.end_write(0).await
+        if !self.file.is_beside_pages() {
+            return Ok(());
+        }
+        self.file.save().await?;
+        // Our kernel takes no size from a `stat` until this is answered, and those that we wait for may be
+        // waiting for it to grow. It has the inode locked, so no cut of ours comes between.
+        let mut announced = Box::pin(self.file.announce(called));
+        while timeout(GROWTH_PERIOD, &mut announced).await.is_err() {
+            let (held, end) = (self.cached(|it| *it.sizes().start()), self.file.size());
+            if let Some(held) = held.filter(|it| *it < end) {
+                self.pass_pages_by(end, async { Ok(held..end) }).await?;
+            }
+        }
+        Ok(())
     }
 }

@@ -37,6 +37,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_POSIX_ACL)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+    // Or a new size would drop every page, also those that a read is filling.
+    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     // A symlink never changes, and its id is never another's.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     // Only a shard knows whether a default ACL takes the umask's place.

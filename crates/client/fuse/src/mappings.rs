@@ -27,7 +27,9 @@ pub struct Mapping {
     pub first_fetch: OnceLock<SessionId>,
     /// How many losses of the file's writes the pages have been voided for.
     pub losses: AtomicU64,
-    /// Held for a drop of all pages.
+    /// Each fetch and write-back shares this. So without it, an original that is not the file's is old.
+    pub comparing: RwLock<()>,
+    /// Held for a drop of the stale pages.
     pub dropping: tokio::sync::Mutex<()>,
     /// Held while the kernel takes a new size from us. It comes before `turn`.
     pub resizing: Arc<tokio::sync::Mutex<()>>,
@@ -64,6 +66,7 @@ impl Mappings {
                 notice: OnceCell::new(),
                 first_fetch: OnceLock::new(),
                 losses: AtomicU64::new(0),
+                comparing: RwLock::default(),
                 dropping: tokio::sync::Mutex::default(),
                 resizing: Arc::default(),
                 openers: Mutex::default(),

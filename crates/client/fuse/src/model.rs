@@ -237,10 +237,11 @@ impl ModelMount {
 
     pub async fn write(&self, file: &Descriptor, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let (open, step) = (self.volume.files.get(file.handle)?, convert::IO_BYTES as usize);
+        let called = tokio::time::Instant::now();
         for (offset, piece) in (offset..).step_by(step).zip(bytes.chunks(step)) {
             open.write(Manner::Plain, offset, piece, file.flags).await?;
         }
-        open.end_write(file.flags).await
+        open.end_write(called, file.flags).await
     }
 
     pub async fn close(&self, file: Descriptor) -> Result<(), Errno> {

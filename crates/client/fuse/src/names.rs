@@ -164,6 +164,7 @@ impl Volume {
             set.uid = Some(access.uid);
         }
         let SetAttr { mode, uid, gid, size, .. } = set;
+        let called = tokio::time::Instant::now();
         let attr = match handle {
             // Whoever has a file open to write may truncate it, whatever its mode has become.
             Some(handle) if size.is_some() => self.files.get(handle)?.file.set_attr(set).await,
@@ -174,7 +175,8 @@ impl Volume {
         if let (Some(_), Ok(attr)) = (size, &attr)
             && self.mappings.get(inode).is_none_or(|it| !it.notice.initialized())
         {
-            let _is_left_to_them = Box::pin(self.client().announce(file, attr.version)).await;
+            let _is_left_to_them =
+                Box::pin(self.client().announce(file, attr.version, called)).await;
         }
         if size.is_some() || attr != Err(Errno::Stale) {
             let changed = self.inode(&attr?);

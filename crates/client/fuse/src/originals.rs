@@ -7,6 +7,7 @@
 //!
 //! Every original has a digest. Only the latest have a copy, which is needed only if the file has changed.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Weak};
 
@@ -33,8 +34,7 @@ pub struct Copies(Mutex<Weak<CopyCache>>);
 
 /// Those of one inode.
 pub struct Originals {
-    /// By the page's offset: the young, and those from before [`Self::age`]. A page of zeros has none, so a
-    /// sparse file costs nothing.
+    /// By the page's offset: the young, and those from before [`Self::age`].
     digests: Mutex<[HashMap<u64, Digest>; 2]>,
     copies: Arc<CopyCache>,
     /// See [`Growth`].
@@ -98,12 +98,33 @@ impl Originals {
         }
     }
 
+    /// Where those of the file's pieces of this length begin that have had pages.
+    pub fn pieces(&self, len: u64) -> BTreeSet<u64> {
+        self.digests.lock().iter().flat_map(HashMap::keys).map(|it| it - it % len).collect()
+    }
+
+    /// The pages in `len` bytes whose originals are not what a fetch would give, which is `file`.
+    pub fn differing(&self, offset: u64, len: usize, file: &[u8]) -> Vec<Range<u64>> {
+        let differs = |start: usize| {
+            let at = offset + start as u64;
+            let is_same = self.original(at)? == digest(&lay(page_at(file, start), &ZEROS));
+            (!is_same).then_some(at..at + PAGE_BYTES as u64)
+        };
+        let mut runs = Vec::from_iter((0..len).step_by(PAGE_BYTES).filter_map(differs));
+        runs.dedup_by(|next, run| (next.start == run.end).then(|| run.end = next.end).is_some());
+        runs
+    }
+
+    fn original(&self, offset: u64) -> Option<Digest> {
+        self.digests.lock().iter().find_map(|it| it.get(&offset)).copied()
+    }
+
     /// These pages are the originals from now on, even if their write-back fails. Or the next one would
     /// bring stores along that have been refused.
     pub fn write_back<'a>(&self, offset: u64, pages: &'a [u8]) -> Stores<'a> {
         let replace = |(offset, page)| {
-            let original = match self.digests.lock().iter().find_map(|it| it.get(&offset)) {
-                Some(digest) => (*digest, self.copies.lock().get(digest).cloned()),
+            let original = match self.original(offset).filter(|it| *it != *DIGEST_OF_ZEROS) {
+                Some(digest) => (digest, self.copies.lock().get(&digest).cloned()),
                 None => (*DIGEST_OF_ZEROS, Some(Bytes::from_static(&ZEROS))),
             };
             // The kernel may zero what a page has beyond its size, as it writes the rest back.
@@ -117,14 +138,11 @@ impl Originals {
     }
 
     fn keep(&self, offset: u64, page: Vec<u8>) {
-        let digest = (page != ZEROS).then(|| digest(&page));
+        let digest = if page == ZEROS { *DIGEST_OF_ZEROS } else { digest(&page) };
         let [young, old] = &mut *self.digests.lock();
         old.remove(&offset);
-        young.remove(&offset);
-        if let Some(digest) = digest {
-            young.insert(offset, digest);
-            self.copies.lock().insert(digest, page.into());
-        }
+        young.insert(offset, digest);
+        self.copies.lock().insert(digest, page.into());
     }
 }
 

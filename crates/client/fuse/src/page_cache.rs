@@ -1,6 +1,6 @@
 //! Keeps the kernel's pages and size of a file right. An `open`, `stat`, `fsync` or lock returns only once
-//! no page is older than the last change of another client's that it found. Our own changes drop only the
-//! pages that they cover: a drop loses what is on its way into a pinned page, as by io_uring into a mapping.
+//! no page is older than the last change of another client's that it found. Where pages can be stored into, only
+//! those go that have changed: a drop loses what is on its way into a pinned page, as by io_uring into a mapping.
 //!
 //! A reply cannot be trusted with pages or size. The kernel silently discards the attributes in one that
 //! another thread's write or lookup has overtaken, or a drop of pages. And if it takes a new size, it zeroes
@@ -33,6 +33,7 @@ use crate::cached::{Cached, Freshness, Unlanded};
 use crate::convert::IO_BYTES;
 use crate::descriptors;
 use crate::dispatch::Inode;
+use crate::files::OpenFile;
 use crate::inodes::Place;
 use crate::kernel::Kernel;
 use crate::mappings::Mapping;
@@ -41,6 +42,8 @@ use crate::read_calls::Board;
 use crate::volume::Volume;
 
 const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
+/// In how many requests' worth of a file pages may be compared, while a `stat` waits.
+const MOST_COMPARED: usize = 256;
 /// How long writes pause at most for a try at a size. It doubles whenever it is too short.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -138,9 +141,7 @@ impl PageCache {
     /// the kernel discard the attributes in every reply that it now awaits for this inode.
     pub async fn invalidate(&self, inode: INodeNo, range: Range<u64>) -> Result<(), Errno> {
         let Some(notifier) = self.notifier.clone() else { return Ok(()) };
-        let len = range.end - range.start;
-        let sent =
-            spawn_blocking(move || notifier.inval_inode(inode, range.start as i64, len as i64));
+        let sent = spawn_blocking(move || invalidate(&notifier, inode, range));
         sent.await.ok().and_then(Result::ok).ok_or(Errno::Io)
     }
 
@@ -164,18 +165,41 @@ impl PageCache {
 
     /// Returns once no page that the kernel had at the call is stale.
     pub async fn drop_stale(&self, mapping: &Mapping, wanted: Freshness) -> Result<(), Errno> {
-        let is_stale = || self.is_stale(mapping.inode, wanted);
-        if !is_stale() {
+        self.drop_changed(mapping, wanted, async |_| None).await
+    }
+
+    /// The same. All go, unless `changed` tells where pages of a version fall short of `wanted`.
+    async fn drop_changed<F: Future<Output = Option<Vec<Range<u64>>>>>(
+        &self,
+        mapping: &Mapping,
+        wanted: Freshness,
+        changed: impl FnOnce(u64) -> F,
+    ) -> Result<(), Errno> {
+        let inode = mapping.inode;
+        if !self.is_stale(inode, wanted) {
             return Ok(());
         }
         let _turn = mapping.dropping.lock().await;
-        if is_stale() {
-            self.with(mapping.inode, Cached::begin_drop);
-            self.invalidate(mapping.inode, WHOLE_FILE).await?;
-            self.with(mapping.inode, Cached::end_drop);
+        if !self.is_stale(inode, wanted) {
+            return Ok(());
         }
+        let changed = match self.with(inode, Cached::begin_drop) {
+            Some(Freshness::Version(oldest)) => changed(oldest).await,
+            _ => None,
+        };
+        if changed.is_some() {
+            self.with(inode, |cached| cached.fill(wanted));
+        }
+        for range in changed.unwrap_or_else(|| [WHOLE_FILE].into()) {
+            self.invalidate(inode, range).await?;
+        }
+        self.with(inode, Cached::end_drop);
         Ok(())
     }
+}
+
+fn invalidate(notifier: &Notifier, inode: INodeNo, range: Range<u64>) -> io::Result<()> {
+    notifier.inval_inode(inode, range.start as i64, (range.end - range.start) as i64)
 }
 
 /// Sees and changes the size that the kernel holds.
@@ -200,7 +224,7 @@ impl SizeProbe<'_> {
     /// which may be after this returns.
     ///
     /// A write that ends meanwhile has the answer discarded, so writes pause. Not to the end: a kernel that
-    /// takes the answer drops its pages, and may wait for a write to do that, or for our caller.
+    /// takes the answer drops its last pages, and may wait for a write to do that, or for our caller.
     async fn ask(&mut self, held: u64, resizing: OwnedMutexGuard<()>) -> Option<()> {
         // A write under way may be waiting for a silent client.
         let paused = timeout(self.pause, self.mapping.turn.write()).await;
@@ -212,10 +236,12 @@ impl SizeProbe<'_> {
             page_cache.probing.lock().insert(thread);
             let answer = descriptors::refresh(&descriptor);
             page_cache.probing.lock().remove(&thread);
-            answer.is_ok()
+            // The kernel has put zeros after each of the two ends, which would pass for the file's.
+            let tail = held.min(answer.ok()?.stx_size)..WHOLE_FILE.end;
+            invalidate(page_cache.notifier.as_ref()?, mapping.inode, tail).ok()
         });
         let is_in_time = match timeout(self.pause, asking).await {
-            Ok(Ok(true)) => paused.is_ok(),
+            Ok(Ok(Some(()))) => paused.is_ok(),
             Ok(_) => return None,
             Err(_) => false,
         };
@@ -246,8 +272,11 @@ impl Volume {
 
     /// A reply with this size then changes nothing: it has the kernel's, or has been overtaken.
     async fn correct_size_under_pages(&self, thread: u32, inode: INodeNo, size: u64) {
-        if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages()) {
-            self.correct_size(thread, &mapping, size).await;
+        if let Some(mapping) = self.mappings.get(inode).filter(|it| it.has_pages())
+            && self.correct_size(thread, &mapping, size).await.is_none()
+        {
+            // It may leave zeros in the last page.
+            self.page_cache().with(inode, |it| (it.last_size() != size).then(|| it.void()));
         }
     }
 
@@ -318,49 +347,50 @@ impl Volume {
     ///
     /// Returns attributes no older than those, whose size is at most the kernel's: during a call that
     /// makes the file longer, Linux 7.3 caps the size in a `stat` at its own.
-    pub async fn catch_up(&self, thread: u32, attr: Attr) -> Result<Attr, Errno> {
+    pub async fn catch_up(&self, thread: u32, mut attr: Attr) -> Result<Attr, Errno> {
         let Some(mapping) = self.mappings.get(INodeNo(attr.file.0)) else { return Ok(attr) };
-        let attr = self.reach_size(thread, &mapping, attr).await?;
+        while self.correct_size(thread, &mapping, attr.size).await.is_some_and(|it| it < attr.size)
+        {
+            attr = self.committed(mapping.inode).await?;
+        }
         self.drop_older_pages(&mapping, &attr).await.and(Ok(attr))
     }
 
-    async fn reach_size(
-        &self,
-        thread: u32,
-        mapping: &Arc<Mapping>,
-        mut attr: Attr,
-    ) -> Result<Attr, Errno> {
-        while self.correct_size(thread, mapping, attr.size).await.is_some_and(|it| it < attr.size) {
-            attr = self.committed(mapping.inode).await?;
-        }
-        Ok(attr)
-    }
-
-    /// As [`Self::catch_up`], for pages that are right as of version `known`. No program has asked for it, and
-    /// one may be filling pages. So where the shard can tell, only those go that others have changed.
-    async fn catch_up_unasked(&self, inode: INodeNo, known: u64, attr: Attr) -> Result<(), Errno> {
-        let Some(mapping) = self.mappings.get(inode) else { return Ok(()) };
-        self.reach_size(0, &mapping, attr.clone()).await?;
-        let changes = match self.page_cache().with(inode, |cached| cached.oldest()) {
-            Some(Freshness::Version(oldest)) => {
-                self.client().changes(attr.file, oldest.max(known), attr.version).await
-            }
-            _ => None,
-        };
-        let Some(changes) = changes else { return self.drop_older_pages(&mapping, &attr).await };
-        for range in changes {
-            self.page_cache().invalidate(inode, range).await?;
-        }
-        Ok(())
-    }
-
-    /// Drops the pages if they may miss a change of another client's that `attr` tells of.
+    /// Drops the pages that may miss a change of another client's that `attr` tells of.
     pub async fn drop_older_pages(&self, mapping: &Mapping, attr: &Attr) -> Result<(), Errno> {
         if !self.page_cache().is_stale(mapping.inode, Freshness::Version(attr.version)) {
             return Ok(());
         }
-        let wanted = Freshness::Version(self.client().own_since(attr).await);
-        self.page_cache().drop_stale(mapping, wanted).await
+        let (client, version) = (self.client(), self.client().own_since(attr).await);
+        let changed = move |oldest| async move {
+            mapping.notice.get().filter(|_| client.has_announcements())?;
+            match client.changes(attr.file, oldest, version).await {
+                None => self.differing_pages(mapping).await,
+                known => known,
+            }
+        };
+        Box::pin(self.page_cache().drop_changed(mapping, Freshness::Version(version), changed))
+            .await
+    }
+
+    /// Those whose originals are not what the file now has, unless there are too many to compare.
+    async fn differing_pages(&self, mapping: &Mapping) -> Option<Vec<Range<u64>>> {
+        let (originals, open) = (mapping.originals.get()?, self.storers(mapping).pop()?);
+        drop(mapping.comparing.write().await);
+        let (pieces, mut differing) = (originals.pieces(IO_BYTES.into()), Vec::new());
+        for offset in Some(pieces).filter(|it| it.len() <= MOST_COMPARED)? {
+            let _still = mapping.comparing.write().await;
+            let file = open.file.read_beside_writers(offset, IO_BYTES as usize).await.ok()?;
+            differing.extend(originals.differing(offset, IO_BYTES as usize, &file));
+        }
+        Some(differing)
+    }
+
+    /// The handles that can be mapped to store into, oldest first.
+    fn storers(&self, mapping: &Mapping) -> Vec<Arc<OpenFile>> {
+        let openers = mapping.openers.lock();
+        let storers = openers.iter().filter(|it| it.1.stores_since.is_some());
+        storers.filter_map(|it| self.files.get(*it.0).ok()).collect()
     }
 
     /// Catches up with what other clients commit, until the file is closed. Their syncs wait for that.
@@ -371,15 +401,22 @@ impl Volume {
         mut seen: u64,
         called: impl Future<Output = ()>,
     ) {
-        let (client, file) = (self.client(), self.file(inode));
+        let (client, file, mut known) = (self.client(), self.file(inode), seen);
+        // It can fetch no page, so its next store would kill it before `msync` could tell it why.
+        let has_lost_lock = |it: &Arc<OpenFile>| it.file.is_lost() && !it.file.has_lost_writes();
+        let may_drop =
+            || !mapping.upgrade().is_none_or(|it| self.storers(&it).iter().any(has_lost_lock));
         called.await;
         while mapping.strong_count() > 0 {
             match self.committed(inode).await {
-                Ok(_) if !client.has_announcements() => {}
                 Ok(attr) => {
-                    let known = std::mem::replace(&mut seen, attr.version);
-                    if client.own_since(&attr).await > known {
-                        let _left_to_a_stat = self.catch_up_unasked(inode, known, attr).await;
+                    seen = attr.version;
+                    if client.has_announcements()
+                        && client.own_since(&attr).await > known
+                        && may_drop()
+                        && self.catch_up(0, attr).await.is_ok()
+                    {
+                        known = seen;
                     }
                 }
                 Err(_) => sleep(LONGEST_PAUSE).await,

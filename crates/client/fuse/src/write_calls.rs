@@ -85,7 +85,7 @@ impl OpenFile {
         if earlier.is_none() && is_small && self.is_well_placed(offset, flags) {
             match self.write(Manner::IfAlone, offset, bytes, flags).await {
                 Err(Errno::WouldBlock) => {}
-                written => return self.end_write(written.and(Ok(flags))?).await,
+                written => return self.end_write(called, written.and(Ok(flags))?).await,
             }
         }
         let request = offset..offset + bytes.len() as u64;
@@ -98,7 +98,7 @@ impl OpenFile {
         call.rest.start = request.end;
         if call.rest.is_empty() || call.is_plain && bytes.len() <= FULL_BEYOND {
             drop(call);
-            return self.end_write(flags).await;
+            return self.end_write(called, flags).await;
         }
         // Whatever then cuts the call short, the kernel tells its caller that these bytes are written.
         if flags & libc::O_DSYNC != 0 {

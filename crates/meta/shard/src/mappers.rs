@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use shoal_locks::Purpose;
 use shoal_proto::lock::{Recall, WHOLE_FILE};
 use shoal_proto::meta::{Answer, Change, FromShard};
-use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE};
+use shoal_proto::timeouts::{EVICTION_TIMEOUT, LEASE, RENEWAL_PERIOD};
 use shoal_proto::{Attr, Errno, FileId, SessionId, Time};
 
 use crate::Output;
@@ -55,7 +56,9 @@ impl Mappers {
 
     /// `attr` is its outcome.
     pub fn note_change(&mut self, writer: SessionId, change: &Change, attr: &Attr) {
-        if self.all.range(of_file(attr.file)).next().is_none() {
+        // One that is passed over as it compares its pages would have to compare them again, and so for ever.
+        let is_noted = self.changes.contains_key(&(attr.file, attr.version.wrapping_sub(1)));
+        if !is_noted && self.all.range(of_file(attr.file)).next().is_none() {
             return;
         }
         let bytes = match change {
@@ -136,19 +139,24 @@ impl Turn<'_, '_> {
         (writer, arrived): (SessionId, Time),
         file: FileId,
         version: u64,
+        waited_ms: u16,
     ) -> Answering {
-        let mut behind = Vec::new();
+        // Who is a lease late already is waited for only until the writer's whole call has taken one.
+        let soonest = arrived + LEASE.saturating_sub(Duration::from_millis(waited_ms.into()));
+        let (mut behind, mut slowest) = (Vec::new(), None);
         for (&(_, session), mapper) in self.leader.mappers.all.range_mut(of_file(file)) {
             if session != writer && mapper.seen < version {
                 // One that has been called already is called again as it answers.
                 self.cx.outputs.extend((mapper.due <= mapper.seen).then(|| call(session, file)));
                 mapper.due = mapper.due.max(version);
                 behind.push(session);
+                let late = mapper.heard_at + RENEWAL_PERIOD + LEASE;
+                slowest = slowest.max(Some((late.clamp(soonest, arrived + LEASE), session)));
             }
         }
-        if let Some(&first) = behind.first().filter(|_| self.cx.now < arrived + LEASE) {
-            self.block_until(id, arrived + LEASE);
-            return Err(self.block_on(id, Event::CaughtUp(file, first)).into());
+        if let Some((deadline, session)) = slowest.filter(|it| self.cx.now < it.0) {
+            self.block_until(id, deadline);
+            return Err(self.block_on(id, Event::CaughtUp(file, session)).into());
         }
         if !behind.is_empty() {
             // Or each of their other files would cost its writer a lease too.

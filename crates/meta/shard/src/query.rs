@@ -214,10 +214,10 @@ impl Turn<'_, '_> {
                 self.note_mapper(id, reader, file, seen)?
             }
             Query::CaughtUp { file, seen: None } => self.forget_mapper(file, reader.asker.session),
-            Query::Announce { file, version } => {
+            Query::Announce { file, version, waited_ms } => {
                 let attr = self.view().attr(file).ok_or(Errno::Stale)?;
                 let writer = (reader.asker.session, reader.arrived);
-                self.announce(id, writer, attr.file, version.min(attr.version))?
+                self.announce(id, writer, attr.file, version.min(attr.version), waited_ms)?
             }
             Query::Changes { file, since, until } => {
                 let changes = self.leader.mappers.changes(reader.asker.session, file, since..until);

@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
+use bytes::Bytes;
 use shoal_proto::level::Level;
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RENEWAL_PERIOD;
 use shoal_proto::{Caller, Errno, FileId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::request::unpack;
 use crate::{Client, File};
@@ -44,12 +45,19 @@ impl Client {
     }
 
     /// Returns once those who have pages of the file have [caught up](Self::caught_up) with this version, or
-    /// have had a lease's time for it. Tells whether any are left.
-    pub async fn announce(&self, file: FileId, version: u64) -> Result<bool, Errno> {
+    /// have had a lease's time for it. Tells whether any are left. It ends a call that began when `called`.
+    pub async fn announce(
+        &self,
+        file: FileId,
+        version: u64,
+        called: Instant,
+    ) -> Result<bool, Errno> {
         if !self.has_announcements() {
             return Ok(false);
         }
-        match self.query(file.shard(), &Caller::root(), Query::Announce { file, version }).await {
+        let waited_ms = called.elapsed().as_millis().try_into().unwrap_or(u16::MAX);
+        let query = Query::Announce { file, version, waited_ms };
+        match self.query(file.shard(), &Caller::root(), query).await {
             Err(Errno::NotFound) => Ok(false),
             answer => answer.and(Ok(true)),
         }
@@ -57,18 +65,24 @@ impl Client {
 }
 
 impl File {
+    /// As [`Self::read`], for a client that tells when it has [caught up](Client::caught_up). Others commit
+    /// each write before it returns then, so none is waited for: it may be coming out of pages that wait for ours.
+    pub async fn read_beside_writers(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        self.read_as(!self.client.has_announcements(), offset, len).await
+    }
+
     /// Whether another client's kernel would miss a write that was not committed and announced.
     pub fn is_beside_pages(&self) -> bool {
         !self.latest_inode().beside_pages.lock().is_empty()
     }
 
     /// As [`Client::announce`], for our commits so far.
-    pub async fn announce(&self) {
+    pub async fn announce(&self, called: Instant) {
         let Some((_, inode)) = self.present().filter(|_| self.is_writable()) else { return };
         let (version, grants) = (*inode.data.versions().end(), inode.beside_pages.lock().end);
         if version > inode.announced.load(SeqCst)
             && !inode.is_private.load(SeqCst)
-            && let Ok(has_mappers) = self.client.announce(self.id(), version).await
+            && let Ok(has_mappers) = self.client.announce(self.id(), version, called).await
         {
             inode.announced.fetch_max(version, SeqCst);
             if !has_mappers {

@@ -213,11 +213,15 @@ impl File {
 
     /// Up to `len` bytes, fewer only at the end of the file.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes, Errno> {
+        self.read_as(true, offset, len).await
+    }
+
+    async fn read_as(&self, asks_writers: bool, offset: u64, len: usize) -> Result<Bytes, Errno> {
         if self.flags.rights == Rights::WRITE {
             return Err(Errno::BadHandle);
         }
         let bytes = offset..offset.saturating_add(len as u64).min(MAX_FILE_BYTES);
-        self.look_at(bytes, |binding| async move {
+        self.look_at(asks_writers.then_some(bytes), |binding| async move {
             binding.inode.data.read(&binding.permit, offset, len).await
         })
         .await
@@ -226,23 +230,29 @@ impl File {
     /// As `lseek` with `SEEK_DATA` or `SEEK_HOLE`, in the file that a read would see.
     pub async fn seek(&self, from: u64, sought: Sought) -> Result<Option<u64>, Errno> {
         let from = from.min(MAX_FILE_BYTES);
-        self.look_at(from..MAX_FILE_BYTES, |binding| async move {
+        self.look_at(Some(from..MAX_FILE_BYTES), |binding| async move {
             binding.inode.data.seek(&binding.permit, from, sought).await
         })
         .await
     }
 
+    /// A writer's handle has the others commit what they have written in `bytes`, or else goes by their commits.
     async fn look_at<T, F: Future<Output = Result<T, Errno>>>(
         &self,
-        bytes: Range<u64>,
+        bytes: Option<Range<u64>>,
         look: impl Fn(Arc<Binding>) -> F,
     ) -> Result<T, Errno> {
         loop {
             let binding = self.binding().await.map_err(|_| Errno::Io)?;
             let look = || look(binding.clone());
-            let found = match self.is_writable() && !bytes.is_empty() {
-                true => binding.inode.look_past_writers(&binding.permit, bytes.clone(), look).await,
-                false => look().await,
+            let found = match bytes.clone() {
+                _ if !self.is_writable() => look().await,
+                Some(bytes) if bytes.is_empty() => look().await,
+                Some(bytes) => binding.inode.look_past_writers(&binding.permit, bytes, look).await,
+                None => match Box::pin(self.client.committed(&Caller::root(), self.id())).await {
+                    Ok(_) | Err(Errno::Stale) => look().await,
+                    Err(errno) => Err(errno),
+                },
             };
             // A session that has ended may not have heard of its last commit.
             if !binding.has_ended() {

@@ -138,7 +138,7 @@ fn a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_
     };
     let version = done.attr.version;
     let caught_up = |seen| Query::CaughtUp { file: file.file, seen };
-    let announce = Query::Announce { file: file.file, version };
+    let announce = Query::Announce { file: file.file, version, waited_ms: 0 };
     for (answer, wait) in [(Some(Some(version)), None), (Some(None), None), (None, Some(LEASE))] {
         for session in [CREATOR, OTHER] {
             world.ask_as(session, caught_up(Some(0)));
@@ -169,9 +169,23 @@ fn a_silent_mapper_is_waited_for_once_however_many_files_it_has() {
     }
     world.pass(LEASE / 4);
     for (file, waits) in [(first, true), (second, false), (third, true)] {
-        let sync = world.ask_as(CREATOR, Query::Announce { file, version: u64::MAX });
+        let sync = world.ask_as(CREATOR, Query::Announce { file, version: u64::MAX, waited_ms: 0 });
         assert_eq!(world.poll(&sync).is_none(), waits);
         world.pass(LEASE);
+    }
+}
+
+#[test]
+fn a_call_that_has_waited_for_a_silent_mappers_locks_does_not_wait_again_for_its_pages() {
+    for (silence, waited_ms, waits) in [(2, 1000, false), (2, 500, true), (1, 1000, true)] {
+        let (mut world, file, _) = shared_file();
+        world.session = CREATOR;
+        world.change(commit(file, FencingToken::CREATOR, true)).unwrap();
+        world.ask_as(READER, Query::CaughtUp { file: file.file, seen: Some(0) });
+        world.pass(silence * LEASE);
+        let announce = Query::Announce { file: file.file, version: u64::MAX, waited_ms };
+        let sync = world.ask_as(CREATOR, announce);
+        assert_eq!(world.poll(&sync).is_none(), waits);
     }
 }
 

@@ -234,6 +234,31 @@ fn stores_into_a_mapping_are_dropped_with_an_eviction_and_msync_says_so() {
     });
 }
 
+/// Its descriptor fetches no page, so a fault would kill it.
+#[test]
+fn an_evicted_holder_keeps_its_pages_until_msync_has_told_it() {
+    if !super::can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    with_eviction(&cluster, &there, |await_eviction| {
+        let holder = open(here);
+        holder.lock().unwrap();
+        let mut mapping = map(&holder);
+        assert_eq!(mapping[0], b'o');
+        await_eviction();
+
+        thread::sleep(3 * shoal_proto::timeouts::LEASE);
+        // As a store does, but with an error in place of the signal.
+        mapping.advise(Advice::PopulateWrite).expect("the page is gone");
+        mapping[0] = b'X';
+        assert_eq!(errno(mapping.flush()), EIO);
+        assert_eq!(fs::read(&there).unwrap(), b"newer");
+    });
+}
+
 /// The kernel writes pages back through the descriptor that was mapped last.
 #[test]
 fn an_evicted_holders_store_is_not_written_back_through_a_newer_mapping() {

@@ -13,6 +13,7 @@ use memmap2::{Advice, MmapMut};
 use nix::fcntl::FcntlArg::F_SETLK;
 use nix::fcntl::{OFlag, fcntl, openat};
 use nix::sys::stat::Mode;
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use shoal_testkit::{cluster, known_bug};
 
@@ -150,14 +151,71 @@ fn another_mounts_write_to_other_pages_loses_no_read_into_a_mapping() {
 fn another_mounts_write_drops_only_its_own_pages_from_under_an_asynchronous_read() {
     if can_map_shared() {
         let write_at = |offset: usize| {
-            fill_mapping(read_unseen, |_, [_, there]| {
+            fill_mapping(read_unseen, |output, [_, there]| {
                 open(&there).write_all_at(b"?", offset as u64).unwrap();
-                thread::sleep(shoal_proto::timeouts::LEASE);
+                output.metadata().unwrap();
             })
         };
         write_at(PAGE).unwrap();
-        known_bug::sometimes("foreign-change-drops-every-page", || write_at(2 * PAGE));
+        write_at(2 * PAGE).unwrap();
     }
+}
+
+#[test]
+fn another_mounts_cut_drops_no_page_before_it_from_under_an_asynchronous_read() {
+    if can_map_shared() {
+        let cut = |output: &File, [_, there]: [PathBuf; 2]| {
+            open(&there).set_len(PAGE as u64 + 1).unwrap();
+            assert_eq!(output.metadata().unwrap().len(), PAGE as u64 + 1);
+        };
+        fill_mapping(read_unseen, cut).unwrap();
+    }
+}
+
+#[test]
+fn another_mounts_write_loses_no_asynchronous_read_into_the_same_page() {
+    if can_map_shared() {
+        let write = |output: &File, [_, there]: [PathBuf; 2]| {
+            open(&there).write_all_at(b"?", 0).and(output.metadata()).unwrap();
+        };
+        known_bug::sometimes("foreign-change-drops-every-page", || {
+            fill_mapping(read_unseen, write)
+        });
+    }
+}
+
+/// A shard that has passed a mount over notes no changes for it, just as after a failover.
+#[test]
+fn where_the_shard_cannot_tell_only_the_pages_go_that_differ_from_the_file() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let paths = ["first", "second"].map(|name| on_both(&cluster, name));
+    let pages = |firsts: [u8; 3]| firsts.map(|it| [it; PAGE]).concat();
+    with_own_descriptors(|| {
+        let mapped = paths.each_ref().map(|[here, there]| {
+            fs::write(there, pages([1, 0, 1])).unwrap();
+            let file = open(here);
+            let mapping = map(&file);
+            // Only a drop takes a page that is locked.
+            mapping.lock().unwrap();
+            (file, mapping)
+        });
+        cluster.pause("mount0");
+        for [_, there] in &paths {
+            open(there).write_all_at(&pages([1, 2, 0])[PAGE..], PAGE as u64).unwrap();
+        }
+        cluster.resume("mount0");
+        for (file, mapping) in &mapped {
+            file.metadata().unwrap();
+            let (start, mut is_there) = (mapping.as_ptr().cast_mut().cast(), 0);
+            // SAFETY: the call fills in one byte for the one page.
+            unsafe { libc::mincore(start, PAGE, &raw mut is_there) };
+            assert!(is_there == 1, "a page is gone that nobody has changed");
+            assert!(mapping[..] == pages([1, 2, 0]));
+        }
+    });
 }
 
 #[test]
@@ -277,6 +335,28 @@ fn a_writers_mapping_shows_what_another_mount_has_written_and_any_store_over_tha
 }
 
 #[test]
+fn a_writers_first_page_waits_for_what_a_silent_mount_has_written() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "old").unwrap();
+    with_own_descriptors(|| {
+        let (mapping, writer) = (map(&open(&here)), open(&there));
+        writer.write_all_at(b"new", 0).unwrap();
+        cluster.pause("mount1");
+        let found = thread::scope(|threads| {
+            let load = threads.spawn(|| mapping[0]);
+            thread::sleep(2 * shoal_proto::timeouts::WRITER_DEADLINE);
+            cluster.resume("mount1");
+            load.join().unwrap()
+        });
+        assert_eq!(found, b'n');
+    });
+}
+
+#[test]
 fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_cut_it() {
     if !can_map_shared() {
         return;
@@ -298,6 +378,31 @@ fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_cut_it() {
 }
 
 #[test]
+fn mounts_that_map_a_file_do_not_wait_for_each_other_as_they_allocate() {
+    if !can_map_shared() {
+        return;
+    }
+    let cluster = cluster!(mounts: 3);
+    let files = [0, 1, 2].map(|mount| open(&cluster.mount(mount).join("file")));
+    files[0].set_len(100).unwrap();
+    files.iter().for_each(|file| drop(file.metadata()));
+    let mappings = files.each_ref().map(map);
+    let is_quick = |round: &u64| {
+        assert!(mappings.iter().all(|mapping| mapping[0] == 0));
+        let began = Instant::now();
+        thread::scope(|threads| {
+            for (file, pages) in files.iter().zip(3 * round + 1..) {
+                let len = pages * PAGE as u64;
+                threads.spawn(move || fallocate(file, FallocateFlags::empty(), 0, len).unwrap());
+            }
+        });
+        began.elapsed() < shoal_proto::timeouts::LEASE
+    };
+    let quick = (0..20).filter(is_quick).count();
+    assert!(quick >= 10, "{quick} of 20 rounds took less than a lease");
+}
+
+#[test]
 fn mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_other() {
     const LEN: usize = 4 << 20;
     if !can_map_shared() {
@@ -306,19 +411,18 @@ fn mounts_that_write_out_of_mappings_of_each_others_files_do_not_wait_for_each_o
     let cluster = cluster!(mounts: 2);
     let paths = ["first", "second"].map(|name| on_both(&cluster, name));
     paths.iter().for_each(|it| fs::write(&it[0], vec![1; LEN]).unwrap());
-    let has_stalled = AtomicBool::new(false);
-    let copy = |mount: usize| {
-        let (own, mapping) = (open(&paths[mount][mount]), map(&open(&paths[1 - mount][mount])));
-        for _ in (0..20).take_while(|_| !has_stalled.load(SeqCst)) {
-            let began = Instant::now();
-            own.write_all_at(&mapping, 0).unwrap();
-            has_stalled.fetch_or(began.elapsed() >= Duration::from_secs(10), SeqCst);
-        }
+    let copiers = [0, 1].map(|it| (open(&paths[it][it]), map(&open(&paths[1 - it][it]))));
+    let stalls = |_: &u32| {
+        let began = Instant::now();
+        thread::scope(|threads| {
+            for (own, mapping) in &copiers {
+                threads.spawn(|| own.write_all_at(mapping, 0).unwrap());
+            }
+        });
+        began.elapsed() >= Duration::from_secs(10)
     };
-    known_bug::sometimes("mappers-wait-for-each-other", || {
-        thread::scope(|threads| (0..2).for_each(|mount| drop(threads.spawn(move || copy(mount)))));
-        (!has_stalled.load(SeqCst)).then_some(()).ok_or("a write took over 10 s".into())
-    });
+    // One may be the machine's.
+    assert!((0..30).filter(stalls).nth(1).is_none(), "two rounds took over 10 s");
 }
 
 #[test]
