@@ -203,8 +203,14 @@ impl<'a> Packs<'a> {
         Survivor { session: self.session, capability }
     }
 
+    /// An audit bars the copies that are begun under earlier maps, and a session hears of a new one late.
+    async fn catch_up_with_map(&self) {
+        self.session.refresh_map(self.server.map().map_or(0, |map| map.epoch)).await;
+    }
+
     /// Writes again what a file has in these objects of its own.
     pub async fn move_within(&self, file: FileId, ids: &BTreeSet<ObjectId>) -> Result<(), Errno> {
+        self.catch_up_with_map().await;
         self.data.replace(&self.link(file), ids).await
     }
 
@@ -215,6 +221,7 @@ impl<'a> Packs<'a> {
         files: impl Iterator<Item = FileId>,
         is_worth: fn(&Attr) -> bool,
     ) -> Result<(), Errno> {
+        self.catch_up_with_map().await;
         let files = try_join_all(files.map(async |file| {
             let link = self.link(file);
             let attr = link.segments(0, 0).await?.attr;
