@@ -2,7 +2,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use shoal_proto::level::Level;
-use shoal_proto::manager::{self, Request, ServerStatus};
+use shoal_proto::manager::{self, Request};
+use shoal_proto::map::Node;
 
 use crate::output::{Output, progress};
 use crate::reach::{self, Reach};
@@ -100,6 +101,7 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
         let server = server.context("the server has been forgotten")?;
         let reasons = status.problems.iter().map(|problem| format!("\n  {problem}"));
         let reasons: String = reasons.collect();
+        let nodes = Vec::from_iter(status.servers.iter().map(|server| &server.node));
         if server.holds == 0 {
             return Ok(());
         }
@@ -107,7 +109,7 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
         if server.holds != left.position() {
             left.set_position(server.holds);
             (moved_at, busy_at) = (Some(Instant::now()), Instant::now());
-        } else if status.problems.iter().any(|problem| may_pass(problem, server)) {
+        } else if status.problems.iter().any(|problem| may_pass(problem, &nodes)) {
             busy_at = Instant::now();
             if moved_at.take_if(|at| at.elapsed() > STANDSTILL).is_some() {
                 left.suspend(|| eprintln!("The drain waits:{reasons}"));
@@ -121,8 +123,19 @@ async fn wait_until_empty(reach: &Reach, name: &str) -> anyhow::Result<()> {
     }
 }
 
-/// Whether a drain may go on without a new server once this problem is over.
-fn may_pass(problem: &str, ServerStatus { node, .. }: &ServerStatus) -> bool {
-    let is_of_its_loss = node.gone && problem.starts_with(&format!("{} (", node.name));
-    !is_of_its_loss && !problem.contains("add an object server")
+/// Whether a drain may go on without a new server once this problem is over. A server that is drained
+/// takes nothing when it returns, and if its copies are needed, another problem says so.
+fn may_pass(problem: &str, nodes: &[&Node]) -> bool {
+    let mut leaving = nodes.iter().filter(|it| it.draining && (it.gone || it.in_maintenance));
+    !leaving.any(|node| problem.starts_with(&format!("{} (", node.name)))
+        && !problem.contains("add an object server")
+}
+
+#[test]
+fn no_drain_waits_for_the_return_of_a_server_that_is_drained() {
+    let up = Node::up("b".into(), shoal_proto::map::Role::Object, "host:1".into(), "rack".into());
+    let may_return = |node: Node| may_pass("b (host:1) is down", &[&node]);
+    assert!(may_return(Node { gone: true, ..up.clone() }));
+    assert!(!may_return(Node { draining: true, gone: true, ..up.clone() }));
+    assert!(!may_return(Node { draining: true, in_maintenance: true, ..up }));
 }
