@@ -139,7 +139,9 @@ fn a_readers_pages_go_with_its_lock_and_with_its_mounts_unflushed_writes() {
 fn a_script_that_lost_its_flock_changes_nothing_until_it_lets_go_and_others_are_spared() {
     let cluster = cluster!(mounts: 2);
     let dir = cluster.mount(0);
-    let mut holder = Program::shell(&dir, "mkdir dir; : >file; exec 3>lock 4>>file; flock 3");
+    // Its creator's mount may keep the write lock, and would then take a write without asking.
+    fs::write(cluster.mount(1).join("file"), "").unwrap();
+    let mut holder = Program::shell(&dir, "mkdir dir; exec 3>lock 4>>file; flock 3");
     let mut bystander = Program::shell(&dir, "exec 3<>lock");
     let changes = "touch new && echo create; mkdir made && echo mkdir; rmdir dir && echo rmdir
         chmod 600 file && echo chmod; ln file link && echo link; mv file moved && echo rename

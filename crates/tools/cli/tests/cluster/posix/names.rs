@@ -14,7 +14,7 @@ use nix::sys::stat::{Mode, mkdirat};
 use nix::unistd::mkfifo;
 use procfs::KernelVersion;
 use shoal_proto::timeouts::READER_GRACE;
-use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
+use shoal_testkit::{Starvation, TestCluster, cluster, eventually, known_bug, run};
 use xattr::FileExt as _;
 
 use super::users::as_user;
@@ -99,16 +99,20 @@ fn a_directory_that_another_mount_has_moved_keeps_its_flock() {
     }
 }
 
-/// Whether `is_right` holds as soon as `change` has returned, in any of many turns. A lease may lapse on a
-/// busy machine, and then it must come to hold by itself.
-fn holds_at_once(change: impl Fn(u32), is_right: impl Fn(u32) -> bool) -> bool {
-    let at_once = (1..=20).filter(|&turn| {
+/// After a first turn, `is_right` must hold as soon as `change` has returned. Only on a starved machine may
+/// a lease lapse now and then, and there it must come to hold by itself.
+fn assert_at_once(cluster: &TestCluster, change: impl Fn(u32), is_right: impl Fn(u32) -> bool) {
+    let starvation = Starvation::watch(cluster);
+    let late = Vec::from_iter((1..=20).filter(|&turn| {
         change(turn);
-        let at_once = is_right(turn);
+        let is_late = !is_right(turn);
         eventually("the kernel is told", Duration::from_secs(60), || is_right(turn));
-        at_once
-    });
-    at_once.count() >= 10
+        is_late
+    }));
+    assert!(late.len() <= 10, "late in turns {late:?}");
+    if late.last() > Some(&1) {
+        starvation.must_explain(&format!("late in turns {late:?}"));
+    }
 }
 
 /// A program that works in `dir`, and the link that tells what its `getcwd` would.
@@ -127,7 +131,7 @@ fn getcwd_tells_the_new_place_of_a_directory_that_another_mount_has_moved() {
     let (_idle, link) = idle_in(&here.join("0/0/job"));
     let told = || fs::read_link(&link).unwrap();
     let rename = |turn| fs::rename(there.join(place(turn - 1)), there.join(place(turn))).unwrap();
-    assert!(holds_at_once(rename, |turn| told() == here.join(place(turn)).join("job")));
+    assert_at_once(&cluster, rename, |turn| told() == here.join(place(turn)).join("job"));
 
     fs::remove_dir(there.join(place(20)).join("job")).unwrap();
     let is_removed = || told().to_string_lossy().ends_with("(deleted)");
@@ -431,7 +435,7 @@ fn one_whom_another_mount_has_made_the_owner_may_change_the_mode_through_a_descr
             })
             .is_ok()
         };
-        assert!(holds_at_once(give, may_change));
+        assert_at_once(&cluster, give, may_change);
     }
 }
 
