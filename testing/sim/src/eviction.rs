@@ -178,6 +178,24 @@ fn a_client_that_wakes_evicted_begins_no_change_in_its_old_session() {
 }
 
 #[test]
+fn a_client_that_is_cut_off_holds_its_writes_back_only_once_and_only_after_a_pause() {
+    for (paused, limit) in [(0, 100), (25_000, 15_100)] {
+        tell(|cluster, victim, _| {
+            let file = victim.run(cluster, async |client| open(client, "/log").await);
+            cluster.part(&[victim.host], &cluster.hosts_of(None));
+            cluster.world.run_for(25_000);
+            pause(cluster, victim, paused);
+            let mut written = victim.begin(async move |client| {
+                for offset in 0..10 {
+                    client.change_if(async || Ok(()), file.write(offset, b"!")).await.unwrap();
+                }
+            });
+            assert!(cluster.world.run_until(limit, || written.try_recv().is_ok()));
+        });
+    }
+}
+
+#[test]
 fn an_idle_open_file_outlives_an_unlink_that_follows_an_eviction() {
     tell(|cluster, victim, other| {
         let (file, first) = (hold_open(cluster, victim, other), session(cluster, victim));

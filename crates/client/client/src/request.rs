@@ -87,7 +87,7 @@ impl Client {
     }
 
     /// Makes `change` if `check` allows it, and asks again if the session ends meanwhile: some changes
-    /// go on in the next. After a long silence it first finds out whether it has been evicted, or
+    /// go on in the next. After a long pause it first finds out whether it has been evicted, or
     /// a change that has nothing to do with the old session would be lost with it.
     pub async fn change_if<T, F: Future<Output = Result<(), Errno>>>(
         &self,

@@ -50,6 +50,7 @@ async fn show_life(shared: Arc<Shared>) {
     let (mut last_resort, mut is_in_danger) = (None, false);
     while !shared.ended.is_cancelled() {
         shared.is_vouched_for.store(false, Relaxed);
+        shared.lease.lock().note_life(shared.endpoint.env().now());
         shared.with(Retrier::send_heartbeat);
         let period = sleep(HEARTBEAT_PERIOD);
         if is_in_danger {

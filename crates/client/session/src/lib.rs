@@ -38,7 +38,7 @@ use shoal_config::{ClientConfig, NodeConfig, RoutePolicy};
 use shoal_proto::lock::{Grant, Recall, Release, Releases, Renewed};
 use shoal_proto::map::ClusterMap;
 use shoal_proto::meta::{Answer, Change, Query, Refusal};
-use shoal_proto::timeouts::{CALL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use shoal_proto::timeouts::CALL_TIMEOUT;
 use shoal_proto::{Caller, Errno, SessionId, ShardId, Time, manager};
 use shoal_rpc::{Backoff, Endpoint, Env};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -330,14 +330,14 @@ impl Session {
         }
     }
 
-    /// After a silence that may have had it evicted, waits a while to hear whether it has been.
+    /// After a pause that may have had it evicted, waits a while to hear whether it has been.
     /// Unlike the lease, this needs no managers.
     pub async fn await_touch(&self) {
         let shared = &self.0.shared;
-        let is_in_touch = || shared.lease.lock().is_in_touch(self.env().now());
-        if !is_in_touch() {
-            let heard = shared.ended.run_until_cancelled(shared.until(is_in_touch));
-            let _goes_on_all_the_same = Box::pin(timeout(HANDSHAKE_TIMEOUT, heard)).await;
+        let doubt = || shared.lease.lock().doubt(self.env().now());
+        if let Some(limit) = doubt() {
+            let heard = shared.ended.run_until_cancelled(shared.until(|| doubt().is_none()));
+            let _goes_on_all_the_same = Box::pin(timeout(limit, heard)).await;
         }
     }
 
