@@ -18,6 +18,8 @@ async fn cost(
     call: impl AsyncFn(&str),
 ) -> Counts {
     loop {
+        // An older lease would be renewed in the midst of the count.
+        tokio::time::sleep(LEASE).await;
         let started = Instant::now();
         let dir = format!("/{}", client.session().env().random());
         root(client).mkdir(&dir, 0o755).await.unwrap();

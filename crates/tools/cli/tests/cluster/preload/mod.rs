@@ -96,6 +96,8 @@ impl Drop for Rank {
 async fn cost_of_a_create(cluster: &TestCluster, mut rank: Rank) -> Counts {
     let observer = cluster.client().await;
     loop {
+        // An older lease would be renewed in the midst of the count.
+        tokio::time::sleep(LEASE).await;
         let (started, name) = (Instant::now(), observer.session().env().random());
         let dir = cluster.mount(0).join(name.to_string());
         fs::create_dir(&dir).unwrap();

@@ -53,9 +53,10 @@ fn a_create_whose_file_has_been_seen_succeeds_though_its_directory_is_then_remov
 #[test]
 fn an_exclusive_create_through_a_symlink_that_moves_opens_no_old_file() {
     let cluster = cluster!(mounts: 1);
-    let [first, second] = ["first", "second"].map(|name| cluster.mount(0).join(name));
+    // The kernel's walk to any other than the top would take a lease, and wait for the paused servers.
+    let (first, second) = (cluster.mount(0), cluster.mount(0).join("second"));
     let link = cluster.scratch("current");
-    [&first, &second].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    fs::create_dir(&second).unwrap();
     fs::write(second.join("out"), "old").and_then(|()| symlink(&first, &link)).unwrap();
     let mut rank = Rank::start(&preloaded(), &compile(&cluster, "cc -DWRITES", "rank.c"));
     assert_eq!(rank.create(&link.join("earlier")), 0);
