@@ -11,9 +11,11 @@ Rank 2. Breaks P5, P28, P30. Partly fixed.
 From level 3 on, a mount that has pages of a file that is open to read and write tells its shard so twice a second. Every write lock tells of such mounts. A write under it is committed, and returns only once they have put their size and pages right.
 So do an `fsync`, a `close` and a truncation.
 
-What is left is a descriptor through which no page has been fetched yet, a daemon that stands still for over a second, and half a second after a truncation on a mount that has such pages too. The kernel then answers from what it has (`filemap_splice_read`, `generic_copy_file_checks`), and no request reaches the daemon.
+What is left is a descriptor through which no page has been fetched yet, a daemon that stands still for over a second, and half a second after the first fetch, a failover, or a truncation on a mount that has such pages too. The kernel then answers from what it has (`filemap_splice_read`, `generic_copy_file_checks`), and no request reaches the daemon.
 A daemon that stands still allows no cure: either the writer waits for ever, or the old bytes are given. To wait in every `ftruncate` was tried, and failed: a kernel takes no size during its own, so two waited for each other in 28 of 35 calls.
-An unused descriptor looks like any that is open to read and write. To cover it, each write to a shared file would have to be committed, and wait for all nodes that have it open. That was not built.
+An unused descriptor looks like any that is open to read and write. At the old end of the file it sends no request, so the size must be right before each foreign write returns.
+That was built, by telling the shard at the `open`, and the first `sendfile` was then whole. It was not kept. Every write to a file that two nodes have open was then committed and woke all the others, against
+[the contract](../../docs/use/semantics.md#shared-files) that writers of disjoint records make nobody commit. Four mounts made 1,004 writes of 4 KiB in 6 s, in place of 117,997, on a very busy machine. The work grows with the square of the nodes.
 
 **Test.** `sendfile_reaches_the_bytes_that_its_open_had_a_writer_commit`, `sendfile_reaches_the_end_of_a_file_that_only_a_mapping_has_kept_open`, `a_sync_waits_until_others_have_dropped_their_pages_and_for_a_silent_one_only_once`,
 `no_write_lock_outlasts_the_coming_of_anothers_pages_and_each_later_one_tells_of_them`,
