@@ -2,8 +2,8 @@
 //! share the machine's cores. Run one topic with `cargo test --test cluster TOPIC`.
 //!
 //! Every process that any test starts inherits this program's descriptors for a moment, and its
-//! closing them flushes them. So a test that pauses a mount, or counts on writes staying unflushed,
-//! holds its files open in a child process.
+//! closing them flushes them. So a test that pauses a mount or its servers, or counts on writes staying
+//! unflushed, holds its files open in a child process or under `with_own_descriptors`.
 
 mod checkpoint;
 mod data;

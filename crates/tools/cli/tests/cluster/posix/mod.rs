@@ -104,7 +104,7 @@ fn remount_by(
 
 /// Runs `story` with descriptors of its own. A child that another test's thread starts would share
 /// ours, and their locks, and flush them as it closes them.
-fn with_own_descriptors(story: impl FnOnce() + Send) {
+pub fn with_own_descriptors(story: impl FnOnce() + Send) {
     std::thread::scope(|threads| {
         threads.spawn(|| {
             let unshare = libc::CLOSE_RANGE_UNSHARE as i32;

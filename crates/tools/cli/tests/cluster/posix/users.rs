@@ -28,7 +28,7 @@ use shoal_proto::codec;
 use shoal_proto::timeouts::LEASE;
 use shoal_testkit::{TestCluster, cluster, eventually, run};
 
-use super::{errno, on_both, remount};
+use super::{errno, on_both, remount, with_own_descriptors};
 use crate::library::Counts;
 use crate::preload::answers::{await_service, learn, size};
 
@@ -556,44 +556,46 @@ fn a_users_directory_streams_are_bounded_and_leave_room_for_others() {
 
 #[test]
 fn writes_that_wait_take_only_so_much_of_the_daemons_memory_and_all_land() {
-    const WRITERS: u64 = 900;
-    const MIB: usize = 1 << 20;
-    let cluster = cluster!(mounts: 1);
-    let path = cluster.mount(0).join("file");
-    let file = File::create(&path).unwrap();
-    file.set_len(WRITERS * MIB as u64).and(file.sync_all()).unwrap();
-    let daemon = cluster.local().pid(cluster.node("mount0")).unwrap();
-    let daemon = procfs::process::Process::new(daemon as i32).unwrap();
-    let memory_mib = || daemon.status().unwrap().rssanon.unwrap() >> 10;
-    // Each write takes one aligned mebibyte of the same memory, and lands on one of a few.
-    let mut source = memmap2::MmapMut::map_anon(8 * MIB).unwrap();
-    source.chunks_mut(MIB).zip(1..).for_each(|(chunk, byte)| chunk.fill(byte));
-    let (taken_before, before) = (daemon.io().unwrap().rchar, memory_mib());
+    with_own_descriptors(|| {
+        const WRITERS: u64 = 900;
+        const MIB: usize = 1 << 20;
+        let cluster = cluster!(mounts: 1);
+        let path = cluster.mount(0).join("file");
+        let file = File::create(&path).unwrap();
+        file.set_len(WRITERS * MIB as u64).and(file.sync_all()).unwrap();
+        let daemon = cluster.local().pid(cluster.node("mount0")).unwrap();
+        let daemon = procfs::process::Process::new(daemon as i32).unwrap();
+        let memory_mib = || daemon.status().unwrap().rssanon.unwrap() >> 10;
+        // Each write takes one aligned mebibyte of the same memory, and lands on one of a few.
+        let mut source = memmap2::MmapMut::map_anon(8 * MIB).unwrap();
+        source.chunks_mut(MIB).zip(1..).for_each(|(chunk, byte)| chunk.fill(byte));
+        let (taken_before, before) = (daemon.io().unwrap().rchar, memory_mib());
 
-    let metas = cluster.names(shoal_testkit::Role::Meta);
-    metas.iter().for_each(|name| cluster.pause(name));
-    let grown = thread::scope(|scope| {
-        for (number, bytes) in source.chunks(MIB).enumerate().cycle().take(WRITERS as usize) {
-            let file = &file;
-            scope.spawn(move || {
-                become_user(USER, &[]);
-                file.write_all_at(bytes, (number * MIB) as u64).unwrap();
-            });
-        }
-        let has_all = || daemon.io().unwrap().rchar - taken_before >= WRITERS * MIB as u64;
-        let began = Instant::now();
-        // Well before the client would be evicted.
-        while !has_all() && began.elapsed() < Duration::from_secs(15) {
-            thread::sleep(Duration::from_millis(20));
-        }
-        let grown = memory_mib().saturating_sub(before);
-        metas.iter().for_each(|name| cluster.resume(name));
-        grown
+        let metas = cluster.names(shoal_testkit::Role::Meta);
+        metas.iter().for_each(|name| cluster.pause(name));
+        let grown = thread::scope(|scope| {
+            for (number, bytes) in source.chunks(MIB).enumerate().cycle().take(WRITERS as usize) {
+                let file = &file;
+                scope.spawn(move || {
+                    become_user(USER, &[]);
+                    file.write_all_at(bytes, (number * MIB) as u64).unwrap();
+                });
+            }
+            let has_all = || daemon.io().unwrap().rchar - taken_before >= WRITERS * MIB as u64;
+            let began = Instant::now();
+            // Well before the client would be evicted.
+            while !has_all() && began.elapsed() < Duration::from_secs(15) {
+                thread::sleep(Duration::from_millis(20));
+            }
+            let grown = memory_mib().saturating_sub(before);
+            metas.iter().for_each(|name| cluster.resume(name));
+            grown
+        });
+        assert!(grown < WRITERS / 2, "the daemon grew by {grown} MiB");
+        let mut landed = vec![0; source.len()];
+        File::open(&path).unwrap().read_exact_at(&mut landed, 0).unwrap();
+        assert!(landed[..] == source[..]);
     });
-    assert!(grown < WRITERS / 2, "the daemon grew by {grown} MiB");
-    let mut landed = vec![0; source.len()];
-    File::open(&path).unwrap().read_exact_at(&mut landed, 0).unwrap();
-    assert!(landed[..] == source[..]);
 }
 
 #[test]
