@@ -95,7 +95,7 @@ with a leader has logged it already. It costs a byte in each request.
 
 The story then still failed for a rename *between* shards: the coordinator had not heard of the eviction, and the shard that had did not know whose change it prepared. It is told now.
 
-**Left.** The barrier protects the next holder's node. Another node, which takes no lock and is only told by that one, has the lease alone ([an open bug](bugs/late-change-beside-a-third-node.md)).
+The barrier protects only the next holder's node. For the others, the shard [got a lease after all](bugs/late-change-beside-a-third-node.md), which a session can renew in place of the managers.
 
 ## Silence that outlasts a leader
 

@@ -4,7 +4,6 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- The simulator's judge takes an append for one step from its open to its close. It once found no order where readers had passed over an appender that was cut off, which is allowed.
 - The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
 - If the second whole member of a group dies late in a wedged member's wait of 30 s, that one may still drop its table. The group then has one copy until it has borrowed another.
 

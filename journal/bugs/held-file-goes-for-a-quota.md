@@ -1,15 +1,17 @@
-# At a quota's limit, a file that is held and not open can go early
+# At a quota's limit, a file that was held and not open went early
 
-Rank 3. Breaks P23. Partly fixed.
+Rank 3. Breaks P23. Fixed.
 
-**How it showed.** One mount holds a file by `O_PATH`, another unlinks it, and a write needs its room. The write succeeds, and the held file can no longer be opened.
+**How it showed.** One mount holds a file by `O_PATH`, another unlinks it, and a write needs its room. The write succeeded, and the held file could no longer be opened.
 
-**Cause.** A mount finds such a file only by [its sweep](unlinked-fifo.md), up to 21 s after its last use by name. A [census](quota-dodged-by-unlinking.md) that comes before that reaps it. Release 0.2 lost it too, after 45 s and under no quota.
+**Cause.** A mount found such a file only by [its sweep](unlinked-fifo.md), up to 21 s after its last use by name. A [census](quota-dodged-by-unlinking.md) that came before that reaped it. It did not even ask a mount that had only looked the file up.
+Release 0.2 lost it too, after 45 s and under no quota.
 
-**Fix.** A file that the sweep finds held is reported from then on, also while it has a name.
+**Fix.** A session counts as a reader from the first regular file that it is shown, but for an object server's audit, which says so (`Intent::Audit`, at level 3). Before a mount answers a census, it asks the shard which of its kernel's files have no name, and has the kernel drop those. What the kernel keeps is reported.
+A lookup that a census overtakes makes sure that its file still has a name. To refuse the write until the file's grace is over would have broken P56. A kernel before 6.18 cannot be asked, which is what is left of [unlinked-fifo](unlinked-fifo.md).
 
-**Left.** The time until then. A census would have to ask every mount that has looked the file up, and name the files, so that each can have its kernel prune those before it answers.
+**Test.** `a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota` was the expected failure. Its control is `a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink`.
+There is also `a_file_that_has_long_been_held_keeps_its_room`. No test stages the overtaken lookup.
 
-**Test.** `a_file_that_has_long_been_held_keeps_its_room`. `a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota` is expected to fail.
-
-**Cost.** Such a file counts as open, for a purge too, until the next sweep after it is let go.
+**Cost.** Once there is any limit, a session's first `stat` of a file on each shard waits for a sync of the log, as its first open did. A census asks more mounts, and so waits for more of those that are dead. Each sends one more request for every 1,024 of the shard's files
+that its kernel has, and takes 10 ms more if one of them is unlinked, or a second if that is held. A held file counts as open, for a purge too, until the next sweep after it is let go.

@@ -1,17 +1,19 @@
-# An evicted holder's change can land after a node that took no lock has looked
+# An evicted holder's change landed after a node that took no lock had looked
 
-Rank 3. Breaks P46. Open.
+Rank 3. Breaks P46. Fixed.
 
 **How it showed.** In the simulator. A holder began a rename on a shard that was down, and was evicted, and its lock passed on. The managers died, and the shard came
 back. A third client, which stands for a rank that the new holder has told to go ahead, found the name free. Then the rename landed.
 
-**Cause.** [The barrier](../eviction.md#the-barrier-after-all) is in the requests of the new holder's node alone. The shard's servers have not heard of the eviction, and
-neither has the third node. It takes a majority of one shard that is away from the managers from before an eviction until that change arrives.
+**Cause.** [The barrier](../eviction.md#the-barrier-after-all) is in the requests of the new holder's node alone. The shard's servers had not heard of the eviction, and
+neither had the third node. The holder's lease was no help: relays that have restarted without the managers know of no eviction either, and vouch for anybody.
 
-**Fix.** None has been built. Once the new holder has looked at anything on that shard, nothing lands there for anybody. To have its lock call look at every shard would let one shard
-without a leader keep every evicted client's locks, which `a_leaderless_shard_does_not_delay_an_eviction_on_the_others` forbids. To refuse a holder's changes while the managers are away
-would break P65. What is left to try: a shard that does not hear the managers takes a holder's change only if a majority of the metadata servers has just shown it their fences.
+**Fix.** From level 3 on, a shard that has not heard the managers for 2.7 s challenges each session before it logs a change of that one's. The session asks the shards of its file locks, which know whether a lock has passed on,
+and they then give its locks to nobody for 3 s. Queries there wait for the log, so a slow one lands nothing behind them. To ask a majority of the servers for their fences would not do, as they keep those only in memory.
+A mount of release 0.2 meets every challenge unseen, and is guarded only as it was.
 
-**Test.** `a_change_that_a_holder_had_begun_does_not_land_after_a_third_client_has_looked` is expected to fail.
+**Test.** `a_change_that_a_holder_had_begun_does_not_land_after_a_third_client_has_looked` was the expected failure, and now also renames between shards. `a_holder_goes_on_changing_any_shard_while_the_managers_are_away` is its control.
+No test stages the slow log, or a lock that passes on within the 3 s.
 
-**Cost.** None.
+**Cost.** A query, at level 3. While the managers are away, a session's changes on each shard take one more round trip every 2.7 s, or two if it has file locks. Those of a holder then need the shards of its locks too. A query then waits for the syncs that are under way, and the object servers' own changes wait for the managers.
+After an election, lock calls can wait for 3 s in place of 1.1 s: on a shard that has ever taken a lock from an ended session, or that has locks when any session ends.

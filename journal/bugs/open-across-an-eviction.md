@@ -9,6 +9,6 @@ Rank 2. Breaks P44. Fixed.
 
 **Fix.** If the session has ended when the answer is there, the open begins again. So does the binding of an idle handle. A file that has just been created is opened by its number, or the call gives `EIO`.
 
-**Test.** `a_handle_that_is_opened_across_an_eviction_works` and `a_handle_that_is_bound_anew_across_a_second_eviction_works` fail without the fix. The case of a create has no test.
+**Test.** `a_handle_that_is_opened_across_an_eviction_works`, `a_handle_that_is_bound_anew_across_a_second_eviction_works` and `a_handle_that_is_created_across_an_eviction_works` fail without the fix.
 
 **Cost.** One more request for such an open.

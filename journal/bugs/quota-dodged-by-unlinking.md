@@ -13,5 +13,5 @@ which the others are reaped at once. Extended attributes count beyond the first 
 **Test.** `an_open_file_counts_though_another_mount_has_unlinked_it` was the expected failure. There are also `an_o_path_descriptor_keeps_no_bytes_past_a_quota`, four stories, and the simulator's `quotas`.
 
 **Cost.** Two tables, a record, two queries and a message, at level 3. A session's first open on each shard waits for a sync of the log. At a limit, a change that needs what was just deleted takes three more rounds. It waits
-for the eviction of a dead client that may have the file open, and for 45 s if a mount of release 0.2 may, or if the file's shard has had its leader for less than that since before level 3. In a census a file is lost to an `O_PATH`
-descriptor that its mount [has yet to find](held-file-goes-for-a-quota.md). If a create's answer is overtaken by an unlink and a census, the file is created again. Attributes that were last set below level 3 count for nothing.
+for the eviction of a dead client that may have the file open, and for 45 s if a mount of release 0.2 may, or if the file's shard has had its leader for less than that since before level 3. A census [also searches each kernel](held-file-goes-for-a-quota.md).
+If a create's answer is overtaken by an unlink and a census, the file is created again. Attributes that were last set below level 3 count for nothing.

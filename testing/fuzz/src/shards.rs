@@ -60,6 +60,7 @@ impl<'a> World<'a> {
                 shards: SHARDS,
                 level: shoal_proto::level::Levels::OURS.newest,
                 epoch: 1,
+                fenced_until: Time(Duration::MAX),
                 capability_key: KEY,
                 squash_root: false,
                 thresholds: shoal_shard::Thresholds::SHIPPED,

@@ -9,7 +9,6 @@ use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::map::Role;
 use shoal_proto::meta::{RenameMode, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, SessionId, ShardId};
-use shoal_testkit::known_bug;
 
 use crate::cluster::Cluster;
 use crate::panics;
@@ -405,9 +404,29 @@ fn a_change_that_a_holder_had_begun_does_not_land_after_its_successor_has_looked
 
 #[test]
 fn a_change_that_a_holder_had_begun_does_not_land_after_a_third_client_has_looked() {
-    let [first, last] = looks_around_a_late_rename(false, false);
-    known_bug::always("late-change-beside-a-third-node", || {
-        (first == last).then_some(()).ok_or("the rename landed after the look".into())
+    for leaves_shard in [false, true] {
+        let [first, last] = looks_around_a_late_rename(leaves_shard, false);
+        assert_eq!(first, last, "leaves its shard: {leaves_shard}");
+    }
+}
+
+#[test]
+fn a_holder_goes_on_changing_any_shard_while_the_managers_are_away() {
+    tell(|cluster, holder, _| {
+        let _held = holder.run(cluster, take_flock).unwrap();
+        let (shard, _) = majority_of_another_shard(cluster, holder);
+        let dir = holder.run(cluster, async move |client| directory_on(client, shard).await);
+        cluster.hosts_of(Some(Role::Manager)).into_iter().for_each(|host| cluster.kill(host));
+        for round in 0..10 {
+            cluster.world.run_for(4000);
+            let path = format!("{dir}/{round}");
+            let mut moved = holder.begin(async move |client| {
+                let file = open(client, &path).await;
+                file.try_lock(FLOCK).await.and(file.write(0, b"x").await).and(file.sync().await)?;
+                client.paths(&Caller::root()).rename(path, "/moved", RenameMode::Replace).await
+            });
+            assert!(cluster.world.run_until(5000, || moved.try_recv() == Ok(Ok(()))), "{round}");
+        }
     });
 }
 

@@ -5,8 +5,10 @@ use std::fmt;
 use std::ops::Range;
 
 use shoal_proto::meta::RenameMode;
+use shoal_proto::timeouts::{WRITER_DEADLINE, scale};
 use shoal_proto::{Errno, FileId};
 
+use crate::model::Rule;
 use crate::world::{Host, Millis};
 
 /// A directory, and a name in it. That is the unit that is promised to be linearizable.
@@ -149,6 +151,11 @@ pub struct Call {
 }
 
 impl Call {
+    /// What it has read.
+    fn blocks(&self) -> Option<&[Fill]> {
+        if let Some(Ok(Seen::Blocks(blocks))) = &self.outcome { Some(blocks) } else { None }
+    }
+
     pub fn has_changed(&self) -> bool {
         !self.op.is_query() && matches!(self.outcome, Some(Ok(_)))
     }
@@ -229,6 +236,36 @@ impl History {
             })
         });
         needless.map(|(_, call)| call)
+    }
+
+    /// Whether call `id` is a read that lacks nothing but appends whose writers it may have passed over. Any
+    /// other such write can be placed after the read. An append cannot, once the file has grown beyond it.
+    pub fn passes_over(&self, id: usize, rule: &Rule) -> bool {
+        let read = &self.calls[id];
+        let (Rule::Sees(Seen::Blocks(due)), Some(seen)) = (rule, read.blocks()) else {
+            return false;
+        };
+        let lacking = || due.iter().zip(seen).filter(|(due, seen)| due != seen);
+        // By the shard's clock, which may be fast.
+        let deadline = scale(WRITER_DEADLINE, 95, 100).as_millis() as Millis;
+        let has_stalled = |fill: Fill| {
+            let Some(append) = self.calls.get(fill as usize - 1) else { return false };
+            let Op::Write { at: None, blocks, .. } = append.op else { return false };
+            let is_earlier = |call: &&Call| call.ended.is_some_and(|at| at < read.began);
+            append.host != read.host
+                && read.ended >= Some(append.began + deadline)
+                && !(append.outcome.is_some() && is_earlier(&append))
+                && lacking().filter(|(due, _)| **due == fill).count() == blocks
+                && !self
+                    .calls
+                    .iter()
+                    .filter(is_earlier)
+                    .filter_map(Call::blocks)
+                    .any(|it| it.contains(&fill))
+        };
+        due.len() == seen.len()
+            && lacking().all(|(_, seen)| *seen == 0)
+            && lacking().all(|(due, _)| has_stalled(*due))
     }
 
     pub fn end(&mut self, now: Millis, id: usize, outcome: Option<Outcome>) {

@@ -92,11 +92,12 @@ impl Search<'_> {
             for other in &self.running - &explanation.placed {
                 let call = &self.history.calls[other];
                 let rule = explanation.model.rule(&call.op);
-                match call
-                    .outcome
-                    .as_ref()
-                    .filter(|outcome| call.met_full_disks || rule.allows(outcome))
-                {
+                let is_allowed = |outcome: &&_| {
+                    call.met_full_disks
+                        || rule.allows(outcome)
+                        || self.history.passes_over(other, &rule)
+                };
+                match call.outcome.as_ref().filter(is_allowed) {
                     Some(Ok(seen)) if matches!(rule, Rule::Changes) => changes.push((other, seen)),
                     // Placing a call that changes nothing rules nothing out.
                     Some(_) => _ = explanation.placed.insert(other),
@@ -209,7 +210,7 @@ fn foundlings(history: &History) -> Result<BTreeSet<FileId>, Failure> {
 mod tests {
     use super::*;
     use crate::history::Making;
-    use crate::world::Host;
+    use crate::world::{Host, Millis};
 
     const FILE: FileId = FileId(u64::MAX / 2);
 
@@ -233,6 +234,41 @@ mod tests {
 
     fn winners(blocks: Fill) -> Vec<Fill> {
         (0..blocks).map(|block| 2 * block + 1 + block % 2).collect()
+    }
+
+    /// An append of two blocks to an empty file stalls. Another client writes beyond it and reads, at these times.
+    /// The append ends at 5000, and the file is read once more.
+    fn stalled_append(reads: &[(Millis, [Fill; 4])], last: &[Fill]) -> History {
+        let mut history = History::default();
+        let call = |history: &mut History, at, op, seen| {
+            let id = history.begin(at, Host(1), op);
+            history.end(at, id, Some(Ok(seen)));
+        };
+        let write = |at, blocks, fill| Op::Write { file: FILE, at, blocks, fill, hold: 0 };
+        let create = Op::Create { at: (FileId::ROOT, 'a'), what: Making::File };
+        call(&mut history, 0, create, Seen::File(FILE));
+        let mut append = Some(history.begin(0, Host(0), write(None, 2, 2)));
+        call(&mut history, 10, write(Some(3), 1, 3), Seen::Done);
+        let reads = reads.iter().map(|(at, blocks)| (*at, &blocks[..]));
+        for (at, blocks) in reads.chain([(9000, last)]) {
+            append
+                .take_if(|_| at > 5000)
+                .inspect(|id| history.end(5000, *id, Some(Ok(Seen::Done))));
+            call(&mut history, at, Op::Read(FILE), Seen::Blocks(blocks.into()));
+        }
+        history
+    }
+
+    #[test]
+    fn a_reader_may_miss_only_all_of_an_append_that_has_stalled_and_that_nobody_has_seen() {
+        let (without, with) = ([0, 0, 0, 3], [2, 2, 0, 3]);
+        let holds = |reads: &[_], last: &[_]| check(&stalled_append(reads, last)).is_ok();
+        assert!(holds(&[(2000, without)], &with));
+        assert!(!holds(&[(1000, without)], &with), "too soon");
+        assert!(!holds(&[(6000, without)], &with), "after its close");
+        assert!(!holds(&[(2000, with), (3000, without)], &with), "taken back");
+        assert!(!holds(&[(2000, [2, 0, 0, 3])], &with), "in part");
+        assert!(!holds(&[(2000, without)], &without), "lost");
     }
 
     #[test]

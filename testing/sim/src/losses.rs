@@ -121,6 +121,26 @@ fn a_handle_that_is_opened_across_an_eviction_works() {
 }
 
 #[test]
+fn a_handle_that_is_created_across_an_eviction_works() {
+    tell(|cluster, victim, other| {
+        let file = on_waking(cluster, victim, async |client| {
+            let create = async |name| {
+                let (name, flags) =
+                    (Name::new(name).unwrap(), OpenFlags::READ_WRITE.create_new(0o644));
+                client.open_at(&Caller::root(), FileId::ROOT, &name, flags).await
+            };
+            // The second waits to hear whether the directory has split, and so goes out in the next session.
+            tokio::join!(biased; create("first"), create("file")).1.unwrap()
+        });
+        assert!(file.is_new());
+        victim
+            .run(cluster, async move |_| file.write(0, b"x").await.and(file.sync().await).unwrap());
+        let read = other.run(cluster, async |it| open(it, "/file").await.read(0, 9).await);
+        assert_eq!(read, Ok("x".into()));
+    });
+}
+
+#[test]
 fn a_handle_that_is_bound_anew_across_a_second_eviction_works() {
     tell(|cluster, victim, _| {
         let idle = victim.run(cluster, async |client| open(client, "/file").await);
@@ -409,6 +429,57 @@ fn no_close_sync_unlock_or_timer_commits_a_part_of_a_long_write() {
     });
 }
 
+/// Writes `pieces` blocks as one long write until one fails, with `meanwhile` after the first. Returns how many were written.
+async fn write_unseen(client: &Client, file: &File, pieces: u64, meanwhile: impl Future) -> u64 {
+    let (start, block) = (file.size(), [7; 1000]);
+    let whole = file.begin_long_write(Some(start), pieces * 1000).await.unwrap();
+    let before = committed_size(client, file.id()).await;
+    let write = async move {
+        for piece in 0..pieces {
+            let place = Some(start + piece * 1000);
+            if let Err(errno) = file.write_as(Manner::PieceOf(&whole), place, &block).await {
+                assert_eq!(errno, Errno::OverQuota);
+                return piece;
+            }
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(committed_size(client, file.id()).await, before, "at piece {piece}");
+        }
+        pieces
+    };
+    tokio::join!(biased; write, sleep(Duration::from_millis(50)).then(|()| meanwhile)).0
+}
+
+#[test]
+fn a_long_write_is_committed_whole_near_a_quota_and_is_as_long_as_fits() {
+    tell(|cluster, writer, _| {
+        writer.run(cluster, async |client| {
+            limit(client, 20_500).await;
+            let file = open_own(client, WRITE).await;
+            let beside = async { file.write(12_000, &[7; 1000]).await.unwrap() };
+            assert_eq!(write_unseen(client, &file, 12, beside).await, 12);
+            assert_eq!(write_unseen(client, &file, 12, async {}).await, 7);
+            file.sync().await.unwrap();
+            assert_eq!(committed_size(client, file.id()).await, 20_000);
+        });
+    });
+}
+
+#[test]
+fn scattered_writes_have_no_part_of_a_long_write_committed() {
+    tell(|cluster, writer, _| {
+        writer.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            let scatter = async |ranges: std::ops::Range<u64>| {
+                for range in ranges {
+                    file.write(2 * range, b"x").await.unwrap();
+                }
+            };
+            scatter(10_000..99_999).await;
+            assert_eq!(write_unseen(client, &file, 3, scatter(0..10_000)).await, 3);
+        });
+    });
+}
+
 #[test]
 fn a_piece_of_a_long_write_can_be_saved_after_an_eviction_that_took_nothing() {
     async fn save_piece(client: &Client, file: &File, whole: &LongWrite, offset: u64) {
@@ -475,6 +546,20 @@ fn a_write_for_a_sole_writer_is_refused_once_another_has_appended() {
                 .zip(file.read(0, 9).await.ok())
         });
         assert_eq!(written, Some((Errno::WouldBlock, "a".into())));
+    });
+}
+
+#[test]
+fn what_was_written_under_a_lock_outlives_a_client_that_stops_after_its_unlock() {
+    tell(|cluster, victim, other| {
+        let _open = victim.run(cluster, async |client| {
+            let file = open(client, "/file").await;
+            file.try_lock(FCNTL).await.and(file.write(0, b"x").await).unwrap();
+            file.try_lock(UNLOCK).await.and(Ok(file)).unwrap()
+        });
+        cluster.world.set_paused(victim.host, true);
+        let seen = other.run(cluster, async |it| it.paths(&Caller::root()).stat("/file").await);
+        assert_eq!(seen.unwrap().size, 1);
     });
 }
 

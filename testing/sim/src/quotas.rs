@@ -15,7 +15,7 @@ use shoal_client::{Client, File, OpenFlags};
 use shoal_proto::map::Role;
 use shoal_proto::meta::SetAttr;
 use shoal_proto::quota::{Account, Amount, SetLimit};
-use shoal_proto::{Caller, Errno};
+use shoal_proto::{Caller, Errno, SessionId};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -66,6 +66,8 @@ struct Record {
     /// The opens that have begun, and those that have returned, less the closes.
     opening: u32,
     open: u32,
+    /// Whose `close` has been refused, and when. That loss belongs to all the handles that they had open.
+    losses: Vec<(SessionId, Millis)>,
 }
 
 impl Record {
@@ -151,7 +153,7 @@ struct Program<'a> {
     caller: Caller,
     rng: Rng,
     own: Vec<usize>,
-    held: Option<(usize, File)>,
+    held: Option<(usize, File, Millis)>,
 }
 
 impl Program<'_> {
@@ -226,7 +228,8 @@ impl Program<'_> {
             };
             let open = paths.open(&path, OpenFlags::WRITE).await?;
             open.write(size, &vec![1; more as usize]).await?;
-            open.close().await
+            let loss = || (self.client.session().id(), (self.judge.now)());
+            open.close().await.inspect_err(|_| self.judge.edit(file, |it| it.losses.push(loss())))
         };
         self.judge.change(file, charge, alter).await;
     }
@@ -245,10 +248,11 @@ impl Program<'_> {
             it.opening += 1;
             it.path.clone()
         });
+        let began = (self.judge.now)();
         match self.client.paths(&self.caller).open(path, OpenFlags::READ).await {
             Ok(open) => {
                 self.judge.edit(file, |it| it.open += 1);
-                self.held = Some((file, open));
+                self.held = Some((file, open, began));
             }
             Err(Errno::NotFound) => self.end_opening(file),
             Err(errno) => panic!("{errno}"),
@@ -256,9 +260,17 @@ impl Program<'_> {
     }
 
     async fn let_go(&mut self) {
-        let Some((file, open)) = self.held.take() else { return };
+        let Some((file, open, began)) = self.held.take() else { return };
         let attr = open.stat().await.expect("an open file outlives its name");
-        open.read(0, attr.size as usize).await.unwrap();
+        if let Err(errno) = open.read(0, attr.size as usize).await {
+            // The `close` may be yet to return.
+            sleep(Duration::from_millis(100)).await;
+            let is_due = |(by, at): &(_, _)| *by == self.client.session().id() && *at >= began;
+            assert!(
+                errno == Errno::Io && self.judge.edit(file, |it| it.losses.iter().any(is_due)),
+                "{errno}"
+            );
+        }
         self.judge
             .tally
             .update(|it| Tally { outlived: it.outlived + u64::from(attr.links == 0), ..it });

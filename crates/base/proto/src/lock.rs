@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::data::MAX_FILE_BYTES;
-use crate::{FileId, NameHash, SessionId, ShardId, Term};
+use crate::{FileId, NameHash, SessionId, ShardId, Term, Time};
 
 /// Every byte that a file can have.
 pub const WHOLE_FILE: Range<u64> = 0..MAX_FILE_BYTES;
@@ -93,7 +93,30 @@ impl CensusId {
 
     pub fn of(recall: &Recall) -> Option<Self> {
         let Recall::CacheLocks(locks) = recall else { return None };
-        locks.first().filter(|it| it.stamp.term == Term(0)).map(|it| Self(it.stamp.serial))
+        let is_census =
+            |it: &&Release| matches!(it.key, LockKey::Inode(_)) && it.stamp.term == Term(0);
+        locks.first().filter(is_census).map(|it| Self(it.stamp.serial))
+    }
+}
+
+/// From level 3 on, a shard that does not hear the managers asks a session whether it still has all its file
+/// locks. That is a recall from before every term too, and to release it means yes. A client of level 2 always does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Challenge {
+    pub term: Term,
+    /// By the clock of that term's leader.
+    pub sent: Time,
+}
+
+impl Challenge {
+    pub fn to_release(self) -> Release {
+        let stamp = Stamp { term: Term(0), serial: self.sent.0.as_micros() as u64 };
+        Release { key: LockKey::Subdirs(FileId(self.term.0)), stamp }
+    }
+
+    pub fn of(Release { key, stamp }: Release) -> Option<Self> {
+        let (LockKey::Subdirs(FileId(term)), Term(0)) = (key, stamp.term) else { return None };
+        Some(Self { term: Term(term), sent: Time(Duration::from_micros(stamp.serial)) })
     }
 }
 

@@ -146,6 +146,8 @@ pub enum Intent {
     /// Checks permission, and for a regular file fills in [`Node::opened`]. Without the right to
     /// write it is also a `Stat`.
     Open(Rights),
+    /// From level 3 on. As `Stat`, for a server. That holds no file, so no census asks it.
+    Audit,
 }
 
 impl Intent {
@@ -232,6 +234,12 @@ pub enum Query {
     /// From level 3 on, for a session that has sent `CaughtUp`. Where the others have changed the file's bytes
     /// from version `since` to `until`. Answer: `Ranges`, or `ENOENT` if that is not known.
     Changes { file: FileId, since: u64, until: u64 },
+    /// From level 3 on. Unless the session has ended here, nobody gets its file locks for a
+    /// [`FENCE_LEASE`](crate::timeouts::FENCE_LEASE). Answer: `Done`.
+    KeepLocks,
+    /// From level 3 on. Whether the quotas would take a commit of so many bytes, which end by `end`.
+    /// Answer: `Room`, or `EDQUOT`.
+    Room { capability: Capability, bytes: u64, end: u64 },
 }
 
 /// A request that is logged. Those with a `dir` go to the stripe of `name`, the rest to the
@@ -461,6 +469,8 @@ pub enum Answer {
         attr: Attr,
     },
     Ranges(Vec<Range<u64>>),
+    /// As in [`Committed`], after that commit.
+    Room(Option<u64>),
 }
 
 /// The result of a lookup or create. May come with `Access`, `Name` and `Inode` locks.
@@ -637,7 +647,7 @@ impl Body {
                 Query::Lookup { .. } => "lookup",
                 Query::Inode { .. } | Query::Attrs(_) | Query::Stripe { .. } => "getattr",
                 Query::Segments { .. } => "segments",
-                Query::Write { .. } => "write",
+                Query::Write { .. } | Query::Room { .. } => "write",
                 Query::Flush { .. } | Query::IsSilent(_) => "flush",
                 Query::CaughtUp { .. } | Query::Announce { .. } | Query::Changes { .. } => "pages",
                 Query::Xattrs(_) => "getxattr",
@@ -647,6 +657,7 @@ impl Body {
                 Query::Renew { .. }
                 | Query::Hold { .. }
                 | Query::AwaitEnd(_)
+                | Query::KeepLocks
                 | Query::Reported(_) => "renew",
                 Query::Judge(_) | Query::Garbage => "collect",
                 Query::Scan { .. } | Query::Usage { .. } | Query::Report => "inspect",

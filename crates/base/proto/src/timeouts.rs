@@ -116,6 +116,8 @@ pub const REPORT_PERIOD: Duration = scale(DOWN_AFTER, 1, 12);
 pub const REPORT_TIMEOUT: Duration = scale(DOWN_AFTER, 2, 3);
 /// How often an idle link between servers is tried, so that it is mended before it is needed.
 pub const LINK_PROBE_PERIOD: Duration = scale(CONNECTION_TIMEOUT, 5, 6);
+/// For how long a shard takes changes on the managers' word, or on a session's, from when it asked for that.
+pub const FENCE_LEASE: Duration = scale(DOWN_AFTER, 9, 10);
 /// A server whose work waits longer, while its peers' does not, is stood down. It has then cost as
 /// much as a dead one has when the elections begin.
 pub const SLOW_WAIT: Duration = ELECTION_TIMEOUT;
@@ -125,6 +127,8 @@ pub const RECOVERED_WAIT: Duration = scale(SLOW_WAIT, 1, 2);
 // A server whose manager dies in silence finds that out, and tries another, before it is marked down.
 const _: () = assert!(fit(&[CONNECTION_TIMEOUT], REPORT_TIMEOUT));
 const _: () = assert!(fit(&[REPORT_PERIOD, REPORT_TIMEOUT, REPORT_PERIOD], DOWN_AFTER));
+// No file lock passes on behind a shard's back while it has that lease.
+const _: () = assert!(fit(&[scale(FENCE_LEASE, 11, 10)], DOWN_AFTER));
 const _: () = assert!(fit(&[DOWN_AFTER, HANDSHAKE_TIMEOUT], GONE_AFTER));
 
 // Sessions.

@@ -313,7 +313,7 @@ impl Client {
                     return None;
                 }
                 Intent::Open(rights) => node.attr.check_open(caller, rights),
-                Intent::Walk | Intent::WalkToRead | Intent::Stat => Ok(()),
+                Intent::Walk | Intent::WalkToRead | Intent::Stat | Intent::Audit => Ok(()),
             };
             Some(is_allowed.map(|()| Answer::Node(node)))
         };

@@ -1,12 +1,14 @@
 //! All that lasts as long as one session, and the driver between that session and its cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_file_data::Data;
-use shoal_proto::lock::{CensusId, Recall, Releases, Renewed};
+use shoal_proto::lock::{CensusId, Challenge, Recall, Release, Releases, Renewed};
 use shoal_proto::meta::{Answer, Change, Found, Query, Refusal};
+use shoal_proto::timeouts::DOWN_AFTER;
 use shoal_proto::{Caller, FileId, Name, ShardId, Time};
 use shoal_rpc::Endpoint;
 use shoal_session::{Notice, Notices, OpenError, Outcome, Session};
@@ -36,6 +38,10 @@ pub struct SessionState {
     pub(crate) client: OnceLock<Weak<Shared>>,
     /// How many changes each shard has been sent whose callers have not seen them through.
     pub unsettled: Mutex<BTreeMap<ShardId, usize>>,
+    /// The shards whose challenges are being met.
+    challengers: Mutex<BTreeSet<ShardId>>,
+    /// Until then some shard may take our word that we have all our file locks.
+    challenged_until: Mutex<Time>,
     /// Taken after the locks of `files`.
     cache: Mutex<Cache>,
 }
@@ -56,6 +62,8 @@ impl SessionState {
             watchers: Watchers::default(),
             client: OnceLock::new(),
             unsettled: Mutex::default(),
+            challengers: Mutex::default(),
+            challenged_until: Mutex::default(),
             cache: Mutex::new(Cache::new(session.map().name_key, CACHE_CAPACITY)),
             session,
         });
@@ -102,6 +110,9 @@ impl SessionState {
         if !self.session.has_lease() && may_be_guarded() {
             Box::pin(self.session.await_lease()).await?;
         }
+        if matches!(change, Change::Lock { .. }) && self.now() < *self.challenged_until.lock() {
+            Box::pin(self.query(shard, caller, Query::KeepLocks)).await?;
+        }
         let topic = Topic::of_change(change);
         let released = self.with_cache(|cache, _| {
             cache.make_way_for(change);
@@ -146,12 +157,33 @@ impl SessionState {
         result
     }
 
+    async fn meet_challenge(self: Arc<Self>, shard: ShardId, challenge: Release) {
+        // They are repeated, and a shard of our locks may be away for long.
+        if !self.challengers.lock().insert(shard) {
+            return;
+        }
+        *self.challenged_until.lock() = self.now() + DOWN_AFTER;
+        let keep = |shard| self.query(shard, &Caller::root(), Query::KeepLocks);
+        let kept = try_join_all(self.files.shards_with_locks().into_iter().map(keep));
+        let is_kept = kept.await.is_ok();
+        self.challengers.lock().remove(&shard);
+        if is_kept {
+            self.session.release(shard, Releases::CacheLocks(vec![challenge]));
+        }
+    }
+
     fn heed(self: &Arc<Self>, notice: Notice) {
         match notice {
             Notice::Recall(shard, recall) if let Some(census) = CensusId::of(&recall) => {
                 if let Some(client) = self.client.get().and_then(Weak::upgrade) {
                     self.runtime.spawn(Client(client).answer_census(shard, census));
                 }
+            }
+            Notice::Recall(shard, Recall::CacheLocks(locks))
+                if let [challenge] = locks[..]
+                    && Challenge::of(challenge).is_some() =>
+            {
+                self.runtime.spawn(self.clone().meet_challenge(shard, challenge));
             }
             Notice::Recall(shard, Recall::CacheLocks(mut locks)) => {
                 self.with_cache(|cache, _| {

@@ -21,7 +21,9 @@ pub use seek::Sought;
 
 /// The most extents and holes in a commit, which has to fit in one frame and one log record.
 /// Writes more scattered than this are the only ones that commit before they are asked to.
-const MOST_RANGES: usize = 90_000;
+const MOST_RANGES: usize = 95_000;
+/// From so many on the caller should commit. What is left is for the rest of the calls that it is in.
+const SCATTERED: usize = 90_000;
 
 /// The way to a file's shard, for one open handle. The caller keeps the locks and leases.
 pub trait Link: Sync {
@@ -167,6 +169,11 @@ impl FileData {
     /// Whether [`commit`](Self::commit) has anything to do, or an error to report.
     pub fn is_dirty(&self) -> bool {
         !matches!(self.state.lock().unflushed, Unflushed::None)
+    }
+
+    /// Whether there are so many unflushed ranges that some more would force a commit.
+    pub fn is_scattered(&self) -> bool {
+        self.state.lock().visible().is_some_and(|batch| batch.ranges() >= SCATTERED)
     }
 
     /// Why the unflushed writes are lost, if they are. Reads and the size then leave them out.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use fuser::INodeNo;
 use shoal_bypass::message::ALIAS;
 use shoal_client::Kept;
-use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, Timestamp};
+use shoal_proto::{Access, Attr, Entry, FileId, HashMap, Kind, Name, ShardId, Timestamp};
 
 use crate::walks::Found;
 
@@ -75,6 +75,10 @@ impl Number {
 }
 
 impl Held {
+    fn is_file(&self) -> bool {
+        self.last.as_ref().is_some_and(|it| it.kind == Kind::File)
+    }
+
     fn compare(&mut self, access: &Access) {
         if self.last.as_ref().is_some_and(|last| guard(&last.access) != guard(access)) {
             self.numbers.iter_mut().for_each(|number| number.is_outdated = true);
@@ -303,12 +307,15 @@ impl Inodes {
         }
     }
 
+    /// The regular ones.
+    pub fn files_of(&self, shard: ShardId) -> Vec<FileId> {
+        let files = self.held.iter().filter(|(file, it)| file.shard() == shard && it.is_file());
+        files.map(|(file, _)| *file).collect()
+    }
+
     /// To be called once in each `period`.
     pub fn age_files(&mut self, period: Duration) -> Vec<Idle> {
-        let files = self
-            .held
-            .iter_mut()
-            .filter(|(_, it)| it.last.as_ref().is_some_and(|it| it.kind == Kind::File));
+        let files = self.held.iter_mut().filter(|(_, it)| it.is_file());
         let age = |(file, held): (&FileId, &mut Held)| {
             let time = held.age;
             held.age += period;

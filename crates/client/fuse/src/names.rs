@@ -28,16 +28,28 @@ impl Volume {
         if let Some(attr) = self.handoffs.retrace(thread, caller, dir, name) {
             return Ok(Inode::fleeting(self.placed(&attr, place).attr));
         }
-        let found = self.find(caller, thread, &mut trail, dir, name).await;
-        let found_entry = found.as_ref().ok().map(|(entry, _)| *entry);
-        let shown = match found {
-            Ok(found) => self.show(caller, thread, &trail, found, place.clone()).await,
-            Err(errno) => Err(errno),
-        };
-        let found = found_entry.zip(shown.as_ref().ok());
-        trail.extend(dir, name, found.map(|(entry, shown)| Found { entry, inode: shown.attr.ino }));
+        let shown: Result<_, Errno> = async {
+            loop {
+                let censuses = self.client().censuses();
+                let found @ (entry, _) = self.find(caller, thread, &mut trail, dir, name).await?;
+                let shown = self.show(caller, thread, &trail, found, place.clone()).await?;
+                // A census may have missed it since it was found, and the kernel may go on to hold it.
+                if entry.kind != Kind::File
+                    || self.client().censuses() == censuses
+                    || Box::pin(self.client().committed(caller, entry.file))
+                        .await
+                        .is_ok_and(|attr| attr.links > 0)
+                {
+                    return Ok((entry, shown));
+                }
+                self.inodes.lock().forget(shown.attr.ino, 1);
+            }
+        }
+        .await;
+        let found = shown.as_ref().ok();
+        trail.extend(dir, name, found.map(|&(entry, ref it)| Found { entry, inode: it.attr.ino }));
         self.walks.record(thread, trail);
-        shown
+        shown.map(|(_, shown)| shown)
     }
 
     async fn show(

@@ -217,6 +217,15 @@ pub fn first_argument(thread: u32) -> Option<u64> {
     }
 }
 
+/// Whether `thread` is already seen to wait in a `write` or `pwrite`. It is asked at nearly every such call.
+pub fn writes_one_buffer(thread: u32) -> bool {
+    let mut text = [0; 4];
+    let read = File::open(format!("/proc/{thread}/syscall")).and_then(|mut it| it.read(&mut text));
+    let number =
+        read.ok().and_then(|_| str::from_utf8(&text).ok()?.split(' ').next()?.parse().ok());
+    matches!(number, Some(libc::SYS_write | libc::SYS_pwrite64))
+}
+
 /// The number and the arguments of the system call in which `thread` waits for us. This may block.
 pub fn blocked_call(thread: u32) -> Option<(i64, [u64; 6])> {
     let process = Process::new(thread as i32).ok()?;

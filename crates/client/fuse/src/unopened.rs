@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use shoal_proto::meta::{Answer, PAGE_ITEMS, Query};
 use shoal_proto::timeouts::{OPEN_REPORT_PERIOD, READER_GRACE, fit};
-use shoal_proto::{Caller, FileId, HashSet};
+use shoal_proto::{Attr, Caller, Errno, FileId, HashSet, ShardId};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cached::Freshness;
@@ -20,6 +20,8 @@ use crate::volume::Volume;
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
 /// How long the kernel's `FORGET`s take. A late one costs only a question.
 const FORGETTING: Duration = Duration::from_secs(1);
+/// A census looks so often in that time. It counts its looks, so a pause of the daemon is only one.
+const LOOKS: u32 = 100;
 /// A file's pages go with its name. So they get this long, as a program may be run again.
 const PAGES_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -30,6 +32,11 @@ const _: () =
 impl Volume {
     /// Ends if the kernel cannot drop names that way, as before Linux 6.18.
     pub async fn keep_unopened_files(self: Arc<Self>) {
+        let volume = Arc::downgrade(&self);
+        self.client().search_in_each_census(Box::new(move |shard, open| {
+            let volume = volume.upgrade().ok_or(Errno::Io);
+            Box::pin(async move { volume?.keep_unlinked(shard, &open).await })
+        }));
         let mut next = Instant::now();
         loop {
             next += SWEEP_PERIOD;
@@ -57,12 +64,39 @@ impl Volume {
         }
     }
 
-    /// `files` are of one shard. Those that were `pruned` are surely held, and are reported from now on: at
-    /// a quota, a shard reaps an unlinked file at once if nobody does.
+    /// Finds at once which unlinked files of a shard are held and not `open`, as a census reaps all the others.
+    async fn keep_unlinked(&self, shard: ShardId, open: &[FileId]) -> Result<Vec<FileId>, Errno> {
+        let mut files = self.inodes.lock().files_of(shard);
+        files.retain(|file| open.binary_search(file).is_err());
+        let pages = try_join_all(files.chunks(PAGE_ITEMS).map(|files| self.attrs(files))).await?;
+        let mut held = Vec::from_iter(pages.into_iter().flatten().filter(|attr| attr.links == 0));
+        for _ in 0..LOOKS {
+            let numbers = held.iter().flat_map(|attr| self.inodes.lock().numbers_of(attr.file));
+            let numbers = Vec::from_iter(numbers);
+            if numbers.is_empty() || self.page_cache().prune(numbers).await.is_err() {
+                return Ok(Vec::new());
+            }
+            sleep(FORGETTING / LOOKS).await;
+            held.retain(|attr| !self.inodes.lock().numbers_of(attr.file).is_empty());
+        }
+        for attr in &held {
+            self.inodes.lock().keep_until_forgotten(attr.file, || self.client().keep(attr));
+        }
+        Ok(held.iter().map(|attr| attr.file).collect())
+    }
+
+    /// `files` are of one shard.
+    async fn attrs(&self, files: &[FileId]) -> Result<Vec<Attr>, Errno> {
+        let query = Query::Attrs(files.into());
+        match self.client().query(files[0].shard(), &Caller::root(), query).await? {
+            Answer::Attrs(attrs) => Ok(attrs),
+            _ => Err(Errno::Io),
+        }
+    }
+
+    /// Those of `files` that were `pruned` are surely held, and are reported from now on.
     async fn keep_survivors(&self, files: &[FileId], pruned: &HashSet<INodeNo>) {
-        let (client, root) = (self.client(), Caller::root());
-        let answer = client.query(files[0].shard(), &root, Query::Attrs(files.into())).await;
-        let Ok(Answer::Attrs(attrs)) = answer else { return };
+        let (client, Ok(attrs)) = (self.client(), self.attrs(files).await) else { return };
         let mut kept = Vec::new();
         for attr in
             attrs.iter().filter(|attr| attr.links == 0 || pruned.contains(&INodeNo(attr.file.0)))

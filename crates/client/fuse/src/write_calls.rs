@@ -1,8 +1,8 @@
 //! What the kernel leaves out of a write's request: that more of its call is to come, and the call's own
 //! `RWF_APPEND` or `RWF_NOAPPEND`.
 //!
-//! The thread's registers tell both. We spare ourselves the look only where neither can matter: for a small
-//! request, in a file that no other client has changed. Where we cannot look, each request is a write.
+//! The thread's registers tell both. We spare ourselves most of the look where neither can matter: for a request
+//! that is not full, in a file that no other client has changed. Where we cannot look, each request is a write.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::convert::IO_BYTES;
 use crate::files::OpenFile;
 use crate::originals::PAGE_BYTES;
-use crate::threads::{Submitted, blocked_call, pieces, submitted};
+use crate::threads::{Submitted, blocked_call, pieces, submitted, writes_one_buffer};
 use crate::users::User;
 
 /// A request of more bytes is as large as one can be.
@@ -79,10 +79,10 @@ impl OpenFile {
         flags: i32,
     ) -> Result<(), Errno> {
         let earlier = self.calls.0.lock().remove(&thread).filter(|it| it.rest.start == offset);
-        // An append may be any number of pieces, and must not tear.
-        let is_small = bytes.len() <= FULL_BEYOND
-            && (flags & libc::O_APPEND == 0 || bytes.len() < MOST_PIECES);
-        if earlier.is_none() && is_small && self.is_well_placed(offset, flags) {
+        // A vector's request is also full when it has the most pieces, however short they are.
+        let is_all =
+            || bytes.len() < MOST_PIECES || bytes.len() <= FULL_BEYOND && writes_one_buffer(thread);
+        if earlier.is_none() && self.is_well_placed(offset, flags) && is_all() {
             match self.write(Manner::IfAlone, offset, bytes, flags).await {
                 Err(Errno::WouldBlock) => {}
                 written => return self.end_write(called, written.and(Ok(flags))?).await,

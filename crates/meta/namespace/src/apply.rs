@@ -100,6 +100,11 @@ impl Namespace {
         self.locks.is_settled(file)
     }
 
+    /// Whether any session has a file lock here.
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
+    }
+
     /// Whether there is work for a [`Record::FreeLocks`].
     pub fn has_locks_to_free(&self) -> bool {
         self.locks.has_backlog()

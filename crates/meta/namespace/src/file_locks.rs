@@ -145,6 +145,10 @@ impl FileLocks {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_owner.is_empty()
+    }
+
     pub fn has_departed(&self) -> bool {
         !self.departed.is_empty()
     }

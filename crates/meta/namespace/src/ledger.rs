@@ -137,6 +137,11 @@ impl Ledger {
         limited.map(|allowance| allowance.left.bytes.unsigned_abs()).min()
     }
 
+    /// Whether any account has a limit.
+    pub fn has_limits(&self) -> bool {
+        !self.allowances.is_empty()
+    }
+
     /// That of each `wanted` account that uses anything or has a limit.
     pub fn usage(&self, wanted: impl Fn(Account) -> bool) -> BTreeMap<Account, Usage> {
         let limited = self.allowances.keys().map(|account| (*account, Amount::ZERO));
@@ -167,6 +172,27 @@ impl Ledger {
             }
             _ => steps.iter().find_map(|step| self.foresee(view, shard, step)),
         };
+        self.uncovered(charges)
+    }
+
+    /// What [`Self::room`] would be after a commit of so many bytes, which end by `end`, or else its shortfall.
+    pub fn room_after(
+        &self,
+        view: View<'_>,
+        shard: ShardId,
+        mut inode: Inode,
+        bytes: u64,
+        end: u64,
+    ) -> Result<Option<u64>, Shortfall> {
+        let (before, stored) = (Charge::of(view, &inode, shard), inode.attr.stored);
+        self.lay(&mut inode, bytes, end);
+        let shortfall = self.uncovered(Some((before, Charge::of(view, &inode, shard))));
+        let rise = inode.attr.stored.saturating_sub(stored);
+        let room = self.room(&inode.attr.access).map(|room| room.saturating_sub(rise));
+        if shortfall.is_empty() { Ok(room) } else { Err(shortfall) }
+    }
+
+    fn uncovered(&self, charges: Option<(Charge, Charge)>) -> Shortfall {
         let needs = charges.into_iter().flat_map(|(before, after)| after.rise_from(before));
         let is_limited = |account| self.allowances.contains_key(&account);
         let needs = needs.filter(|&(account, need)| need != Amount::ZERO && is_limited(account));
@@ -186,16 +212,9 @@ impl Ledger {
         let before = Charge::of(view, &inode, shard);
         match step {
             Step::Commit { commit, .. } if adds_bytes(commit) => {
-                let Attr { size, stored, links, .. } = inode.attr;
-                let laid =
-                    commit.extents.iter().map(Extent::bytes).fold(stored, u64::saturating_add);
-                // A file stores no more than its size, so one without holes can be overwritten even at
-                // the limit. But dropped segments may lie past its end. Replicas of level 2 overlook
-                // that, and all must judge an entry alike.
+                let bytes = commit.extents.iter().map(Extent::bytes).fold(0, u64::saturating_add);
                 let ends = commit.extents.iter().map(|it| it.offset.saturating_add(it.bytes()));
-                let is_within = !inode.is_reclaiming() || !self.standing.has_joined;
-                let most = if is_within { ends.fold(size, u64::max) } else { u64::MAX };
-                (inode.attr.stored, inode.counts_unlinked) = (laid.min(most), links == 0);
+                self.lay(&mut inode, bytes, ends.fold(0, u64::max));
             }
             Step::Commit { commit, .. } => inode.attr.stored += filled_holes(view, &inode, commit),
             Step::Update(_, update) => inode.attr.access = update.access.clone(),
@@ -208,6 +227,18 @@ impl Ledger {
             _ => {}
         }
         Some((before, Charge::of(view, &inode, shard)))
+    }
+
+    /// Has `inode` store the most that it can after a commit of so many bytes, which end by `end`.
+    fn lay(&self, inode: &mut Inode, bytes: u64, end: u64) {
+        let Attr { size, stored, links, .. } = inode.attr;
+        // A file stores no more than its size, so one without holes can be overwritten even at
+        // the limit. But dropped segments may lie past its end. Replicas of level 2 overlook
+        // that, and all must judge an entry alike.
+        let is_within = !inode.is_reclaiming() || !self.standing.has_joined;
+        let most = if is_within { size.max(end) } else { u64::MAX };
+        (inode.attr.stored, inode.counts_unlinked) =
+            (stored.saturating_add(bytes).min(most), links == 0);
     }
 
     /// What is freed does not return to an allowance. The quota master finds it when it next counts.

@@ -111,7 +111,7 @@ pub struct Host {
     pub meter: Meter,
     told: Arc<Mutex<BTreeMap<ShardId, Told>>>,
     pub testimony: Arc<Mutex<Testimony>>,
-    env: Env,
+    pub env: Env,
     template: Config,
 }
 
@@ -155,6 +155,7 @@ impl Host {
                 shards: 0,
                 level: Default::default(),
                 epoch: 0,
+                fenced_until: Default::default(),
                 capability_key: keys.capability_key(),
                 squash_root: config.squash_root,
                 thresholds,

@@ -10,7 +10,7 @@ use shoal_proto::manager::{
     Commits, Duties, MetaReport, Orders, ReplicaReport, Report, Request, Space, Waits,
 };
 use shoal_proto::map::{Fences, Role};
-use shoal_proto::{NodeId, SessionId, ShardId};
+use shoal_proto::{NodeId, SessionId, ShardId, Time};
 use shoal_raft::{Placement, Queue, Replicas, Status, Wait};
 use shoal_rpc::{Endpoint, Listener};
 use shoal_session::{Edition, Gossip, Prober, Reporter, Unanswered, Uplink};
@@ -33,6 +33,8 @@ pub struct ManagerAgent<'a, H> {
     gossip: Gossip,
     kept: Option<Edition>,
     fences: Arc<Fences>,
+    /// When the heartbeat was sent whose answer showed those to be the latest.
+    fences_asked: Option<Time>,
     /// How many shards names may be spread over. Zero until a map has told.
     shards: u16,
     vouched: Vec<NodeId>,
@@ -65,6 +67,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             gossip,
             kept,
             fences: Arc::default(),
+            fences_asked: None,
             shards: 0,
             vouched: Vec::new(),
             stood_down: BTreeSet::new(),
@@ -100,6 +103,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
                 Some(commits) => Request::WitnessedHeartbeat(heartbeat, commits),
                 None => Request::Heartbeat(heartbeat),
             };
+            let asked = self.host.env.now();
             let answer = self.reporter.report(self.space(), report, wrap).await;
             let is_away = matches!(answer, Err(Unanswered::Away));
             let (orders, progress) = answer.ok().unzip();
@@ -111,6 +115,7 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             }
             if let Some(orders) = orders {
                 self.heard.clear();
+                self.fences_asked = Some(asked);
                 let has_commits = commits.is_some();
                 self.obey(orders, commits);
                 // Only now, when a leader that lacks one of them steps down before its next input.
@@ -270,6 +275,9 @@ impl<'a, H: ServerDisk> ManagerAgent<'a, H> {
             brief(Input::Map { epoch, shards: self.shards, level });
             if self.host.told(shard_of(status.group)).fences < self.fences.version {
                 brief(Input::Fences(self.fences.clone()));
+            }
+            if let Some(asked) = self.fences_asked {
+                brief(Input::LatestFences { version: self.fences.version, asked });
             }
         }
     }

@@ -1,12 +1,13 @@
 //! Finds out at once which unlinked files nobody has open, when a quota needs their room.
 //!
-//! Invariant: a session is in the log as a *reader* before it is given a capability. In a census each
-//! reader reports all that it has open, or ends. A file that was unlinked before, and that nobody has
-//! reported or opened meanwhile, is reaped without waiting out its grace.
+//! Invariant: a session is in the log as a *reader* before it is given a capability or, under a limit, shown a regular
+//! file. In a census each reader reports all that it holds, or ends. A file that was unlinked before, and that
+//! nobody has reported or opened meanwhile, is reaped without waiting out its grace.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_namespace::{ALL_READERS, Namespace, Record};
+use shoal_proto::level::Level;
 use shoal_proto::lock::CensusId;
 use shoal_proto::meta::FromShard;
 use shoal_proto::timeouts::{READER_GRACE, RESEND_PERIOD};
@@ -69,19 +70,30 @@ impl Turn<'_, '_> {
         has_joined
     }
 
-    /// Waits until these sessions may be given a capability for a file.
+    /// Waits until these sessions may be shown a file, which a kernel can hold without an open. A mere look
+    /// does not wait for the log while there is no limit, and so no census.
     pub fn admit_readers(
         &mut self,
         id: OpId,
-        attr: &Attr,
         sessions: impl Iterator<Item = SessionId>,
+        opens: bool,
     ) -> Result<(), Blocked> {
+        // Until then an audit looks like any `stat`.
+        if !opens && self.config.level < Level::SAFEGUARDS {
+            return Ok(());
+        }
+        let unlogged = sessions.filter(|session| self.note_reader(*session)).count();
+        let must_wait = unlogged > 0 && (opens || self.namespace.ledger().has_limits());
+        if must_wait { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
+    }
+
+    /// Waits if the file's reaping may be in the log.
+    pub fn await_reaping(&mut self, id: OpId, attr: &Attr) -> Result<(), Blocked> {
         let leader = &*self.leader;
         let may_be_reaped = attr.links == 0
             && !leader.collector.is_unlinked(attr.file)
             && !leader.log.has_applied(leader.census.reaped_at);
-        let unlogged = sessions.filter(|session| self.note_reader(*session)).count();
-        if may_be_reaped || unlogged > 0 { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
+        if may_be_reaped { Err(self.block_on(id, Event::Applied)) } else { Ok(()) }
     }
 
     fn log_readers(&mut self) {

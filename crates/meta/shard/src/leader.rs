@@ -9,7 +9,7 @@ use std::sync::Arc;
 use shoal_locks::{CacheLocks, Obstacle, Scope, WriteLocks};
 use shoal_namespace::{Applied, Discards, Namespace, Record, Ticket, TxnId, View};
 use shoal_proto::load::WaitKind;
-use shoal_proto::lock::{Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
+use shoal_proto::lock::{Challenge, Grant, LockKey, Recall, Releases, Renewal, Renewed, Stamp};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{
     Answer, Body, Change, FromShard, PAGE_ITEMS, Query, Refusal, Reply, Report, Request, Rider,
@@ -36,6 +36,7 @@ use crate::query::QueryOp;
 use crate::quota::Quotas;
 use crate::room::{Charge, is_for_commit};
 use crate::tally::Tally;
+use crate::unfenced::Unfenced;
 use crate::waits::{Event, OpId, Waits};
 use crate::{Config, Output};
 
@@ -93,6 +94,7 @@ pub struct Leader {
     pub watches: Watches,
     pub atimes: PendingAtimes,
     pub quotas: Quotas,
+    pub unfenced: Unfenced,
     fences_proposed: u64,
     /// The log position after the last [`Record::FreeLocks`]. One is under way at a time.
     locks_freed_at: u64,
@@ -145,6 +147,7 @@ impl Leader {
             watches: Watches::default(),
             atimes: PendingAtimes::default(),
             quotas: Quotas::default(),
+            unfenced: Unfenced::new(namespace, vacant_since),
             fences_proposed: namespace.fences().version,
             locks_freed_at: 0,
             tally: Tally::default(),
@@ -268,7 +271,10 @@ impl Turn<'_, '_> {
     fn on_releases(&mut self, session: SessionId, releases: Releases) {
         match releases {
             Releases::CacheLocks(locks) => {
-                locks.into_iter().for_each(|lock| self.leader.cache_locks.release(session, lock));
+                locks.into_iter().for_each(|lock| match Challenge::of(lock) {
+                    Some(challenge) => self.on_challenge_met(session, challenge),
+                    None => self.leader.cache_locks.release(session, lock),
+                });
             }
             Releases::WriteLock(lock) => self.leader.write_locks.release(session, lock),
             Releases::Files(files) => {
@@ -304,6 +310,7 @@ impl Turn<'_, '_> {
     pub fn on_fences(&mut self, fences: Arc<Fences>) {
         if fences.version > self.leader.fences_proposed {
             self.leader.fences_proposed = fences.version;
+            self.leader.unfenced.on_fences(&fences);
             self.leader.log.note(Record::Fence(fences));
         } else {
             self.cx.outputs.push(Output::Fenced(self.namespace.fences().version));
@@ -353,6 +360,7 @@ impl Turn<'_, '_> {
         self.leader.mappers.pass_time(now);
         self.leader.listings.pass_time(now);
         self.leader.watches.pass_time(now);
+        self.leader.unfenced.pass_time(now, &mut self.leader.waits);
         self.advance_quotas();
         self.admit_bulk();
         for _ in 0..self.config.thresholds.wakes_per_turn {

@@ -10,6 +10,7 @@
 //! | `query`, `listing` | answer from the store, with locks |
 //! | `change` | plans a change, clears its way, and logs or coordinates it |
 //! | `writers` | grants write locks, and gets others past unflushed writes |
+//! | `unfenced` | takes no evicted holder's change while it does not hear the managers |
 //! | `participant` | plays a part in another shard's transaction |
 //! | `quota` | gets allowances, and on one shard shares the limits out |
 //! | `footprint`, `claims`, `holdings` | what steps touch, and who may touch it next |
@@ -37,6 +38,7 @@ mod quota;
 mod room;
 mod tally;
 mod thresholds;
+mod unfenced;
 mod waits;
 mod writers;
 
@@ -50,6 +52,7 @@ use shoal_proto::load::Delays;
 use shoal_proto::lock::{Recall, Renewal, Renewed};
 use shoal_proto::map::Fences;
 use shoal_proto::meta::{FromShard, Refusal, Reply, Request, Rider, Share, ToShard};
+use shoal_proto::timeouts::FENCE_LEASE;
 use shoal_proto::{
     CapabilityKey, NameKey, NodeId, RequestSeq, SessionId, ShardId, Term, Time, codec,
 };
@@ -69,6 +72,8 @@ pub struct Config {
     pub level: Level,
     /// The map's, as far as is known.
     pub epoch: u64,
+    /// Until then the managers settle no fence that this replica lacks.
+    pub fenced_until: Time,
     pub capability_key: CapabilityKey,
     /// Whether a client's root counts as nobody.
     pub squash_root: bool,
@@ -77,7 +82,7 @@ pub struct Config {
     pub seed: u64,
 }
 
-/// What happens to a shard. A replica that does not lead heeds only `Map` and `Fences`.
+/// What happens to a shard. A replica that does not lead heeds only `Map` and the fences.
 #[derive(Debug)]
 pub enum Input {
     Client(SessionId, ToShard),
@@ -92,6 +97,11 @@ pub enum Input {
     /// From another shard.
     Peer(ShardId, PeerMessage),
     Fences(Arc<Fences>),
+    /// The managers had none later than `version`, at some time after `asked`.
+    LatestFences {
+        version: u64,
+        asked: Time,
+    },
     /// Some session may have been out of reach for the eviction timeout, and not been evicted.
     UnheardSessions,
     /// There are now at least this many shards, and at least this level is active.
@@ -224,6 +234,12 @@ impl Machine for Shard {
                     turn.on_fences(fences.clone());
                 }
                 self.fences = fences;
+            }
+            (Input::LatestFences { version, asked }, turn) => {
+                turn.into_iter().for_each(|mut turn| turn.note_backlog());
+                if version <= self.fences.version.max(self.namespace.fences().version) {
+                    self.config.fenced_until = asked + FENCE_LEASE;
+                }
             }
             (
                 Input::Client(session, ToShard::Request(request))

@@ -45,6 +45,8 @@ pub struct Reader {
     riders: Vec<Rider>,
     pub caller: Caller,
     arrived: Time,
+    /// The position in the log that must apply first.
+    follows: u64,
     /// The last ticket when it arrived.
     pub horizon: Ticket,
     pub holdings: Holdings,
@@ -97,17 +99,26 @@ impl QueryOp {
 
 impl Turn<'_, '_> {
     pub fn new_query(
-        &self,
+        &mut self,
         asker: Asker,
         riders: Vec<Rider>,
         caller: Caller,
         query: Query,
     ) -> QueryOp {
+        let follows = match query {
+            Query::KeepLocks => {
+                self.leader.unfenced.keep_locks(self.cx.now, asker.session);
+                self.leader.log.end()
+            }
+            Query::Report => 0,
+            _ => self.backlog(),
+        };
         let reader = Reader {
             asker,
             riders,
             caller,
             arrived: self.cx.now,
+            follows,
             horizon: self.namespace.last_ticket(),
             holdings: Holdings::default(),
             registered_at: None,
@@ -123,6 +134,9 @@ impl Turn<'_, '_> {
     pub fn advance_query(&mut self, id: OpId, op: &mut QueryOp) -> Result<(), Blocked> {
         if !self.is_serving() {
             return Err(self.block_on(id, Event::Confirmed));
+        }
+        if !self.leader.log.has_applied(op.reader.follows) {
+            return Err(self.block_on(id, Event::Applied));
         }
         op.reader.locks.clear();
         let result = match self.answer_query(id, op) {
@@ -174,6 +188,15 @@ impl Turn<'_, '_> {
         if self.namespace.fences().has_ended(reader.asker.session) {
             return Err(Unanswered::Refused(Refusal::Evicted));
         }
+        let shows_files = matches!(
+            query,
+            Query::Attrs(_)
+                | Query::List { with_attrs: true, .. }
+                | Query::Page { with_attrs: true, .. }
+        );
+        if shows_files {
+            self.admit_readers(id, [reader.asker.session].into_iter(), false)?;
+        }
         Ok(match *query {
             Query::Lookup { dir, ref name, intent, with_siblings, ref silent } => {
                 let mut found = self.lookup(id, reader, dir, name, with_siblings)?;
@@ -222,6 +245,18 @@ impl Turn<'_, '_> {
             Query::Changes { file, since, until } => {
                 let changes = self.leader.mappers.changes(reader.asker.session, file, since..until);
                 Answer::Ranges(changes.ok_or(Errno::NotFound)?)
+            }
+            Query::KeepLocks => Answer::Done,
+            Query::Room { ref capability, bytes, end } => {
+                let inode = self.opened(id, reader, capability, Rights::WRITE)?;
+                let (ledger, bytes) = (self.namespace.ledger(), bytes.min(WHOLE_FILE.end));
+                match ledger.room_after(self.view(), self.config.id, inode, bytes, end) {
+                    Ok(room) => Answer::Room(room),
+                    Err(shortfall) => {
+                        self.await_allowance(id, id, reader.arrived, &shortfall)?;
+                        return Err(Errno::OverQuota.into());
+                    }
+                }
             }
             Query::IsSilent(session) => {
                 Answer::IsSilent(self.leader.write_locks.is_silent(session))
@@ -372,11 +407,12 @@ impl Turn<'_, '_> {
         let rights = if let Intent::Open(rights) = intent { Some(rights) } else { None };
         if let Some(rights) = rights {
             attr.check_open(&reader.caller, rights)?;
-            if attr.kind == Kind::File {
-                let riders = reader.riders.iter().map(|rider| rider.session);
-                self.admit_readers(id, &attr, riders.chain([session]))?;
-            }
-            if attr.kind == Kind::File && rights != Rights::WRITE && !reader.caller.leaves_atimes {
+        }
+        if attr.kind == Kind::File && intent != Intent::Audit {
+            let riders = reader.riders.iter().map(|rider| rider.session);
+            self.admit_readers(id, riders.chain([session]), rights.is_some())?;
+            self.await_reaping(id, &attr)?;
+            if rights.is_some_and(|it| it != Rights::WRITE) && !reader.caller.leaves_atimes {
                 self.renew_old_atime(id, reader, &attr)?;
             }
         }

@@ -44,7 +44,7 @@ pub async fn run(server: &Server, session: &Session) {
             let outage = map.groups.list.iter().filter_map(|group| group.unaudited_since).max();
             if flushed.get(&shard) == Some(&outage)
                 || (bar_compactions(session, &map, shard, outage.unwrap_or(0)).await
-                    && flush_writers(session, shard, &mut rows).await.is_some())
+                    && flush_writers(session, &map, shard, &mut rows).await.is_some())
             {
                 flushed.insert(shard, outage);
                 if let Some(audit) = audit(server, session, &map, shard, &mut rows).await {
@@ -65,10 +65,16 @@ async fn bar_compactions(session: &Session, map: &ClusterMap, shard: ShardId, ep
 }
 
 /// Returns `None` if the shard does not answer, or a writer is silent and not yet evicted.
-async fn flush_writers(session: &Session, shard: ShardId, rows_read: &mut u32) -> Option<()> {
+async fn flush_writers(
+    session: &Session,
+    map: &ClusterMap,
+    shard: ShardId,
+    rows_read: &mut u32,
+) -> Option<()> {
+    let intent = if map.level.active < Level::SAFEGUARDS { Intent::Stat } else { Intent::Audit };
     let is_flushed = async |row| {
         let Row::Inode(attr) = row else { return false };
-        let stat = Query::Inode { file: attr.file, intent: Intent::Stat, silent: Vec::new() };
+        let stat = Query::Inode { file: attr.file, intent, silent: Vec::new() };
         matches!(ask(session, shard, stat).await, Some(Answer::Node(it)) if it.passed_over.is_empty())
     };
     let (mut after, mut are_all_flushed) = (None, true);

@@ -69,6 +69,10 @@ impl HeldLocks {
         self.0.lock().owners.is_empty()
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !self.0.lock().holdings.is_empty()
+    }
+
     /// The owners that have a lock through `handle`.
     pub fn owners(&self, handle: HandleId) -> Vec<Owner> {
         let table = self.0.lock();

@@ -13,6 +13,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shoal_file_data::FileData;
+use shoal_proto::level::Level;
 use shoal_proto::lock::{Ahead, FencingToken, Generation, Releases, Stamp, WHOLE_FILE, WriteLock};
 use shoal_proto::meta::Query;
 use shoal_proto::timeouts::RESEND_PERIOD;
@@ -77,6 +78,8 @@ struct Writing {
     commits: usize,
     /// Under a quota, how many more bytes may be left unflushed. A commit of more might be refused.
     room: Option<u64>,
+    /// How many bytes have been written since the last commit.
+    taken: u64,
     is_recalled: bool,
     has_closed: bool,
 }
@@ -138,6 +141,7 @@ impl OpenInode {
             wanted: RangeSet::new(),
             commits: 0,
             room: None,
+            taken: 0,
             is_recalled: false,
             has_closed: false,
         };
@@ -235,20 +239,39 @@ impl OpenInode {
         self.data.discard();
     }
 
-    pub(super) fn set_room(&self, room: Option<u64>) {
-        self.writing.lock().room = room;
+    pub(super) fn set_room(&self, room: Option<u64>, taken: u64) {
+        let writing = &mut *self.writing.lock();
+        (writing.room, writing.taken) = (room, taken);
     }
 
     /// Whether so many more bytes may be left unflushed. If so, they are counted.
     pub(super) fn take_room(&self, bytes: u64) -> bool {
-        let room = &mut self.writing.lock().room;
+        let Writing { room, taken, .. } = &mut *self.writing.lock();
         let fits = room.is_none_or(|room| bytes <= room);
-        *room = room.map(|room| if fits { room - bytes } else { room });
+        if fits {
+            (*room, *taken) = (room.map(|room| room - bytes), *taken + bytes);
+        }
         fits
+    }
+
+    /// As [`Self::take_room`] for a write up to `end`, but the shard gets the room if the quotas have it.
+    async fn ask_room(&self, by: &Permit, bytes: u64, end: u64) -> Result<bool, Errno> {
+        if self.session.map().level.active < Level::SAFEGUARDS {
+            return Ok(false);
+        }
+        let (bytes, end) = (self.writing.lock().taken + bytes, self.data.size().max(end));
+        match by.query(Query::Room { capability: by.capability, bytes, end }).await {
+            Err(Errno::OverQuota) => Ok(false),
+            answer => {
+                self.set_room(unpack!(answer?, Room(room) => room)?, bytes);
+                Ok(true)
+            }
+        }
     }
 
     /// Without room, a quota may refuse the write. It then gets a commit of its own, so that the refusal
     /// comes from that very call and takes no earlier write along. For that the caller has the gate alone.
+    /// Those commits would cut a long write in two, so they come only where it meets the limit.
     pub(super) async fn write(
         &self,
         by: &Permit,
@@ -256,7 +279,10 @@ impl OpenInode {
         bytes: &[u8],
         has_room: bool,
     ) -> Result<(), Errno> {
-        if has_room {
+        let len = bytes.len() as u64;
+        if has_room
+            || self.has_long_writes() && Box::pin(self.ask_room(by, len, offset + len)).await?
+        {
             return self.data.write(by, offset, bytes).await;
         }
         self.commit_now().await?;
@@ -431,6 +457,11 @@ impl OpenInode {
             }
             committed => committed.map(drop),
         }
+    }
+
+    /// Commits while that can still wait for long writes. Writes so scattered would soon force a commit.
+    pub(super) async fn commit_if_scattered(&self) -> Result<(), Errno> {
+        if self.data.is_scattered() { Box::pin(self.commit()).await } else { Ok(()) }
     }
 
     /// For one who has the gate or is in a long write, and so must not wait for one.

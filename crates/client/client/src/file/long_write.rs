@@ -102,6 +102,7 @@ impl File {
         loop {
             let binding = self.binding().await?;
             let (inode, all) = (&binding.inode, &binding.inode.long_writes);
+            inode.commit_if_scattered().await?;
             all.until(|it| it.betweens == 0).await;
             let _gate = match inode.hold(&binding.permit, &span, ALONE, true).await {
                 Err(_) if binding.has_ended() => continue,

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use shoal_file_data::Sought;
 use shoal_proto::data::MAX_FILE_BYTES;
 use shoal_proto::level::Level;
-use shoal_proto::lock::Ahead;
+use shoal_proto::lock::{Ahead, WHOLE_FILE};
 use shoal_proto::meta::{Node, SetAttr};
 use shoal_proto::{Attr, Caller, Errno, FileId, Rights};
 
@@ -361,6 +361,9 @@ impl File {
         loop {
             let binding = self.binding().await?;
             let (data, link) = (&binding.inode.data, &*self.author(&binding.permit));
+            if awaits_long_writes {
+                binding.inode.commit_if_scattered().await?;
+            }
             let has_room = match edit {
                 Edit::Write { bytes, .. } | Edit::Append(bytes) => {
                     binding.inode.take_room(bytes.len() as u64)
@@ -369,6 +372,10 @@ impl File {
                 Edit::Punch { .. } | Edit::Allocate { .. } => true,
             };
             let is_alone = !has_room || matches!(edit, Edit::Merge { .. });
+            let _between = match !has_room && awaits_long_writes {
+                true => Some(Box::pin(binding.inode.between_long_writes(&WHOLE_FILE)).await),
+                false => None,
+            };
             let locked = binding.inode.lock(link, span.clone(), is_alone, awaits_long_writes);
             let _gate = match locked.await {
                 Err(_) if binding.has_ended() => continue,

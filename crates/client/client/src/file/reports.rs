@@ -7,9 +7,9 @@
 //! This is the client's duty and not a session's: an idle descriptor outlives an eviction.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use shoal_proto::level::Level;
 use shoal_proto::lock::CensusId;
@@ -21,7 +21,13 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::{Client, Shared};
 
 #[derive(Default)]
-pub struct Reports(Mutex<Schedule>);
+pub struct Reports(Mutex<Schedule>, OnceLock<Search>);
+
+/// Is given a shard and its open files, in order. Finds which of its other unlinked files are held, and
+/// [keeps](Client::keep) them.
+type Search = Box<
+    dyn Fn(ShardId, Vec<FileId>) -> BoxFuture<'static, Result<Vec<FileId>, Errno>> + Send + Sync,
+>;
 
 #[derive(Default)]
 struct Schedule {
@@ -58,8 +64,13 @@ impl Client {
         Kept(self.clone(), attr.file)
     }
 
-    /// If this changes during an open, a census may have missed the file.
-    pub(super) fn censuses(&self) -> u64 {
+    /// For a caller that can hold files without a handle, as a kernel can.
+    pub fn search_in_each_census(&self, search: Search) {
+        self.0.reports.1.get_or_init(|| search);
+    }
+
+    /// If this changes during an open or a lookup, a census may have missed the file.
+    pub fn censuses(&self) -> u64 {
         self.0.reports.0.lock().censuses
     }
 
@@ -102,10 +113,18 @@ impl Client {
             let open = schedule.open.range((shard, FileId(0))..=(shard, FileId(u64::MAX)));
             Vec::from_iter(open.map(|((_, file), _)| *file))
         };
-        let pages = files.chunks(PAGE_ITEMS).map(|open| self.report_page(open.to_vec()));
-        if join_all(pages).await.iter().all(Result::is_ok) {
-            let _asked_again = self.query(shard, &Caller::root(), Query::Reported(census)).await;
-        }
+        let report = async |files: &[FileId]| {
+            let pages = files.chunks(PAGE_ITEMS).map(|open| self.report_page(open.to_vec()));
+            join_all(pages).await.into_iter().collect::<Result<(), _>>()
+        };
+        let answer = async {
+            report(&files).await?;
+            if let Some(search) = self.0.reports.1.get() {
+                report(&search(shard, files).await?).await?;
+            }
+            self.query(shard, &Caller::root(), Query::Reported(census)).await
+        };
+        let _asked_again = answer.await;
         self.0.reports.0.lock().answering.retain(|it| *it != (shard, census));
     }
 

@@ -1,5 +1,6 @@
 //! Which files a session has open, and through how many handles.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -83,6 +84,13 @@ impl OpenFiles {
     /// Whether the session may hold a `flock` or `fcntl` lock.
     pub fn has_locks(&self) -> bool {
         self.table.lock().rows.values().any(|row| !row.inode.locks.is_empty())
+    }
+
+    /// Also those where a lock is being asked for.
+    pub fn shards_with_locks(&self) -> BTreeSet<ShardId> {
+        let table = self.table.lock();
+        let locked = table.rows.values().filter(|row| row.inode.locks.is_in_use());
+        locked.map(|row| row.inode.file.shard()).collect()
     }
 
     /// Takes in the outcome of our own change to a file's bytes or size.

@@ -85,7 +85,8 @@ impl Turn<'_, '_> {
         }
         let Stage::Voting(ballot) = &mut op.stage else { unreachable!("there is no ballot") };
         let (now, txn) = (self.cx.now, ballot.age.txn);
-        if ballot.awaited.is_empty() && !ballot.is_lost {
+        if ballot.awaited.is_empty() && !ballot.is_lost && self.await_fencing(id, &op.task).is_ok()
+        {
             let (here, votes) =
                 (std::mem::take(&mut ballot.here), std::mem::take(&mut ballot.votes));
             let outcome = std::mem::replace(&mut ballot.outcome, Outcome::Done);

@@ -200,6 +200,7 @@ impl Turn<'_, '_> {
         if let Some(outcome) = op.shared.take() {
             return Err(self.log_change(id, op, Vec::new(), *outcome, None));
         }
+        self.await_fencing(id, &op.task).inspect_err(|_| self.retire(op))?;
         let bulk_bytes = op.task.bulk_bytes();
         if bulk_bytes > 0 && !is_admitted && !self.leader.log.ask_room(id, bulk_bytes) {
             self.unclaim(&mut op.holdings);

@@ -138,6 +138,7 @@ fn new_shard(id: ShardId, shards: u16, seed: u64, thresholds: Thresholds) -> Sha
         shards,
         level: level::Levels::OURS.newest,
         epoch: 1,
+        fenced_until: Time(Duration::MAX),
         capability_key: CAPABILITY_KEY,
         squash_root: false,
         thresholds,

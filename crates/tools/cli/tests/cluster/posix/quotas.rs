@@ -227,7 +227,7 @@ fn an_o_path_descriptor_keeps_no_bytes_past_a_quota() {
     assert_eq!(held.iter().filter_map(read).count(), 1);
 }
 
-/// Its mount finds that it is held only after 10 to 20 s.
+/// The holder's mount has done nothing but look the file up.
 #[test]
 fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
     let cluster = cluster!(meta: 4, mounts: 2);
@@ -238,17 +238,36 @@ fn a_file_that_has_just_been_held_by_its_path_outlives_its_unlink_at_a_quota() {
     let held =
         File::options().read(true).custom_flags(libc::O_PATH).open(here.join("held")).unwrap();
     fs::remove_file(there.join("held")).unwrap();
-    let _may_be_refused = write("next");
-    known_bug::sometimes("held-file-goes-for-a-quota", || {
-        let reopened = File::open(format!("/proc/self/fd/{}", held.as_raw_fd()));
-        reopened.map(drop).map_err(|error| format!("at a quota: {error}"))
-    });
+    let next = write("next");
+    let read = fs::read(format!("/proc/self/fd/{}", held.as_raw_fd())).map(|bytes| bytes.len());
+    if !tells_what_it_holds() {
+        return known_bug::sometimes("unlinked-fifo", || {
+            read.map(drop).map_err(|error| format!("at a quota: {error}"))
+        });
+    }
+    assert_eq!((errno(next), read.unwrap()), (libc::EDQUOT, 12 * MIB));
+}
+
+#[test]
+fn a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink() {
+    let cluster = cluster!(meta: 3, mounts: 2);
+    let [here, there] = open_directory(&cluster, "run");
+    run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
+    for _ in 0..3 {
+        as_user(USER, || store(&there.join("file"), &vec![7; 6 * MIB])).unwrap();
+        here.join("file").metadata().unwrap();
+        fs::remove_file(there.join("file")).unwrap();
+    }
+}
+
+/// Whether the kernel can be asked that.
+fn tells_what_it_holds() -> bool {
+    procfs::KernelVersion::current().unwrap() >= procfs::KernelVersion::new(6, 18, 0)
 }
 
 #[test]
 fn a_file_that_has_long_been_held_keeps_its_room() {
-    // An older kernel cannot be asked what it holds.
-    if procfs::KernelVersion::current().unwrap() < procfs::KernelVersion::new(6, 18, 0) {
+    if !tells_what_it_holds() {
         return;
     }
     let cluster = cluster!(meta: 3, mounts: 2);

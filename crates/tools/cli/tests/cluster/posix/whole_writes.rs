@@ -98,6 +98,25 @@ fn an_append_of_more_pieces_than_fit_in_a_request_is_not_torn() {
 }
 
 #[test]
+fn a_sole_writers_vector_of_more_pieces_than_fit_in_a_request_is_not_torn() {
+    let cluster = cluster!(mounts: 1);
+    let (file, mut record, mut torn) = (open(cluster.mount(0).join("file")), [0; 4000], 0);
+    thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for letter in 0..=u8::MAX {
+                let written = rustix::io::pwritev(&file, &[IoSlice::new(&[letter; 4]); 1000], 0);
+                assert_eq!(written, Ok(4000));
+            }
+        });
+        while !writer.is_finished() {
+            let len = file.read_at(&mut record, 0).unwrap();
+            torn += usize::from(len > 0 && record[..len] != [record[0]; 4000]);
+        }
+    });
+    assert_eq!(torn, 0);
+}
+
+#[test]
 fn an_asynchronous_append_by_flag_overwrites_nothing() {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "log");
