@@ -5,10 +5,11 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 ## In the fixes of release 0.3
 
 - The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
-- If the second whole member of a group dies late in a wedged member's wait of 30 s, that one may still drop its table. The group then has one copy until it has borrowed another.
 
 ## No bugs
 
+- **A wedged member may drop its table though another member has just died.** It does, but that table was no copy any more: it drops only what is committed, which the survivor has, and it borrows from that one without a leader.
+  With one member wedged and one dead, no quorum is promised. Nothing is lost even if the dead one comes back empty (`nothing_is_lost_if_a_disk_dies_while_a_wedged_table_is_replaced`).
 - **`shoal fsck` seemed to take 245 s to fail, with both object servers of two paused.** It takes 2.9 s. The probe had started it from a process with unsaved files open, and the child closed those in turn before it ran, each within its limit. `true` took 241 s there.
 - **The simulator did not play a mount's pages.** Now one client does (`testing/sim/src/pages.rs`), while it is paused and leaders are killed. Its pages took in only what the shard told of, and were right after each write. The seeds still play none.
 - **Seed 7002457 was not healthy after a growth, at 9a0255e.** Exposed objects that had just been overwritten counted for their readers' grace. That build passes the seed, with the same faults, once 107ea0b is applied to it.

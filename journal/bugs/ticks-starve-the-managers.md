@@ -1,17 +1,20 @@
 # Managers with slow disks logged their clock and nothing else
 
-Rank 3. Breaks P7. Partly fixed.
+Rank 3. Breaks P7. Fixed.
 
-**How it showed.** In the simulator, the managers' disks took 0.9 s or more for a sync. No session was opened, `shoal status` got no answer, and a dead server was never marked down. At 0.6 s sessions were still opened.
+**How it showed.** In the simulator, the managers' disks took 0.9 s or more for a sync. No session was opened, `shoal status` got no answer, and a dead server was never marked down.
+After a first fix, real processes with syncs of 2.5 or 5 s still served no new mount, where ff69997 did after 8 and 16 s.
 
-**Cause.** The clock and the shards' commits are each logged once a second, before any record. When they took that long, one of them was always due. And a leader that had waited a second for its log took itself
-to have been away, so it began to count silences afresh.
+**Cause.** The clock and the shards' commits are each logged once a second, so a slow log is never idle. That had four effects.
 
-**Fix.** A review lies between any two such entries of a kind. The leader goes on looking while it waits for its log.
+- One of the two was always due before any record.
+- A leader that had waited a second for its log took itself to have been away, and meanwhile answered no status.
+- A proxy gives up after 3 s, and its repeat waited behind those entries again, though the session had been logged.
+- A leader whose write had waited 3 s handed over to a follower that was as slow. Elections take long on such disks.
 
-What is left, with no test yet: on real processes with syncs of 1.0 to 1.2 s, a new mount got no session in two of three trials, and from 2.5 s on in none. With 8 s an `open` had not ended after 150 s.
-By reading, the answer waits behind up to three log entries, for longer than `PROXY_TIMEOUT`.
+**Fix.** A review lies between any two such entries of a kind. While it waits for its log, the leader goes on looking and answers for the status. A repeat of what is logged is answered at once.
+A stalled leader hands over only if commits take under a third of its stall. On real processes with syncs of 1.1, 2.5, 5 and 8 s, a new mount was then served after 7, 13, 26 and 33 s.
 
 **Test.** `managers_whose_disks_are_slow_still_open_sessions_and_notice_a_death`, in the simulator's `past`.
 
-**Cost.** None. A record may still wait for those two entries.
+**Cost.** A new session waits for up to five syncs, where it waited for two.

@@ -1,6 +1,6 @@
 # Two members on old disks elected a third that was behind
 
-Rank 2. Breaks P12, P13. Partly fixed.
+Rank 2. Breaks P12, P13. Given up.
 
 **How it showed.** Of 24 synced files 12 were gone and 12 old, and `shoal status` was healthy.
 
@@ -11,10 +11,16 @@ A review found that shards which went back while the managers were away had the 
 (`no_object_dies_on_the_word_of_shards_that_went_back_while_the_managers_were_away`). Below level 3 that guards only while they are away.
 Three more holes were closed later: [a race with the managers' election](witness-loses-the-race.md), [a term that was used again](lost-term-is-used-again.md), and [managers that went back too](managers-and-shards-go-back-together.md).
 
-What is left: the managers know nothing of the last 250 ms, nor of what was done while they were away, and they stop nobody while they are away. Take two histories. In one, a change is acknowledged by two members,
+Only this window is given up. The managers know nothing of what a shard has committed since its leader's last heartbeat that reached them: 250 ms and a round trip, or all the time that the two were out of touch.
+If their own leader is lost too, add what it had not logged: a second, and up to three syncs. And they stop nobody while they are away, since a shard must then go on (P65).
+
+Take two histories. In one, a change is acknowledged by two members,
 its client dies, and the two come back on copies from just before it. In the other, the client dies before it sends the change, and the two restart. Every disk and node is then alike in both, and the second must go on (P11, P65).
 Only a sync outside the group before each answer would make them differ. That would be a fourth copy in every change's path, and the same argument holds for three old disks of four.
-So no whole cure exists. But a live client that had the answer could be a witness too, and that has not been tried.
+So no design without a further sync closes the window.
+
+A client that had the answer and lives cannot close it either. To the shard, one that is cut off or paused is like the dead one above, so the shard would have to serve others before it has heard that client, or break P7 at each restart.
+Such a witness could only tell of some losses after the fact. It would put a position into every reply and request, and let any client stop a shard. It was not built.
 
 **Test.** `a_shard_with_two_old_disks_waits_whichever_manager_leads`, `a_shard_that_went_back_while_the_managers_were_away_stops_when_they_return`, and the seeds from 6,000,000, which catch `ignore-the-witness`.
 `a_shard_with_two_old_disks_waits_even_if_the_managers_were_away_throughout` is expected to fail.

@@ -1,6 +1,6 @@
 # Disks that the release before has wedged needed their newest files deleted
 
-Rank 3. Breaks P67. Partly fixed.
+Rank 3. Breaks P67. Given up.
 
 **How it showed.** After [a checkpoint had wedged them](checkpoint-wedges-full-disks.md) under the release before, two of three servers could free only 17 and 6 MiB when they were upgraded. They served, and recovered only once that checkpoint was deleted.
 
@@ -11,8 +11,15 @@ Deleting older files frees nothing, since their deletions cannot be flushed ahea
 Three servers were wedged by the release before, left with 8, 12 and 17 MiB, and upgraded. Two minutes after the older files were deleted, all were healthy.
 A first form had each group choose its own member. Two servers then dropped some of their groups each, neither could free its log, and both stayed full.
 
-**A group with one copy is not cured.** It has nobody to borrow from. Its disk must always hold a table, and the log from there on. So the older rows can go only once the table has taken all the entries before their deletion.
-Each batch of the log has one checksum, and can be freed only after its rows are in the table. The release before wrote batches of any size, and can leave less room than that. Freeing parts of files would only narrow this, and was not built.
+Three, four and five servers that were left with 3 to 40 MiB also recovered, in two of those runs though one or all were killed as tables were dropped. [With less](log-takes-the-last-room.md), one did not.
+
+**Only a group with one copy is given up.** It has nobody to borrow from, and no design cures it wholly in files that the release before must still read:
+
+1. Its disk must always hold a table and the log from there on. The entry that deletes a file reads that file's rows (`Editor::replace`), and a restart applies it again. So those rows can go only once the table has all the entries before it.
+2. The entries of one batch of the log have one checksum. So none of their room can be freed until all their rows are in the table, or in a copy of the batch.
+3. So with less room than its oldest batch needs, the disk has no next state. The release before has left 6 MiB free, and has written batches of 10 to 19 MiB.
+
+Freeing a file batch by batch would help only where the room lies between a batch and a file, and was not built. In two runs the release before did not wedge a lone server; the test below stages that state.
 
 **Test.** `wedged_tables_are_replaced_one_at_a_time` and `the_last_of_three_wedged_members_goes_first_whoever_leads`, in `crates/base/raft/tests/groups/room.rs`, and `a_batch_that_never_fits_is_returned_though_small_ones_pass_it`.
 For one copy, `a_log_that_has_left_no_room_for_a_step_is_freed_by_deleting_older_rows` in `full.rs` is expected to fail.

@@ -146,7 +146,8 @@ pub struct Call {
     pub ended: Option<Millis>,
     /// Absent if it may or may not have taken effect, then or later.
     pub outcome: Option<Outcome>,
-    /// It needed room, and was refused while disks were full. It must have changed nothing.
+    /// It needed room, and was refused while disks were full, or was told of such a refusal. It must
+    /// have changed nothing.
     pub met_full_disks: bool,
 }
 
@@ -158,6 +159,15 @@ impl Call {
 
     pub fn has_changed(&self) -> bool {
         !self.op.is_query() && matches!(self.outcome, Some(Ok(_)))
+    }
+
+    /// A refused write fails the locks of every handle that its client has open on the file.
+    fn is_told_of(&self, write: &Self) -> bool {
+        self.outcome == Some(Err(Errno::Io))
+            && write.met_full_disks
+            && matches!((&self.op, &write.op), (Op::Flock { file, .. }, Op::Write { file: it, .. }) if file == it)
+            && self.host == write.host
+            && Some(self.began.max(write.began)) <= self.ended.min(write.ended)
     }
 }
 
@@ -273,10 +283,31 @@ impl History {
         self.events.push(Event::End(id));
         self.open.retain(|open| *open != id);
         tracing::info!(id, "{}", self.calls[id]);
+        for other in 0..self.calls.len() {
+            self.calls[id].met_full_disks |= self.calls[id].is_told_of(&self.calls[other]);
+            self.calls[other].met_full_disks |= self.calls[other].is_told_of(&self.calls[id]);
+        }
     }
 
     /// The host's client has died.
     pub fn abandon(&mut self, host: Host) {
         self.open.retain(|id| self.calls[*id].host != host);
     }
+}
+
+#[test]
+fn a_lock_may_fail_only_beside_its_own_clients_refused_write_to_its_file() {
+    let is_excused = |host, file, began, is_refused| {
+        let mut history = History::default();
+        let write = Op::Write { file: FileId(7), at: None, blocks: 1, fill: 1, hold: 0 };
+        let write = history.begin(10, Host(0), write);
+        history.calls[write].met_full_disks = is_refused;
+        history.end(20, write, Some(Err(Errno::NoSpace)));
+        let lock = history.begin(began, Host(host), Op::Flock { file: FileId(file), hold: 0 });
+        history.end(30, lock, Some(Err(Errno::Io)));
+        history.calls[lock].met_full_disks
+    };
+    assert!(is_excused(0, 7, 15, true));
+    assert!(!is_excused(1, 7, 15, true) && !is_excused(0, 8, 15, true));
+    assert!(!is_excused(0, 7, 21, true) && !is_excused(0, 7, 15, false));
 }

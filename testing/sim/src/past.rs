@@ -209,7 +209,7 @@ fn every_object_server_may_get_a_new_disk_in_its_turn_with_no_operator() {
 /// They log their clock and the shards' commits every second, which here takes longer than that.
 #[test]
 fn managers_whose_disks_are_slow_still_open_sessions_and_notice_a_death() {
-    for sync_time in [600, 1200] {
+    for sync_time in [600, 1200, 2500, 5000] {
         let (mut cluster, [writer, _]) = settle();
         let cluster = &mut cluster;
         let _writing = writer.begin(async |client| {

@@ -141,7 +141,12 @@ impl<Ticket> Lead<Ticket> {
     ) {
         let is_review_due = cx.now >= self.next_review;
         if self.in_flight.is_some() {
-            return self.watch.stay_awake(cx.now, &cluster.map);
+            // A slow log is no absence: the leader hears all the same, and can tell what it knows.
+            if self.watch.is_look_overdue(cx.now) {
+                self.watch.look(cx.now, &cluster.map);
+                self.answer_inquiries(cx, state, cluster);
+            }
+            return;
         }
         if self.waiting.is_empty() && !is_review_due {
             return;
@@ -332,7 +337,14 @@ impl<Ticket> Lead<Ticket> {
                 return None;
             }
             (Request::Enrol { opening, closing }, Identity::Server(proxy)) => {
-                return wait(ticket, Wish::Enrol(proxy, opening, closing));
+                let may_tell =
+                    self.has_called_roll && !has_gone_back && self.watch.is_member(proxy);
+                let logged = Roll::find(state, &self.watch, &opening, &closing);
+                let Some(sessions) = logged.filter(|_| may_tell) else {
+                    return wait(ticket, Wish::Enrol(proxy, opening, closing));
+                };
+                sessions.iter().for_each(|&session| self.watch.hear_session(now, session));
+                Ok(Answer::Enrolled(sessions))
             }
             (Request::EndSession(session), asker)
                 if matches!(asker, Identity::Server(_)) || asker == Identity::Session(session) =>

@@ -23,6 +23,19 @@ impl<'a> Roll<'a> {
         Self { now, state, watch, record, applicants: BTreeMap::new() }
     }
 
+    /// The answer to a repeat of which all is logged. It must wait for no other entry, since a slow
+    /// log outlasts every call of a proxy.
+    pub fn find(
+        state: &State,
+        watch: &Watch,
+        opening: &[Application],
+        closing: &[SessionId],
+    ) -> Option<Vec<SessionId>> {
+        closing.iter().all(|&session| state.ledger.fences.has_ended(session)).then_some(())?;
+        let session = |it: &Application| state.applicants.get(&it.nonce).copied();
+        opening.iter().map(|it| session(it).filter(|&session| watch.watches(session))).collect()
+    }
+
     /// A repeat gets the same session, for as long as that is open.
     pub fn open(&mut self, application: Application) -> SessionId {
         let Self { state, record, .. } = self;

@@ -138,11 +138,8 @@ impl Watch {
         }
     }
 
-    /// Called instead while the leader waits for its log. That is no absence: it hears all the same.
-    pub fn stay_awake(&mut self, now: Time, map: &ClusterMap) {
-        if now - self.last_look > ABSENCE / 2 {
-            self.look(now, map);
-        }
+    pub fn is_look_overdue(&self, now: Time) -> bool {
+        now - self.last_look > ABSENCE / 2
     }
 
     /// The latest time since which at least half of the servers of a role have been heard.
@@ -209,6 +206,11 @@ impl Watch {
 
     pub fn forget_session(&mut self, session: SessionId) {
         self.sessions.remove(&session);
+    }
+
+    /// Not once its end has been proposed.
+    pub fn watches(&self, session: SessionId) -> bool {
+        self.sessions.contains_key(&session)
     }
 
     pub fn presence(&self, now: Time, server: NodeId, role: Role) -> Presence {

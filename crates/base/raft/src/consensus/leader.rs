@@ -1,6 +1,7 @@
 //! A leader's duties: its lease, its followers' progress, and handing over.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, MessageType};
@@ -28,6 +29,10 @@ pub struct Leadership {
     /// The commit index at the last two samples, the older first.
     commits: [u64; 2],
     next_sample: Time,
+    /// An entry that is not known to be committed, and the first heartbeat after it was logged.
+    timed: Option<(u64, Time)>,
+    /// How long the last such entry took, or this one has if that is longer.
+    commit_time: Duration,
     /// Of its own proposals.
     pub unapplied_bytes: usize,
 }
@@ -73,6 +78,8 @@ impl Leadership {
             followers: BTreeMap::new(),
             commits: [last.index; 2],
             next_sample: now,
+            timed: Some((last.index, now)),
+            commit_time: Duration::ZERO,
             unapplied_bytes: 0,
         }
     }
@@ -116,6 +123,11 @@ impl Leadership {
         if now >= self.next_sample {
             self.commits = [self.commits[1], committed.max(self.commits[1])];
             self.next_sample = now + timing::ALLOWED_LAG;
+        }
+        if let Some((_, since)) = self.timed.take_if(|(index, _)| committed >= *index) {
+            self.commit_time = now - since;
+        } else if let Some((_, since)) = self.timed {
+            self.commit_time = self.commit_time.max(now - since);
         }
         self.followers.retain(|node, _| membership.contains(*node));
         let expected = self.commits[0].max(membership.since.index);
@@ -191,6 +203,9 @@ impl Consensus {
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
         leadership.unapplied_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         assert!(self.raft.append_entry(&mut entries), "raft-rs was given no limit");
+        leadership
+            .timed
+            .get_or_insert((self.raft.raft_log.last_index(), leadership.next_heartbeat));
         self.raft.bcast_append();
     }
 
@@ -360,11 +375,14 @@ impl Consensus {
         };
         let membership = &self.applied.membership;
         let is_filling = self.disk.is_short_of_space() && !self.is_short_of_space(now);
+        // A write may wait for two syncs where a commit takes one. If all disks are as slow, a
+        // handover would only cost an election.
+        let is_slowest = self.stall(now) >= timing::STALL.max(3 * leadership.commit_time);
         let step = if let Some(successor) = self.relief(now, leadership) {
             Some(Step::HandOver(successor))
         } else if let Some(first) = self.successor_if_wedged(leadership) {
             Some(Step::HandOver(first))
-        } else if is_filling || self.is_stalled(now) {
+        } else if is_filling || is_slowest {
             let fitter = leadership.followers_where(|follower| {
                 let is_ahead = follower.applied > Some(self.raft.raft_log.applied);
                 follower.caught_up_since.is_some()

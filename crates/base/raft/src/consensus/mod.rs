@@ -23,6 +23,7 @@ mod yielding;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeV2, ConfState, EntryType, MessageType};
@@ -522,7 +523,7 @@ impl Consensus {
             Some(Err(wait @ Wait::Forgotten)) => Some(wait),
             Some(Err(wait)) if self.is_in_doubt() => Some(wait),
             _ if self.has_lost_witnessed(now) => Some(Wait::Forgotten),
-            _ if self.is_stalled(now) || self.lacks_room(now) => Some(Wait::Disk),
+            _ if self.stall(now) >= timing::STALL || self.lacks_room(now) => Some(Wait::Disk),
             verdict => verdict.map(|_| Wait::CatchingUp),
         };
         Some(Status {
@@ -554,9 +555,10 @@ impl Consensus {
         self.placement.as_ref().is_some_and(|placement| placement.stood_down.contains(&node))
     }
 
-    fn is_stalled(&self, now: Time) -> bool {
+    /// How long the log or the table has kept it waiting.
+    fn stall(&self, now: Time) -> Duration {
         let backlog = now - self.backlogged_since.unwrap_or(now);
-        self.raft.store().delay(now).max(backlog) >= timing::STALL
+        self.raft.store().delay(now).max(backlog)
     }
 
     fn last(&self) -> Position {

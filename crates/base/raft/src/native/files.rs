@@ -270,6 +270,10 @@ impl WriteExt for Cursor {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        // What a full disk has left may be needed to drop a table.
+        if self.folder.room.is_full() {
+            return Ok(());
+        }
         match fallocate(&self.file.file, FallocateFlags::empty(), offset as i64, size as i64) {
             Err(Errno::EOPNOTSUPP) => Ok(()),
             outcome => Ok(outcome?),

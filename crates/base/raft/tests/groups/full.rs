@@ -292,6 +292,34 @@ impl Rows {
     }
 }
 
+/// Dropping a table takes a write too, and the log would have taken the room for that ahead of need.
+#[test]
+fn a_full_disks_log_takes_no_more_room_than_it_writes() {
+    let small = SmallDisk::mount();
+    let free = || shoal_datadir::space(small.path()).unwrap().free_bytes;
+    let ballast = vec![1; free() as usize - (1200 << 10)];
+    fs::write(small.path().join("ballast"), ballast).unwrap();
+    let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
+    Rows::open(&*disk).append();
+    assert!(free() > 600 << 10, "{} free", free());
+}
+
+#[test]
+fn a_member_with_nothing_free_comes_to_replace_its_table() {
+    let small = SmallDisk::mount();
+    let disk = open(&small.path().join("data"), "ours", 1).unwrap().disk();
+    let (mut table, mut ballast) =
+        (disk.table(GroupId(1)), File::create(small.path().join("ballast")).unwrap());
+    known_bug::sometimes("log-takes-the-last-room", || {
+        let is_decided = |_| {
+            sleep(Duration::from_millis(100));
+            io::copy(&mut io::repeat(0), &mut ballast).unwrap_err();
+            disk.is_full() && table.ask_to_stage(false) != Staging::Later
+        };
+        (0..50).any(is_decided).then_some(()).ok_or("it waits for room to drop it".into())
+    });
+}
+
 #[test]
 fn a_surge_is_stopped_while_the_table_still_has_room_for_it() {
     let small = SmallDisk::mount();

@@ -65,6 +65,24 @@ fn the_last_of_three_wedged_members_goes_first_whoever_leads() {
     }
 }
 
+/// It may drop its table all the same, but the survivor has all that it gives up.
+#[test]
+fn nothing_is_lost_if_a_disk_dies_while_a_wedged_table_is_replaced() {
+    for (seed, alive_for) in (0..).zip((26_000..34_000).step_by(500)) {
+        let mut cluster = Cluster::found_with(seed, 3, &[0, 1, 2], 64 << 20);
+        let (victim, wedged) = (seed as usize % 2, if seed % 4 < 2 { 0..3 } else { 2..3 });
+        cluster.run(3000);
+        cluster.nodes[2].disk.set_room_for(Snapshots::OneCopy);
+        cluster.nodes[wedged].iter().for_each(|node| node.disk.wedge());
+        cluster.run(alive_for);
+        cluster.crash(victim);
+        cluster.run(40_000);
+        cluster.restart_on(victim, MemoryDisk::default());
+        cluster.run(60_000);
+        cluster.settle();
+    }
+}
+
 #[test]
 fn a_table_that_is_dropped_for_room_takes_the_committed_log_along() {
     let mut cluster = three();
