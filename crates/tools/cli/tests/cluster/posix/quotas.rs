@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use shoal_testkit::{TestCluster, cluster, eventually, known_bug, run};
 
 use super::users::as_user;
-use super::{errno, on_both};
+use super::{errno, on_both, with_own_descriptors};
 
 const USER: u32 = 1000;
 const MIB: usize = 1 << 20;
@@ -253,11 +253,14 @@ fn a_file_that_another_mount_has_only_cached_leaves_its_room_at_its_unlink() {
     let cluster = cluster!(meta: 3, mounts: 2);
     let [here, there] = open_directory(&cluster, "run");
     run(&mut shoal(&cluster, "setquota -u 1000 -B 8M", &cluster.mount(0)));
-    for _ in 0..3 {
-        as_user(USER, || store(&there.join("file"), &vec![7; 6 * MIB])).unwrap();
-        here.join("file").metadata().unwrap();
-        fs::remove_file(there.join("file")).unwrap();
-    }
+    // Another test's child would keep the file open.
+    with_own_descriptors(|| {
+        for _ in 0..3 {
+            as_user(USER, || store(&there.join("file"), &vec![7; 6 * MIB])).unwrap();
+            here.join("file").metadata().unwrap();
+            fs::remove_file(there.join("file")).unwrap();
+        }
+    });
 }
 
 /// Whether the kernel can be asked that.
