@@ -6,8 +6,8 @@ Rank 3. Fixed.
 
 **Cause.** It takes a write for one step, and explains such readers by placing the write after them. But an append that is placed later goes to the later end.
 
-**Fix.** A read may lack an append, if it lacks all of it and nothing else. The append must be another client's, have begun the writer's deadline before, and not have been closed or read by then. Every other history is judged as before.
+**Fix.** A read may lack an append, if it lacks all of it and nothing else, and the file has grown beyond it. The append must be another client's, have begun the writer's deadline before, and not have been closed or read by then. Every other history is judged as before.
 
-**Test.** `a_reader_may_miss_only_all_of_an_append_that_has_stalled_and_that_nobody_has_seen` has that history, and five near it that must fail.
+**Test.** `a_reader_may_miss_only_all_of_an_append_that_has_stalled_and_that_nobody_has_seen` has that history, and six near it that must fail.
 
 **Cost.** None.

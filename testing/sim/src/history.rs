@@ -273,7 +273,7 @@ impl History {
                     .filter_map(Call::blocks)
                     .any(|it| it.contains(&fill))
         };
-        due.len() == seen.len()
+        (due.len(), due.last()) == (seen.len(), seen.last())
             && lacking().all(|(_, seen)| *seen == 0)
             && lacking().all(|(due, _)| has_stalled(*due))
     }

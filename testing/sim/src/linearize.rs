@@ -269,6 +269,13 @@ mod tests {
         assert!(!holds(&[(2000, with), (3000, without)], &with), "taken back");
         assert!(!holds(&[(2000, [2, 0, 0, 3])], &with), "in part");
         assert!(!holds(&[(2000, without)], &without), "lost");
+
+        let mut alone = stalled_append(&[(2000, without)], &[2, 2]);
+        alone.calls[2].op = Op::Split(FileId::ROOT);
+        alone.calls[3].outcome = Some(Ok(Seen::Blocks(Vec::new())));
+        assert!(check(&alone).is_ok());
+        alone.calls[3].outcome = Some(Ok(Seen::Blocks(vec![0, 0])));
+        assert!(check(&alone).is_err(), "its size without its bytes");
     }
 
     #[test]
