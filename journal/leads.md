@@ -4,10 +4,11 @@ Each of these was only read, or seen once. None has a test yet. Each wants a rep
 
 ## In the fixes of release 0.3
 
-- The short `recovery-storm` failed once at a load of about 300, and its verdict was not kept. It had struck 4 s after the job's directory appeared, and healed.
 
 ## No bugs
 
+- **The short `recovery-storm` failed once at a load of about 300,** after it had struck in time and healed. Its verdict was not kept, so the cause is not proven. It passed 13 runs of 13 at loads of 150 to 280. With its 400 clients on one busy core at the lowest priority
+  it fails in just that way, twice of twice: the job takes over 40 s, and the orphans are collected before they are counted. All 40,000 files were right.
 - **A wedged member may drop its table though another member has just died.** It does, but that table was no copy any more: it drops only what is committed, which the survivor has, and it borrows from that one without a leader.
   With one member wedged and one dead, no quorum is promised. Nothing is lost even if the dead one comes back empty (`nothing_is_lost_if_a_disk_dies_while_a_wedged_table_is_replaced`).
 - **`shoal fsck` seemed to take 245 s to fail, with both object servers of two paused.** It takes 2.9 s. The probe had started it from a process with unsaved files open, and the child closed those in turn before it ran, each within its limit. `true` took 241 s there.
